@@ -98,17 +98,16 @@ final class Chores {
         changedConfig = true;
     }
 
-    /** After a loss no disk may hold it. */
+    /** After a loss no disk may hold it. Each try sends the newest network, since it may overtake a later chore. */
     void repeatConfigChange() {
         if (!changedConfig) {
             return;
         }
-        NetworkConfig wanted = network;
         insist(
                 "the change of configuration",
                 node -> {
                     Settings now = node.operator().settings();
-                    NetworkConfig next = KeptChanges.withAdditionsIn(now.getConfig(), wanted);
+                    NetworkConfig next = KeptChanges.withAdditionsIn(now.getConfig(), network);
                     return now.getRevision() == 0
                                     || (SiteOrigins.inDoubt(now).size() == 0
                                             && now.getConfig()

@@ -64,6 +64,24 @@ class RestoreTest {
                 .isEmpty();
     }
 
+    @Test
+    void theOperatorsRetryOfAnEarlierNetworkDoesNotUndoALaterOne() {
+        String scenario = """
+                duration_s: 6
+                sites: {count: 2, viewers: 5}
+                """;
+        IntStream.range(0, 6).parallel().forEach(seed -> {
+            List<Twist> twists = List.of(
+                    new Twist(Twist.Kind.EARLY_BACKUP, 0, 0, 16),
+                    new Twist(Twist.Kind.RESTORE, 1, 1, 0),
+                    new Twist(Twist.Kind.CONFIG_CHANGE, 2.02 + seed / 30.0, 0, 3));
+            Plot plot = new Plot(seed, scenario, 2, LadderShape.BUILT_IN, twists);
+            assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
+                    .as("seed %d", seed)
+                    .isEmpty();
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"forwarder-of-site-0", "agent-of-site-0"})
     void theSiteAndTheControllersEndWithOneHistory(String node) {
