@@ -68,6 +68,14 @@ public final class ClusterInit {
         if (!MembershipCalls.checksum(backup.getSettings()).equals(backup.getSettingsSha256())) {
             throw new BadInputException("the backup is damaged: its settings do not match their checksum");
         }
+        List<Integer> ids = backup.getControllersList().stream()
+                .map(ControllerAddresses::getId)
+                .toList();
+        for (int id : without) {
+            if (!ids.contains(id)) {
+                throw new BadInputException("the backup has no controller " + id + "; it has " + ids);
+            }
+        }
         Settings.Builder restored =
                 RestoredAccess.of(Generations.restored(settings), backup.getWallMs(), revokedTokens, keptTokens)
                         .toBuilder();

@@ -89,4 +89,13 @@ class SetupTest {
                         ClusterInit.restore(folder, folder.resolve("data"), altered, List.of(), List.of(), List.of()))
                 .hasMessageContaining("the backup is damaged");
     }
+
+    @Test
+    void aRestoreCannotLeaveOutAControllerThatTheBackupLacks() {
+        Backup.Builder backup = Backup.newBuilder().setSettingsSha256(MembershipCalls.checksum(ByteString.EMPTY));
+        backup.addControllersBuilder().setId(0);
+        assertThatThrownBy(() -> ClusterInit.restore(
+                        folder, folder.resolve("data"), backup.build(), List.of(7), List.of(), List.of()))
+                .hasMessage("the backup has no controller 7; it has [0]");
+    }
 }
