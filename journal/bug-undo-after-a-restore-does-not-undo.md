@@ -14,6 +14,6 @@ The backup's uplink and tier stand, and the viewer is raised above the last conf
 **Why the lead lost.** The policy has no date of its own to give back, and after a second loss a site's copy of the undone version would win.
 
 **Cost.** The undo ends when its version leaves `config history`, at a further restore or recovery, or if the settings exceed 6 MiB after trimming. In the last two cases a rollback is an ordinary apply again.
-`config export` of that version still shows the backup's contents, and the rollback's preview shows what it will give. A rollback that races with a hand-back gets a conflict.
+`config export` of that version still shows the backup's contents, and the rollback's preview shows what it will give. A rollback that [races with a hand-back](bug-rollback-is-not-what-was-shown.md) gets a conflict. In two cases [the undone apply still rules](bug-undone-apply-still-rules.md).
 
 **Tests.** In `OffersTest`: `anApplyThatIsUndoneBeforeTheSitesReportOverrulesNothing`, `anApplyCanBeUndoneAfterTheSitesHaveReported` and `anApplyAfterAnUndoRulesAgain`. They failed on the old code, and the tester's script passes.

@@ -92,6 +92,14 @@ public record DatedCatalog(NetworkConfig config, CatalogHistory history) {
         return of(applied, next.getGapsList(), rulings).history();
     }
 
+    /** The same for an undo. It rules on nothing that it lacks, which the lost cluster may have had. */
+    public CatalogHistory historyOfUndo(NetworkConfig applied, long generation, DatedCatalog unruled) {
+        Map<String, Long> rulings = unruled.rulings();
+        itemsOf(applied).forEach(item -> rulings.put(item, applied.getVersion()));
+        return of(applied, historyOf(applied, generation).getGapsList(), rulings)
+                .history();
+    }
+
     private static Set<String> itemsOf(NetworkConfig config) {
         Set<String> items = new LinkedHashSet<>();
         config.getDevicesList().forEach(device -> items.add(item(device)));

@@ -57,6 +57,9 @@ public final class SettingsEdits {
     public static Settings rolledBack(Settings settings, long version, NetworkConfig config) {
         Settings.Builder next = withConfig(settings, config).toBuilder();
         if (UnruledNetworks.standsFor(settings, version)) {
+            DatedCatalog unruled = UnruledNetworks.catalogOf(settings.getUnruled());
+            next.setCatalogHistory(
+                    DatedCatalog.of(settings).historyOfUndo(next.getConfig(), settings.getGeneration(), unruled));
             return UnruledNetworks.running(next).build();
         }
         // To go back to the running version is to confirm it, which leaves nothing to undo.

@@ -8,6 +8,7 @@ import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.operator.UnruledNetwork;
 import tv.tiercast.controller.operator.UnruledNetworks;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.site.SiteSettings;
 
@@ -55,6 +56,12 @@ final class UnruledHandBack {
     /** Returns the sites that have lost their names. */
     Set<Integer> makeNamesDistinct() {
         return SiteNames.makeDistinct(sites, origins);
+    }
+
+    boolean hasNewContents() {
+        NetworkConfig former = before.getConfig();
+        return !former.equals(
+                result().getConfig().toBuilder().setVersion(former.getVersion()).build());
     }
 
     UnruledNetwork result() {

@@ -28,6 +28,7 @@ import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Placement;
+import tv.tiercast.testing.KnownBug;
 
 class OffersTest {
     private static final TicketKey FIRST_KEY = MasterKeys.generate(1, () -> 7);
@@ -70,9 +71,11 @@ class OffersTest {
     @Test
     void noCatalogReplacesOneThatAnOperatorHasAppliedSince() {
         Settings applied = SettingsEdits.withConfig(restored, network(4, 5_000));
-        assertThat(withCatalogOf(SettingsEdits.withConfig(backedUp, network(3, 5_000)), applied)
-                        .getConfig())
-                .isEqualTo(applied.getConfig());
+        Settings taken = withCatalogOf(SettingsEdits.withConfig(backedUp, network(3, 5_000)), applied);
+        assertThat(contents(taken)).isEqualTo(contents(applied));
+        assertThat(Seals.catalogOf(taken).getConfig())
+                .isEqualTo(Seals.catalogOf(applied).getConfig());
+        assertThat(taken.getEarlierConfigsList()).contains(applied.getConfig());
     }
 
     @Test
@@ -367,6 +370,59 @@ class OffersTest {
     }
 
     @Test
+    void whatAnUndoneApplyHadAddedComesBackThoughAnotherApplyFollows() {
+        Settings lost = SettingsEdits.withConfig(backedUp, network(3, 5_000));
+        Settings first = SettingsEdits.withConfig(restored, network(4, 5_000));
+        Settings again = SettingsEdits.withConfig(undone(first), network(2, 9_000));
+        Settings taken = withCatalogOf(first, withCatalogOf(lost, again));
+        assertThat(taken.getConfig().getChannelsList())
+                .isEqualTo(lost.getConfig().getChannelsList());
+    }
+
+    @Test
+    @KnownBug("the undo dates the removal of a site that the undone apply had added")
+    void aSiteThatAnUndoneApplyHadAddedComesBackThoughAnotherApplyFollows() {
+        Settings lost = SettingsEdits.withConfig(backedUp, network(2, 5_000, 7_000));
+        Settings undone = undone(SettingsEdits.withConfig(restored, network(2, 5_000, 8_000)));
+        Settings taken = withSiteOf(lost, 1, SettingsEdits.withConfig(undone, network(2, 9_000)));
+        assertThat(taken.getConfig().getSitesCount()).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug("a further loss makes an ordinary apply of the undo")
+    void anUndoneApplyOverrulesNothingAfterASecondRestore() {
+        Settings lost = SettingsEdits.withConfig(backedUp, changedThroughout());
+        Settings undone = undone(SettingsEdits.withConfig(restored, network(4, 5_000)));
+        Settings again = add(new Offers(false, List.of(), Map.of(), List.of()), Generations.restored(undone));
+        assertThat(contents(withSiteOf(lost, 1, withSiteOf(lost, 0, withCatalogOf(lost, again)))))
+                .isEqualTo(contents(lost));
+    }
+
+    @Test
+    @KnownBug("0.4.0 leaves a forwarder's catalog on its disk, and numbers its own versions below it")
+    void aNetworkThatWasAppliedAfterGoingBackOutlastsTheNextUpgrade() {
+        Settings abandoned = SettingsEdits.withConfig(restored, network(4, 5_000));
+        Settings undated = backedUp.toBuilder()
+                .setConfig(network(3, 5_000).toBuilder().setVersion(10_002))
+                .build();
+        assertThat(contents(withCatalogOf(abandoned, undated))).isEqualTo(contents(undated));
+    }
+
+    @Test
+    void aHandBackThatChangesOnlyWhatTheUndoGivesMakesAVersion() {
+        Settings lost = SettingsEdits.withConfig(backedUp, network(1, 1_000));
+        Settings applied = SettingsEdits.withConfig(restored, network(3, 5_000));
+        Settings half = withCatalogOf(lost, applied);
+        Settings taken = withSiteOf(lost, 0, half);
+        assertThat(contents(taken)).isEqualTo(contents(applied));
+        assertThat(List.of(applied, half, taken))
+                .extracting(settings -> settings.getConfig().getVersion())
+                .doesNotHaveDuplicates();
+        assertThat(withSiteOf(lost, 0, withCatalogOf(lost, taken))).isEqualTo(taken);
+        assertThat(contents(undone(taken))).isEqualTo(contents(lost));
+    }
+
+    @Test
     void anAppliedChannelStaysThoughALostOneTookItsGroups() {
         NetworkConfig.Builder later = network(2, 5_000).toBuilder();
         later.getChannelsBuilder(0).setName("renamed");
@@ -432,6 +488,7 @@ class OffersTest {
         applied.getChannelsBuilder(0).setName(lost.getConfig().getChannels(2).getName());
         Settings taken = withCatalogOf(lost, SettingsEdits.withConfig(restored, applied.build()));
         assertThat(taken.getUnauditedList())
+                .filteredOn(entry -> entry.getAction().equals("left out"))
                 .extracting(TakenBack::getDetail)
                 .singleElement()
                 .asString()
