@@ -226,11 +226,13 @@ The bugs, by name:
 - [bug-failed-sync-read-as-saved](bug-failed-sync-read-as-saved.md): Bytes whose sync had failed were read back as saved.
 - [bug-fallback-reuses-a-lost-number](bug-fallback-reuses-a-lost-number.md): A fallback reused the number of a lost one.
 - [bug-fenced-standbys-ledger-adopted](bug-fenced-standbys-ledger-adopted.md): After a restore, an older ledger could be adopted for good.
+- [bug-first-move-after-a-restart-is-abrupt](bug-first-move-after-a-restart-is-abrupt.md): The first move after a forwarder's restart does not wait for a key frame.
 - [bug-first-swap-guesses-the-skew](bug-first-swap-guesses-the-skew.md): A site's first swap misses a tier that comes very early.
 - [bug-flood-locks-out-api-callers](bug-flood-locks-out-api-callers.md): A flood from many addresses locks callers out of the API.
 - [bug-flushed-rules-let-a-query-out](bug-flushed-rules-let-a-query-out.md): A query could leave while the firewall was reloaded.
 - [bug-forgotten-source-takes-late-cut](bug-forgotten-source-takes-late-cut.md): A late cut took effect once 64 other sources had come and gone.
 - [bug-founders-old-disk-splits-cluster](bug-founders-old-disk-splits-cluster.md): A founder's old disk made a second cluster.
+- [bug-founding-file-is-refused-by-the-last-release](bug-founding-file-is-refused-by-the-last-release.md): The last release refused a new key folder.
 - [bug-full-site-calls-new-joins-too-old](bug-full-site-calls-new-joins-too-old.md): A full site called new joins `TOO_OLD`.
 - [bug-full-site-keeps-reading](bug-full-site-keeps-reading.md): At a full site, a link reading could not be withdrawn.
 - [bug-gone-stops-a-serving-controller](bug-gone-stops-a-serving-controller.md): `gone` put out controllers that were serving.
@@ -247,6 +249,7 @@ The bugs, by name:
 - [bug-invented-addresses-at-a-bridge](bug-invented-addresses-at-a-bridge.md): Invented addresses at a site that steers video.
 - [bug-jitter-never-raises](bug-jitter-never-raises.md): Readings that wobbled kept a recovered site low, and later rises put off earlier ones.
 - [bug-join-after-a-pause-ignores-report](bug-join-after-a-pause-ignores-report.md): A join after a minute's pause ignored its own report.
+- [bug-join-commits-an-invalid-network](bug-join-commits-an-invalid-network.md): A join commits a network that no operator could apply.
 - [bug-k1-fallback-lost](bug-k1-fallback-lost.md): A fallback that viewers have heard can be lost.
 - [bug-k14-sparse-reports-lose-room](bug-k14-sparse-reports-lose-room.md): A join took the room of a viewer whose reports were sparse.
 - [bug-k2-two-old-disks-lose-a-budget](bug-k2-two-old-disks-lose-a-budget.md): Two old disks lost decisions silently.
@@ -267,6 +270,7 @@ The bugs, by name:
 - [bug-large-backup-cannot-be-restored](bug-large-backup-cannot-be-restored.md): A large backup could not be restored.
 - [bug-large-lane-unmeasured-after-takeover](bug-large-lane-unmeasured-after-takeover.md): A large lane's viewers go unmeasured after a takeover.
 - [bug-late-reporter-never-lowered](bug-late-reporter-never-lowered.md): A viewer whose reports were 1.2 s late stopped being measured.
+- [bug-late-site-removes-a-watched-channel](bug-late-site-removes-a-watched-channel.md): A late site's hand-back removes a confirmed, watched channel.
 - [bug-late-web-report-raises](bug-late-web-report-raises.md): An undated web report raised a viewer, however late it came.
 - [bug-later-restore-revokes-kept-token](bug-later-restore-revokes-kept-token.md): A token that one restore kept was revoked by the next.
 - [bug-leaver-rejoins-a-full-site](bug-leaver-rejoins-a-full-site.md): A viewer that had just left could join a full site again.
@@ -277,6 +281,7 @@ The bugs, by name:
 - [bug-lone-owner-cannot-fall-back](bug-lone-owner-cannot-fall-back.md): An owner that has lost its standby cannot fall back after its forwarder's restart.
 - [bug-lone-restored-controller-never-serves](bug-lone-restored-controller-never-serves.md): A controller restored without all others waited for them.
 - [bug-lone-restored-founder-ignores-peers](bug-lone-restored-founder-ignores-peers.md): A controller that was restored alone trusted an old disk, whatever its `--peer`.
+- [bug-long-bursts-look-drained](bug-long-bursts-look-drained.md): A group with long bursts was learnt to have no gaps.
 - [bug-look-ups-strand-and-stall-viewers](bug-look-ups-strand-and-stall-viewers.md): A name server's fault stranded viewers, or stalled them.
 - [bug-lost-answer-sends-change-twice](bug-lost-answer-sends-change-twice.md): A command sent a change twice, and reported the second copy's refusal.
 - [bug-lost-disk-drops-stopped-monitors-reading](bug-lost-disk-drops-stopped-monitors-reading.md): An empty forwarder disk ended a stopped monitor's reading.
@@ -335,6 +340,7 @@ The bugs, by name:
 - [bug-priority-flood-empties-audit](bug-priority-flood-empties-audit.md): One token could push all other priority changes out of the audit trail.
 - [bug-proxy-keeps-aborted-waits](bug-proxy-keeps-aborted-waits.md): The proxy kept a wait open that its player had given up.
 - [bug-python-example-dies-offline](bug-python-example-dies-offline.md): The Python example died when its box had no address.
+- [bug-python-example-looks-up-too-late](bug-python-example-looks-up-too-late.md): The Python example looked a silent agent up only every 20 s.
 - [bug-python-example-stalls-without-name-server](bug-python-example-stalls-without-name-server.md): The Python example stood still while the name server was silent.
 - [bug-raised-share-misses-standing-reading](bug-raised-share-misses-standing-reading.md): A raised share missed a standing reading after a restart.
 - [bug-reading-keeps-old-tv-share](bug-reading-keeps-old-tv-share.md): A standing link reading kept the old `tv_share`.
@@ -342,6 +348,7 @@ The bugs, by name:
 - [bug-recover-parks-viewers](bug-recover-parks-viewers.md): A recovery parked the viewers of a newer channel.
 - [bug-recovery-forgets-its-generation](bug-recovery-forgets-its-generation.md): A recovery's generation was lost if every controller died.
 - [bug-redirect-makes-an-old-report-fresh](bug-redirect-makes-an-old-report-fresh.md): A redirect made an old undated report fresh.
+- [bug-redirected-reports-are-too-old](bug-redirected-reports-are-too-old.md): After a takeover, a web player with a fixed URL was never measured.
 - [bug-redundancy-alert-blames-healthy-controllers](bug-redundancy-alert-blames-healthy-controllers.md): The redundancy alert named the healthy controllers too.
 - [bug-refused-budget-takes-effect](bug-refused-budget-takes-effect.md): A refused declaration took effect after a change of leader.
 - [bug-refused-withdrawal-takes-effect](bug-refused-withdrawal-takes-effect.md): A refused withdrawal took effect.
@@ -357,7 +364,7 @@ The bugs, by name:
 - [bug-replace-at-same-address-hangs](bug-replace-at-same-address-hangs.md): `cluster replace` at the dead controller's own address never ended.
 - [bug-replaced-agent-calls-web-players-back](bug-replaced-agent-calls-web-players-back.md): A replaced agent called web players back.
 - [bug-replaced-owners-mend-is-judged](bug-replaced-owners-mend-is-judged.md): The checker reports a lowering that no viewer was given.
-- [bug-request-that-fits-expires-an-audience](bug-request-that-fits-expires-an-audience.md): A request that fits still ends an absent audience's sessions.
+- [bug-request-that-fits-expires-an-audience](bug-request-that-fits-expires-an-audience.md): A request that fitted ended an absent audience's sessions.
 - [bug-restart-ends-a-slow-viewers-claim](bug-restart-ends-a-slow-viewers-claim.md): A restart of the agent ends the claim of a viewer that reports seldom.
 - [bug-restless-site-refuses-for-an-unmet-claim](bug-restless-site-refuses-for-an-unmet-claim.md): A restless site refused joins for a claim that it never met.
 - [bug-restore-after-key-rotation-parks-viewers](bug-restore-after-key-rotation-parks-viewers.md): A restore refused the catalog after a rotation of ticket keys.
@@ -387,7 +394,7 @@ The bugs, by name:
 - [bug-seal-doubles-a-commit](bug-seal-doubles-a-commit.md): A commit took an extra sync wherever a log file ended.
 - [bug-second-restore-parks-viewers](bug-second-restore-parks-viewers.md): An agent that started after a restore could not hand the channels back.
 - [bug-second-restore-undoes-revocation](bug-second-restore-undoes-revocation.md): A backup of an unreported site undid later overrides there.
-- [bug-second-rise-skips-the-late-wave](bug-second-rise-skips-the-late-wave.md): A second rise reaches lower priorities without their extra wait (open).
+- [bug-second-rise-skips-the-late-wave](bug-second-rise-skips-the-late-wave.md): A second rise reached lower priorities without their extra wait.
 - [bug-second-upgrade-revives-reading](bug-second-upgrade-revives-reading.md): An upgrade after a roll-back brought back a withdrawn reading.
 - [bug-seldom-old-ticket-demotes-a-viewer](bug-seldom-old-ticket-demotes-a-viewer.md): A second player that seldom shows an old ticket demotes the viewer.
 - [bug-shaka-that-catches-up-is-lowered](bug-shaka-that-catches-up-is-lowered.md): A healthy player that caught up with the live edge was lowered.
@@ -406,7 +413,7 @@ The bugs, by name:
 - [bug-slow-round-trip-raises-nobody](bug-slow-round-trip-raises-nobody.md): Behind a round trip of 1.2 s nobody was ever raised.
 - [bug-slow-uploads-hang-the-agent](bug-slow-uploads-hang-the-agent.md): Unfinished uploads hung the agent.
 - [bug-snmp-cut-waits-for-a-walk](bug-snmp-cut-waits-for-a-walk.md): A cut that SNMP had shown waited for a walk of every name.
-- [bug-snmp-cut-waits-where-rows-are-sparse](bug-snmp-cut-waits-where-rows-are-sparse.md): A cut that SNMP shows takes 12 s where the rows have gaps.
+- [bug-snmp-cut-waits-where-rows-are-sparse](bug-snmp-cut-waits-where-rows-are-sparse.md): A cut that SNMP shows takes 9 s where the rows have gaps.
 - [bug-snmp-move-among-sparse-rows-is-a-cut](bug-snmp-move-among-sparse-rows-is-a-cut.md): An uplink that moved among sparse SNMP rows counted as cut.
 - [bug-snmp-name-with-nul-or-accent](bug-snmp-name-with-nul-or-accent.md): An `ifName` with a NUL or an accent was said not to exist.
 - [bug-snmp-sixteen-members-too-big](bug-snmp-sixteen-members-too-big.md): Sixteen interfaces did not fit one answer.
@@ -426,7 +433,7 @@ The bugs, by name:
 - [bug-superseded-cut-falls-back](bug-superseded-cut-falls-back.md): A site fell back for a cut that was answered `superseded`.
 - [bug-surfing-reversals](bug-surfing-reversals.md): Surfing in a deep shortage reversed viewers too often.
 - [bug-swinging-link-keeps-viewers-low](bug-swinging-link-keeps-viewers-low.md): A link that swung well above the load kept viewers low for ever.
-- [bug-switched-off-audience-keeps-its-room](bug-switched-off-audience-keeps-its-room.md): An audience that was switched off kept its room, and the next join was refused.
+- [bug-switched-off-audience-keeps-its-room](bug-switched-off-audience-keeps-its-room.md): An audience that was switched off keeps its room, and the next join is refused.
 - [bug-takeover-calls-old-address](bug-takeover-calls-old-address.md): A new owner called a viewer at its old address.
 - [bug-takeover-crowns-the-old-ticket](bug-takeover-crowns-the-old-ticket.md): A takeover or a lull made a viewer's old ticket win for good.
 - [bug-takeover-undoes-renewal](bug-takeover-undoes-renewal.md): A takeover undid a ticket's renewal.
@@ -458,8 +465,10 @@ The bugs, by name:
 - [bug-unsettled-join-is-never-called-off](bug-unsettled-join-is-never-called-off.md): The example viewers left an unsettled join behind.
 - [bug-unspent-claim-blocks-all](bug-unspent-claim-blocks-all.md): A claim in the last 1% was never met, yet blocked all lower priorities.
 - [bug-upgrade-counted-as-recovery](bug-upgrade-counted-as-recovery.md): An upgrade of the uplink counted as a recovery.
+- [bug-upgrade-reorders-link-readings](bug-upgrade-reorders-link-readings.md): After an upgrade, an older link reading replaced a newer one.
 - [bug-viewer-above-its-link-blocks-a-join](bug-viewer-above-its-link-blocks-a-join.md): A basic viewer above its link got a critical join refused.
 - [bug-viewer-bounces-off-a-lone-owner](bug-viewer-bounces-off-a-lone-owner.md): A viewer went to and fro between a stand-in and an owner that heard nobody.
+- [bug-viewer-ignores-the-redirect-back](bug-viewer-ignores-the-redirect-back.md): A viewer that followed its agent's name away from the owner never came back.
 - [bug-viewer-message-stops-agent](bug-viewer-message-stops-agent.md): An exception over a viewer's message stopped the agent.
 - [bug-viewers-cannot-reach-their-agent](bug-viewers-cannot-reach-their-agent.md): Viewers that could not reach their agent expired, or heard of no move.
 - [bug-web-players-use-up-the-descriptors](bug-web-players-use-up-the-descriptors.md): Two lanes of web players took all the files.
