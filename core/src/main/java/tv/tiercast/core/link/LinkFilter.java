@@ -184,6 +184,11 @@ public final class LinkFilter extends LossWindow {
         set(RAISED_FOR_LOSS_LEVEL, forLink && toKbps > fromKbps ? get(LOSS_LEVEL) : 0);
     }
 
+    /** Call after {@link #moved} if a trial that this filter never saw gave the viewer its tier, which may not fit. */
+    public void foundOnTrial() {
+        set(GROWN_LOSS_LEVEL, 1);
+    }
+
     private void dropped(int fromKbps, boolean forLoss, long nowMs) {
         if (cell(RAISED_MS) > cell(DROPPED_MS)) {
             set(STRIKES, isTrying(nowMs) ? Math.min(MAX_STRIKES, get(STRIKES) + 1) : 0);
@@ -278,7 +283,8 @@ public final class LinkFilter extends LossWindow {
     int state(int[] ladderKbps, int presentKbps, int count, long nowMs) {
         set(TIER_KBPS, presentKbps);
         set(LINE_LOAD_KBPS, 0);
-        if (count > 0 && measuredMs(count - 1) > cell(RAISED_MS) + SETTLE_MS && !overflowsSinceRaise(count)) {
+        boolean settled = count > 0 && isEnough(count) && measuredMs(count - 1) > cell(RAISED_MS) + SETTLE_MS;
+        if (settled && !overflowsSinceRaise(count)) {
             set(GROWN_LOSS_LEVEL, 0); // the tier fits, so a later loss has another cause
         }
         int state = count == 0 ? LinkState.NONE : freshState(ladderKbps, count, nowMs);
@@ -323,9 +329,7 @@ public final class LinkFilter extends LossWindow {
 
     /** Whether its last move up made its stream lose more. Neighbours on like lines share that, but it is not upstream. */
     private boolean overflowsSinceRaise(int count) {
-        return get(GROWN_LOSS_LEVEL) > 0
-                && anyHas(count, OVERFLOW)
-                && LinkState.levelOf(leastLossPpm(count)) >= get(GROWN_LOSS_LEVEL);
+        return get(GROWN_LOSS_LEVEL) > 0 && anyHas(count, OVERFLOW) && mostLossLevel(count) >= get(GROWN_LOSS_LEVEL);
     }
 
     /** The state for a join or channel change. The viewer is placed anyway, so the best guess beats caution. */

@@ -159,6 +159,35 @@ class UpstreamLossTest {
     }
 
     @Test
+    void aLosslessSecondDoesNotRestartTrials() {
+        add(4, atMs -> atMs < 10_000 || atMs / 1000 % 10 == 9 ? 0 : 25_000);
+        runUntil(9_975);
+        viewers.forEach(viewer -> viewer.filter.moved(800, TIER_KBPS, Reason.TRIAL, nowMs));
+
+        runUntil(15_000);
+
+        while (nowMs < 60_000) {
+            runUntil(nowMs + 500);
+            assertThat(viewers).as("at %d ms", nowMs).noneMatch(UpstreamLossTest::isOfferedMore);
+        }
+    }
+
+    @Test
+    void unevenSharedLossThatARaiseLeftAsItWasEndsNoTrials() {
+        add(4, atMs -> 10_000 << (atMs / 1000 % 3));
+        runUntil(9_975);
+        viewers.forEach(viewer -> viewer.filter.moved(800, TIER_KBPS, Reason.TRIAL, nowMs));
+
+        runUntil(20_000);
+
+        assertThat(viewers).allMatch(UpstreamLossTest::isOfferedMore);
+    }
+
+    private static boolean isOfferedMore(Viewer viewer) {
+        return LinkState.ceilingKbps(viewer.state) == 6000;
+    }
+
+    @Test
     void aSlightLossInDoubtHoldsNobodyBack() {
         assertThat(stateAfterAllLostAlike(false, 200)).isEqualTo(LinkState.of(6000, 0));
     }

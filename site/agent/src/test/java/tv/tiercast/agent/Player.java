@@ -35,6 +35,7 @@ final class Player implements SessionHost {
     Assignment assignment = Assignment.getDefaultInstance();
     Answer settled;
     int bandwidthKbps = 50_000;
+    int receivedKbps = -1;
 
     /** By the assignment's number. */
     final Map<Long, Integer> firstToldFromPort = new HashMap<>();
@@ -193,7 +194,7 @@ final class Player implements SessionHost {
 
     private void report() {
         if (reporting) {
-            session.measured(nowUs(), bandwidthKbps, -1, lossPpm, 0);
+            session.measured(nowUs(), bandwidthKbps, receivedKbps, lossPpm, 0);
             int length = session.writeReport(buffer);
             if (length > 0 && reportDelayMs > 0) {
                 byte[] late = Arrays.copyOf(buffer, length);
