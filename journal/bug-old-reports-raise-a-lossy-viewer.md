@@ -6,13 +6,13 @@
 
 **Cause.** Old witnesses put the verdict off, and `LossWindow.ownEventsPpm` is 0 meanwhile. The state then offers a raise as if there were no loss. `mayOverflow` guards only paced viewers against that.
 
-**Fix.** If every fresh report shows 1,000 loss events per million or more, and the loss awaits witnesses, a state that would raise becomes `THIN`, which keeps the tier and the claim.
+**Open. The fix that failed** (9461e64e, undone in dc427f6f). If every fresh report showed 1,000 loss events per million or more, and the loss awaited witnesses, a state that would raise became `THIN`, which keeps the tier and the claim. The tester's script passed.
+But a doubt need never end. Where fewer than three viewers ever have fresh reports together, they never rose: three that report every 10 s and share 0.1% stayed on the lowest tier for good.
+We had written that down as a cost, and misjudged it. It is worse than a raise that is taken back in 20 s. With the fix for uneven loss it also [stranded viewers](bug-own-loss-under-the-peak-strands-viewers.md) that report every 2 s.
+Nor was it whole: loss under 0.1% still counted as none.
 
-**Still open.** Slighter loss in doubt is read as none, so old reports can still affect a raise there. Holding those too would strand small sites of seldom reporters for 20 ppm, which is [the bug](bug-shared-loss-strands-paced-viewers.md) that the measuring mended.
-A whole fix needs a state that says "plan with this loss, but do not lower".
+**What is left to try.** A state that says "plan with this loss, but do not lower". It changes the planner and what agents send, and there was no time to have that tested.
 
-**Cost.** Where fewer than three viewers ever have fresh reports together, a shared loss of 0.1% keeps them from rising.
-
-**Test.** `UpstreamLossTest.oldReportsOfNeighboursRaiseNoViewerWhoseLossMatters`. The tester's script passes.
-
-`UpstreamLossTest.oldReportsOfNeighboursGainAViewerWithSlightLossNothing` is expected to fail. A viewer that loses 0.05% is planned as if it lost nothing, only because of neighbours' reports that are 15 s old. It shows the planner's input, and no move: the ceiling is the same either way.
+**Tests.** `UpstreamLossTest.oldReportsOfNeighboursRaiseNoViewerWhoseLossMatters` and `oldReportsOfNeighboursGainAViewerWithSlightLossNothing` are expected to fail.
+The second shows the planner's input for a viewer that loses 0.05%, and no move: the ceiling is the same either way.
+A new fix must also pass `thoseWhoSeldomReportALossAreOfferedTheirGoal`.

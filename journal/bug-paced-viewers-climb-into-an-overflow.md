@@ -11,7 +11,7 @@
 **What lost, on reading.** Blaming the viewer and lowering it. A feed's loss that began with a raise would then move viewers.
 
 **Cost.** Such viewers stay on the first tier that overflows, 4,000 on a line of 3,900, as they did before. A feed's loss of 2% that starts within about 3 s of a raise ends trials while it lasts.
-The note is not saved, so a restart of the agent allows one more step. A viewer that is given its goal at once can still stay in a shared overflow of up to 25%.
+A quiet second or a restart of the agent lost the note, which [a second fix](bug-paced-viewers-still-climb.md) mended. A viewer that is given its goal at once can still stay in a shared overflow of up to 25%.
 
 **Test.** `UpstreamLossTest.sharedLossEndsTrialsOnlyIfItCameWithARaise`. The tester's script passes, with all viewers stopping on 4,000.
 `pacedViewersLeaveATierThatOverflowsAllTheirLines` shows that they stay there, and is expected to fail.

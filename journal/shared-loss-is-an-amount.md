@@ -49,3 +49,6 @@ The tests are `UpstreamLossTest` and `SharedLineTest.lossThatAllShareKeepsNoPace
 
 The model tester `loss-fixes3` found three new bugs: [a climb into an overflow](bug-paced-viewers-climb-into-an-overflow.md), [a raise on old reports](bug-old-reports-raise-a-lossy-viewer.md), which disproves the claim above that old reports only put a verdict off, and [uneven loss](bug-uneven-shared-loss-lowers-seldom-reporters.md).
 We kept the design, since the old bugs were worse. They took only 20 lost packets in a million on a feed, and kept every paced viewer low after any cut. The new ones need a whole audience on equal lines, or viewers that report seldom.
+
+All three were given a fix, and the model tester `loss-fixes4` tried those. The fixes for old reports and uneven loss brought worse bugs and were undone, so those two bugs are open. The climb needed [a second fix](bug-paced-viewers-still-climb.md).
+Both failed fixes leaned on the state of doubt, one by lengthening it and one by forbidding raises in it. Doubt is safe only while it is short or harmless.
