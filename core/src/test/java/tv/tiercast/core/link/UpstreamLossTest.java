@@ -380,6 +380,23 @@ class UpstreamLossTest {
     }
 
     @Test
+    @KnownBug("a request ends the doubt, so a viewer that was once lowered for loss is blamed for its uplink's")
+    void askingForItsOwnChannelBlamesNobodyForLossInDoubt() {
+        add(1, atMs -> atMs < 400_000 ? 0 : 10_000);
+        Viewer viewer = viewers.get(0);
+        viewer.paced = false;
+        viewer.filter.moved(6000, TIER_KBPS, Reason.LOSS, 0);
+        runUntil(399_500);
+        while (nowMs < 410_000) {
+            survey.doubtUplink(nowMs);
+            runUntil(nowMs + 500);
+        }
+
+        assertThat(LinkState.lossLevel(survey.forRepeatedChannel(viewer.filter, LADDER, TIER_KBPS, nowMs)))
+                .isEqualTo(LinkState.lossLevel(viewer.state));
+    }
+
+    @Test
     void aPacedViewerKeepsItsClaimThroughACutThatLosesPackets() {
         add(1, atMs -> atMs >= 10_000 && atMs < 15_000 ? 500_000 : 0);
         runUntil(9_500);
