@@ -36,6 +36,7 @@ public final class Keyring {
     private final LongSupplier wallMs;
     private List<SiteKey> keys = List.of();
     private @Nullable ByteString note;
+    private SiteKeys present = SiteKeys.getDefaultInstance();
     private ByteString keyBytes = ByteString.EMPTY;
     private List<Long> revokedTokens = List.of();
     private SiteKeys kept = SiteKeys.getDefaultInstance();
@@ -94,7 +95,7 @@ public final class Keyring {
     public void onKeys(SiteKeys sent, boolean fromLeader, long linkOpenedMs, long nowMs) {
         boolean mayGoBack = !(sent.hasSealed() && kept.hasSealed()) && fromLeader && linkOpenedMs > confirmedMs;
         if (sent.getVersion() >= version || mayGoBack) {
-            set(sent);
+            set(sent, List.of());
             confirmedMs = nowMs;
             if (fromLeader) {
                 awaited.onKeys(nowMs);
@@ -104,8 +105,8 @@ public final class Keyring {
     }
 
     /**
-     * Takes the facts about members from another agent's note. An owner has its keys from the controllers, and takes the
-     * note's only if it has none.
+     * Takes the facts about members from another agent's note. An owner has its keys from the controllers. Unless it has
+     * none, it takes from the note only the secrets that they have lost.
      */
     public void onNote(ByteString found, boolean owned) {
         if (found.isEmpty()) {
@@ -113,9 +114,7 @@ public final class Keyring {
         }
         try {
             SiteKeys noted = DiscardUnknownFieldsParser.wrap(SiteKeys.parser()).parseFrom(found);
-            if (keys.isEmpty() || !owned) {
-                set(noted);
-            }
+            set(keys.isEmpty() || !owned ? noted : present, usableIn(noted));
             members.read(found, overridesOf(noted));
             retired.read(found);
             retired.onReplaced(usableIn(noted), keys);
@@ -188,17 +187,20 @@ public final class Keyring {
         return find(credential.keyId()) == null || (credential.expiresS() > 0 && nowS() >= credential.expiresS());
     }
 
-    private void set(SiteKeys sent) {
+    private void set(SiteKeys sent, List<SiteKey> found) {
         // A restored cluster sends fewer, and may not have heard ours yet.
         revokedTokens = RevokedTokens.merged(revokedTokens, sent.getRevokedTokensList());
         SiteKeys next = sent.toBuilder()
                 .clearRevokedTokens()
                 .addAllRevokedTokens(revokedTokens)
                 .clearKeys()
-                .addAllKeys(sent.getKeysList().stream().map(this::withSecret).toList())
+                .addAllKeys(sent.getKeysList().stream()
+                        .map(key -> withSecret(key, found))
+                        .toList())
                 .build();
         ByteString bytes = next.toByteString();
         if (!bytes.equals(keyBytes)) {
+            present = next;
             keyBytes = bytes;
             note = null;
             kept = next.toBuilder().clearKeys().clearRevokedTokens().build();
@@ -224,8 +226,12 @@ public final class Keyring {
     }
 
     /** A restored cluster can only name the keys that were made after its backup. */
-    private TicketKey withSecret(TicketKey sent) {
-        SiteKey held = sent.getSecret().isEmpty() ? find(sent.getId()) : null;
+    private TicketKey withSecret(TicketKey sent, List<SiteKey> found) {
+        if (!sent.getSecret().isEmpty()) {
+            return sent;
+        }
+        SiteKey held = find(sent.getId());
+        held = held == null ? SiteKey.find(found, sent.getId()) : held;
         return held == null ? sent : held.toMessage();
     }
 

@@ -75,6 +75,30 @@ class KeyringTest {
     }
 
     @Test
+    void anOwnerThatReadsTheNoteLateFindsALostKeyThereUnlessItHasBeenRetired() {
+        List<TicketKey> masters = List.of(MasterKeys.generate(2, () -> 7), MasterKeys.generate(3, () -> 8));
+        owner.onKeys(MasterKeys.forSite(masters, 1, 0), true, 0, 0);
+        SiteKeys.Builder named = MasterKeys.forSite(List.of(MasterKeys.generate(9, () -> 9)), 2, 0).toBuilder()
+                .addKeys(TicketKey.newBuilder().setId(3));
+
+        Keyring rebooted = new Keyring(0, () -> 1);
+        rebooted.onKeys(named.build(), true, 0, 0);
+        rebooted.onNote(owner.note(), true);
+        Keyring next = new Keyring(0, () -> 1);
+        next.onNote(rebooted.note(), false);
+
+        List<ByteString> claims = masters.stream()
+                .map(master -> SiteKey.derive(master, 0).issue(1, Priority.STANDARD, 0))
+                .map(Ticket::claimBytes)
+                .toList();
+        for (Keyring later : List.of(rebooted, next)) {
+            assertThat(later.version()).isEqualTo(2);
+            assertThat(later.credential(1, claims.get(0))).isNull();
+            assertThat(later.credential(1, claims.get(1))).isNotNull().isEqualTo(owner.credential(1, claims.get(1)));
+        }
+    }
+
+    @Test
     void sealedSettingsAreNotGivenUpForThoseOfALeaderThatHasLostThem() {
         SiteKeys.Builder keys = SiteKeys.newBuilder().setSealed(SealedSiteSettings.getDefaultInstance());
         owner.onKeys(keys.setVersion(5).build(), true, 0, 10);
