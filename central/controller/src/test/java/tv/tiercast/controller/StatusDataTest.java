@@ -266,6 +266,23 @@ class StatusDataTest {
                 .containsExactly(agent.ledger.kbps(agent.ledger.slotOf(1)), 0);
     }
 
+    @Test
+    void aRaiseThatADeadForwarderCannotMakeIsNotShownAsMade() throws Exception {
+        TestAgent agent = cluster.audience(0, 1);
+        agent.setCeiling(1, 400);
+        cluster.await("the lowering", () -> agent.ledger.loadKbps() == 400);
+        cluster.run(1000);
+        agent.installs = false;
+        agent.aboutLink = Digest.newBuilder().setForwarderDown(true).build();
+        cluster.run(1000);
+        agent.setCeiling(1, 2500);
+        cluster.run(5000);
+
+        assertThat(cluster.<Long>read(0, 0, site -> site.ledger().loadKbps())).isGreaterThan(400);
+        assertThat(cluster.<Long>read(0, 0, site -> site.appliedLedger().loadKbps()))
+                .isEqualTo(400);
+    }
+
     private LoadSample newestSample() {
         List<LoadSample> series = cluster.read(0, 0, SiteView::series);
         return series.get(series.size() - 1);

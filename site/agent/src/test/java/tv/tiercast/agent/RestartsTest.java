@@ -25,6 +25,23 @@ class RestartsTest {
     private final Player viewer = rig.watching(1, 5);
 
     @Test
+    void aViewerThatTheNewAgentHasNotHeardIsListedAsUntoldOfItsMove() {
+        rig.watching(2, 5).reporting = false;
+        viewer.reporting = false;
+        rig.run(1_000);
+        rig.agent.restart();
+        rig.run(3_000);
+        rig.controllers.commit(rig.controllers.moveOf(1, 800));
+        rig.run(2_000);
+        assertThat(rig.controllers.lastDigest.getUntoldList()).containsExactly(1L);
+
+        viewer.reporting = true;
+        rig.run(4_000);
+        assertThat(viewer.assignment.getKbps()).isEqualTo(800);
+        assertThat(rig.controllers.lastDigest.getUntoldList()).isEmpty();
+    }
+
+    @Test
     void everyDigestHasTheRateThatTheForwarderSendsAcrossItsRestart() {
         AgentRig site = new AgentRig();
         long kbps = site.watching(1, 5).assignment.getKbps();

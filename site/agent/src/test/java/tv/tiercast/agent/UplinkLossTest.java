@@ -2,6 +2,7 @@ package tv.tiercast.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.simulator.SimNetwork;
@@ -38,6 +39,17 @@ class UplinkLossTest {
         expectNoLossFor(700);
         viewer.lossPpm = 0;
         expectNoLossFor(5_000);
+    }
+
+    @Test
+    void aNeighbourWhoseRequestWaitsStillSharesTheLoss() {
+        Player asker = rig.watching(2, 5);
+        List.of(viewer, asker, rig.watching(3, 5)).forEach(one -> one.lossPpm = 10_000);
+        expectNoLossFor(6_000);
+
+        rig.controllers.withholding = true;
+        asker.ask(6);
+        expectNoLossFor(4_000);
     }
 
     private void expectNoLossFor(long ms) {

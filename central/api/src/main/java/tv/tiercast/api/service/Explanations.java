@@ -62,11 +62,11 @@ final class Explanations {
     /** Whether the assignment with this number has reached the site, and the viewer. */
     static String delivery(ViewerTrace trace, long number, boolean knownApplied) {
         if (trace.getUntold()) {
-            return " It has not been told, as far as its agent knows: it confirms no repeat of this assignment, so it"
+            return " It has not been told, as far as its agent knows: it has not confirmed this assignment, so it"
                     + " may be tuned to a group that it no longer gets.";
         }
         return knownApplied
-                        || trace.getSite().getConnected()
+                        || (trace.getSite().getConnected() && !trace.getSite().getForwarderDown())
                         || number <= trace.getSite().getInstalledVersion()
                 ? ""
                 : " The site is not known to have applied this assignment, so it may still hold an earlier one.";

@@ -312,9 +312,8 @@ public final class ReplicatedSite implements SiteView {
 
     private void keepIfItMayPend(SiteRecord record) {
         long installed = session.contact.installedVersion();
-        if (record.getChangesCount() > 0
-                && installed > 0
-                && (record.hasBudget() || installed < log.budgetVersion() || !isConnected())) {
+        boolean isHeldUp = installed < log.budgetVersion() || !isConnected() || session.contact.forwarderDown();
+        if (record.getChangesCount() > 0 && installed > 0 && (record.hasBudget() || isHeldUp)) {
             unapplied.onInstalled(installed);
             unapplied.keep(ledger(), host.nowMs());
         }

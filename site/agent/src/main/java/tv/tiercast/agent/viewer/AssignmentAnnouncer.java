@@ -37,7 +37,7 @@ final class AssignmentAnnouncer {
 
     private static final long CONGESTED_PAUSE_MS = 400;
 
-    private static final int MOST_LISTED = 256;
+    static final int MOST_UNTOLD = 256;
 
     /** When to look at a viewer next. It lapses when the viewer is owed something newer. */
     private record Reminder(long dueMs, long order, Session session) implements Comparable<Reminder> {
@@ -162,7 +162,7 @@ final class AssignmentAnnouncer {
             if (session.reminderOrder == reminder.order
                     && session.tellings > TELLINGS_IN_AN_ANSWER
                     && isOwed(session)
-                    && digest.getUntoldCount() < MOST_LISTED) {
+                    && digest.getUntoldCount() < MOST_UNTOLD) {
                 digest.addUntold(session.viewer);
             }
         }

@@ -1,5 +1,7 @@
 package tv.tiercast.agent.viewer;
 
+import static tv.tiercast.agent.viewer.AssignmentAnnouncer.MOST_UNTOLD;
+
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.core.ledger.Ledger;
@@ -135,6 +137,15 @@ public final class Audience {
 
     public void listUntold(Digest.Builder digest) {
         announcer.listUntold(digest);
+        for (int slot = 0; slot < sessions.table.size() && digest.getUntoldCount() < MOST_UNTOLD; slot++) {
+            SessionRow row = sessions.table.row(slot);
+            // A new agent has no address for a viewer that has not spoken to it, and so never tries to tell it.
+            if (row.isMember()
+                    && reception.hasNewsFor(row)
+                    && sessions.all().get(slot).endpoint() == null) {
+                digest.addUntold(row.viewer());
+            }
+        }
     }
 
     public LocalRefusals localRefusals() {

@@ -53,9 +53,7 @@ final class Surveyor {
         lines.clear();
         for (int slot = 0; slot < sessions.size(); slot++) {
             SessionRow row = sessions.row(slot);
-            if (!row.requestUnderWay()) {
-                survey.count(row.filter(), row.channel(), row.kbps());
-            }
+            survey.count(row.filter(), row.channel(), row.kbps());
         }
         for (int slot = 0; slot < sessions.size(); slot++) {
             survey(sessions, slot, blind, digest);

@@ -285,7 +285,7 @@ public final class ViewerMessageHandler {
     }
 
     /** Whether the viewer has been moved since this agent first read the site's table, and does not know it. */
-    boolean hasNewsFor(@Nullable Session session) {
+    boolean hasNewsFor(@Nullable SessionRow session) {
         return session != null && session.number() > Math.max(firstVersion, session.heldNumber());
     }
 

@@ -1,0 +1,13 @@
+# After an agent's restart, `why` hid that a viewer had not been told
+
+**Found by** the model tester `record4` (`why-hides-a-viewer-that-cannot-be-told.py`). Release 0.4.0 has it too.
+
+**How it showed.** A viewer was silent across the restart of its only agent, and a cut then moved it. It stayed on a closed group, and `why` gave the new tier with no caveat.
+
+**Cause.** The agent listed as untold only those whom it had told several times in vain. It has no address for a viewer that has not spoken to it, so it never tried.
+
+**Fix.** It also lists members without an address that have been moved since it first read the table.
+
+**What lost, on reading.** A set of such viewers, filled when a move is owed. Every member is owed its place when the table is first read, and a standby would fill the set and never empty it. The rows already hold both numbers, so no new state is needed.
+
+**Test.** `RestartsTest.aViewerThatTheNewAgentHasNotHeardIsListedAsUntoldOfItsMove`. **Cost.** One more pass over the packed rows for each digest, which was not timed.
