@@ -160,6 +160,8 @@ Each bug has a note that says who found it, its cause, its fix and its test. The
 
 The bugs, by name:
 
+- [bug-a-request-ends-the-doubt-about-loss](bug-a-request-ends-the-doubt-about-loss.md): A request blames a viewer for loss that is in doubt.
+- [bug-a-request-unshares-a-loss](bug-a-request-unshares-a-loss.md): A neighbour's slow request made a shared loss count as the others' own.
 - [bug-add-takes-anothers-port](bug-add-takes-anothers-port.md): `cluster add` took a port of another controller.
 - [bug-address-text-ignored](bug-address-text-ignored.md): A changed `address_text` was ignored with 200.
 - [bug-agent-restart-clears-alarms](bug-agent-restart-clears-alarms.md): An agent's restart cleared `agent_takeover`, and turned `no_standby` into advice.
@@ -224,6 +226,7 @@ The bugs, by name:
 - [bug-expired-ticket-401-after-site-reboot](bug-expired-ticket-401-after-site-reboot.md): An agent without its table told web players that their sessions were gone.
 - [bug-export-to-full-disk-succeeds](bug-export-to-full-disk-succeeds.md): Commands exited with 0 when their output could not be written.
 - [bug-failed-sync-read-as-saved](bug-failed-sync-read-as-saved.md): Bytes whose sync had failed were read back as saved.
+- [bug-failed-trials-never-back-off](bug-failed-trials-never-back-off.md): A seldom reporter's failed trials never back off.
 - [bug-fallback-reuses-a-lost-number](bug-fallback-reuses-a-lost-number.md): A fallback reused the number of a lost one.
 - [bug-fenced-standbys-ledger-adopted](bug-fenced-standbys-ledger-adopted.md): After a restore, an older ledger could be adopted for good.
 - [bug-first-move-after-a-restart-is-abrupt](bug-first-move-after-a-restart-is-abrupt.md): The first move after a forwarder's restart does not wait for a key frame.
@@ -300,6 +303,7 @@ The bugs, by name:
 - [bug-monitors-name-read-as-no-link](bug-monitors-name-read-as-no-link.md): A monitor's name without a reading counted as a link of 0.
 - [bug-move-to-another-forwarder-never-settles](bug-move-to-another-forwarder-never-settles.md): Agents with two forwarders took a site from each other for ever.
 - [bug-moved-site-forgets-hold-downs](bug-moved-site-forgets-hold-downs.md): Moving a large site lost its hold-downs.
+- [bug-moved-site-loses-its-keys](bug-moved-site-loses-its-keys.md): A site that moves to another forwarder loses the keys that only it had.
 - [bug-name-of-two-agents-strands-viewers](bug-name-of-two-agents-strands-viewers.md): A look-up took viewers away from a healthy owner.
 - [bug-nat-hides-the-new-owner](bug-nat-hides-the-new-owner.md): A viewer behind a NAT does not hear a new owner.
 - [bug-new-agent-prolongs-a-claim](bug-new-agent-prolongs-a-claim.md): A change of agent prolongs a silent viewer's claim.
@@ -324,8 +328,11 @@ The bugs, by name:
 - [bug-open-quote-drops-table-rows](bug-open-quote-drops-table-rows.md): An open quotation mark dropped the rest of a table.
 - [bug-overload-refuses-critical-for-basic](bug-overload-refuses-critical-for-basic.md): Under overload, critical joins were refused while basic viewers were served.
 - [bug-override-asked-for-ever](bug-override-asked-for-ever.md): An override on a removed channel was asked for every 2 s.
+- [bug-own-loss-under-the-peak-strands-viewers](bug-own-loss-under-the-peak-strands-viewers.md): Own loss just above a shared one strands viewers on the lowest tier.
+- [bug-own-overflow-under-the-peak-is-never-lowered](bug-own-overflow-under-the-peak-is-never-lowered.md): An overflow that a quarter of the viewers have is never lowered.
 - [bug-owner-cut-from-viewers-drops-them](bug-owner-cut-from-viewers-drops-them.md): An owner that its viewers could not reach dropped them all.
 - [bug-paced-viewers-climb-into-an-overflow](bug-paced-viewers-climb-into-an-overflow.md): Paced viewers are tried ever higher into an overflow.
+- [bug-paced-viewers-still-climb](bug-paced-viewers-still-climb.md): Paced viewers still climb after a quiet second or a restart.
 - [bug-parked-beside-a-recovered-link](bug-parked-beside-a-recovered-link.md): Viewers were parked though one whose link had recovered could share their group.
 - [bug-parked-for-a-weak-link](bug-parked-for-a-weak-link.md): One viewer's weak link parked others.
 - [bug-parked-to-resume-an-equal](bug-parked-to-resume-an-equal.md): A viewer was parked to resume its equal on another channel.
@@ -344,6 +351,7 @@ The bugs, by name:
 - [bug-python-example-stalls-without-name-server](bug-python-example-stalls-without-name-server.md): The Python example stood still while the name server was silent.
 - [bug-raised-share-misses-standing-reading](bug-raised-share-misses-standing-reading.md): A raised share missed a standing reading after a restart.
 - [bug-reading-keeps-old-tv-share](bug-reading-keeps-old-tv-share.md): A standing link reading kept the old `tv_share`.
+- [bug-reboot-loses-a-later-key](bug-reboot-loses-a-later-key.md): After a restore, a reboot with the agent first lost the later ticket key.
 - [bug-recover-forks-ledger](bug-recover-forks-ledger.md): A recovery forked a site's ledger.
 - [bug-recover-parks-viewers](bug-recover-parks-viewers.md): A recovery parked the viewers of a newer channel.
 - [bug-recovery-forgets-its-generation](bug-recovery-forgets-its-generation.md): A recovery's generation was lost if every controller died.
@@ -376,6 +384,7 @@ The bugs, by name:
 - [bug-restore-shrinks-uplink-parks-viewers](bug-restore-shrinks-uplink-parks-viewers.md): A restore put a site's old uplink back.
 - [bug-restore-undoes-applied-uplink](bug-restore-undoes-applied-uplink.md): A network that was applied after a restore was undone, or undid too much.
 - [bug-restore-undoes-change-made-during-upgrade](bug-restore-undoes-change-made-during-upgrade.md): A restore undid an uplink that a controller of 0.4.0 had changed.
+- [bug-restore-without-an-unknown-controller](bug-restore-without-an-unknown-controller.md): `restore --without` takes a number that the backup lacks.
 - [bug-restored-cluster-forgets-revoked-certificate](bug-restored-cluster-forgets-revoked-certificate.md): A restored cluster forgot a revoked certificate at its next restart.
 - [bug-restored-cluster-says-not-watching](bug-restored-cluster-says-not-watching.md): A restored cluster called a watching viewer `not_watching`.
 - [bug-restored-cluster-takes-unheard-site-for-empty](bug-restored-cluster-takes-unheard-site-for-empty.md): A restored cluster took a site that had not reported for an empty one.
@@ -388,6 +397,7 @@ The bugs, by name:
 - [bug-revoked-token-at-cut-off-controller](bug-revoked-token-at-cut-off-controller.md): A revoked token still reads at a controller that has not heard of it.
 - [bug-revoked-token-finishes-held-call](bug-revoked-token-finishes-held-call.md): A revoked token finished a call that it had held open.
 - [bug-revoked-viewer-still-joins](bug-revoked-viewer-still-joins.md): Overrides were confirmed before the site had them.
+- [bug-rollback-is-not-what-was-shown](bug-rollback-is-not-what-was-shown.md): A rollback gives something other than its preview.
 - [bug-run-passes-though-nobody-is-raised](bug-run-passes-though-nobody-is-raised.md): The checker passed a run in which half of the viewers were never raised.
 - [bug-safe-to-restart-on-old-news](bug-safe-to-restart-on-old-news.md): The API called a restart safe on news that was 3 s old.
 - [bug-saved-rules-darken-newer-ports](bug-saved-rules-darken-newer-ports.md): Loading a saved ruleset darkened every port that was added since.
@@ -396,6 +406,7 @@ The bugs, by name:
 - [bug-second-restore-undoes-revocation](bug-second-restore-undoes-revocation.md): A backup of an unreported site undid later overrides there.
 - [bug-second-rise-skips-the-late-wave](bug-second-rise-skips-the-late-wave.md): A second rise reached lower priorities without their extra wait.
 - [bug-second-upgrade-revives-reading](bug-second-upgrade-revives-reading.md): An upgrade after a roll-back brought back a withdrawn reading.
+- [bug-second-upgrade-undoes-an-apply](bug-second-upgrade-undoes-an-apply.md): A second upgrade takes a stale `catalog` file for lost history (open).
 - [bug-seldom-old-ticket-demotes-a-viewer](bug-seldom-old-ticket-demotes-a-viewer.md): A second player that seldom shows an old ticket demotes the viewer.
 - [bug-shaka-that-catches-up-is-lowered](bug-shaka-that-catches-up-is-lowered.md): A healthy player that caught up with the live edge was lowered.
 - [bug-shared-loss-blamed-on-viewers](bug-shared-loss-blamed-on-viewers.md): Loss that every viewer shared was blamed on each one's line.
@@ -403,6 +414,7 @@ The bugs, by name:
 - [bug-shared-loss-lowers-seldom-reporters](bug-shared-loss-lowers-seldom-reporters.md): Shared loss lowered viewers that seldom report.
 - [bug-shared-loss-strands-paced-viewers](bug-shared-loss-strands-paced-viewers.md): Slight shared loss kept paced viewers low.
 - [bug-shared-loss-walks-a-surfer-down](bug-shared-loss-walks-a-surfer-down.md): Shared loss walked a surfing viewer down to its lowest tier.
+- [bug-simulated-operator-undoes-its-own-change](bug-simulated-operator-undoes-its-own-change.md): The restore mix says that the catalog is lost, after its own operator has replaced it.
 - [bug-site-put-back-second-is-not-awaited](bug-site-put-back-second-is-not-awaited.md): A site that a second change put back after a restore was not awaited.
 - [bug-sites-forget-old-revocations](bug-sites-forget-old-revocations.md): A restore revives a token that was revoked over 500 revocations ago.
 - [bug-sleeper-never-finds-moved-agent](bug-sleeper-never-finds-moved-agent.md): A viewer that slept while its only agent moved never found it.
@@ -455,6 +467,7 @@ The bugs, by name:
 - [bug-unconfirmed-handoff-stops-the-picture](bug-unconfirmed-handoff-stops-the-picture.md): A forwarder that stopped before confirming a handoff stopped the picture.
 - [bug-undated-web-reports-are-dropped-silently](bug-undated-web-reports-are-dropped-silently.md): Undated web reports 4 s apart never counted.
 - [bug-undo-after-a-restore-does-not-undo](bug-undo-after-a-restore-does-not-undo.md): After a restore, the printed undo does not undo.
+- [bug-undone-apply-still-rules](bug-undone-apply-still-rules.md): An undone apply still overrules the sites (partly open).
 - [bug-uneven-shared-loss-lowers-seldom-reporters](bug-uneven-shared-loss-lowers-seldom-reporters.md): Shared loss that varies lowers viewers that seldom report.
 - [bug-unheard-site-has-no-stand-in](bug-unheard-site-has-no-stand-in.md): Nobody stood in at a site that heard but was not heard.
 - [bug-unhosted-site-looks-ok](bug-unhosted-site-looks-ok.md): A site that its forwarder no longer hosts showed as `ok`.
@@ -475,6 +488,8 @@ The bugs, by name:
 - [bug-what-players-still-suffer](bug-what-players-still-suffer.md): Faults of players and their clocks that stay.
 - [bug-why-blames-a-line-without-evidence](bug-why-blames-a-line-without-evidence.md): `why` blamed a viewer's line where the site could not know.
 - [bug-why-calls-web-viewer-untold](bug-why-calls-web-viewer-untold.md): `why` called a web player untold, though every answer told it.
+- [bug-why-hides-a-viewer-that-cannot-be-told](bug-why-hides-a-viewer-that-cannot-be-told.md): After an agent's restart, `why` hid that a viewer had not been told.
+- [bug-why-shows-a-move-that-was-never-made](bug-why-shows-a-move-that-was-never-made.md): While the forwarder was down, `why` showed moves that were never made.
 - [bug-withdrawal-across-releases-answers-wrongly](bug-withdrawal-across-releases-answers-wrongly.md): A withdrawal of 0.4.0 was confirmed and ignored.
 - [bug-withdrawal-finds-nothing-yet-ends-cut](bug-withdrawal-finds-nothing-yet-ends-cut.md): A withdrawal said that it had found nothing, and then ended a cut.
 - [bug-withdrawn-change-old-address](bug-withdrawn-change-old-address.md): A withdrawn change of channel gave a whole group its old address back.
