@@ -100,12 +100,20 @@ public final class ConfigCalls {
         String detail = change.getComment().isEmpty() ? String.join("; ", changes) : change.getComment();
         Settings after = audit.change(who, action, detail, settings -> {
             requireVersion(before.getConfig().getVersion(), settings);
-            return SettingsEdits.trimmed(
-                    change.hasRollBackTo()
-                            ? SettingsEdits.rolledBack(settings, change.getRollBackTo(), next)
-                            : SettingsEdits.withConfig(settings, next));
+            return SettingsEdits.trimmed(edited(change, settings, next));
         });
         return describe(after.getConfig(), after);
+    }
+
+    /** What sites hand back may add to the target of an undo without making a new version, so it is read again. */
+    private static Settings edited(ConfigChange change, Settings settings, NetworkConfig next) {
+        if (!change.hasRollBackTo()) {
+            return SettingsEdits.withConfig(settings, next);
+        }
+        if (!rollbackTarget(settings, change.getRollBackTo()).equals(next)) {
+            throw ApiException.conflict("a site has just reported; nothing was changed. Look at the difference again");
+        }
+        return SettingsEdits.rolledBack(settings, change.getRollBackTo(), next);
     }
 
     private static NetworkConfig rollbackTarget(Settings settings, long version) {

@@ -108,9 +108,7 @@ final class HandBack {
                 .clearSites()
                 .addAllSites(sites.values())
                 .build();
-        boolean runsAnother = !config.equals(present) || catalog.config().getVersion() > present.getVersion();
-        // The version must also cover what a rollback gives, or one could differ from its preview.
-        boolean changed = runsAnother || (unruled != null && unruled.hasNewContents());
+        boolean changed = !config.equals(present) || catalog.config().getVersion() > present.getVersion();
         // The generation's first configuration stays for a rollback, and so does an operator's.
         Settings kept = changed
                         && (present.getVersion() == before.getGeneration()
@@ -127,11 +125,7 @@ final class HandBack {
         if (changed) {
             next.setConfig(config.toBuilder().setVersion(present.getVersion() + 1));
             next.setDatedVersion(next.getConfig().getVersion());
-            note(
-                    next,
-                    "config apply",
-                    runsAnother ? describeConfig() : describeUndo(),
-                    next.getConfig().getVersion());
+            note(next, "config apply", describeConfig(), next.getConfig().getVersion());
             if (undone) {
                 UnruledNetworks.running(next);
             }
@@ -228,11 +222,6 @@ final class HandBack {
                         + Joiner.on(" and ").join(takenCatalogs)
                         + ", which an agent had kept"
                         + (ofSites.isEmpty() ? "" : ", and " + ofSites);
-    }
-
-    private String describeUndo() {
-        return "no change, but sites have handed back more of what a rollback to "
-                + before.getUnruled().getVersions(0) + " gives";
     }
 
     private void noteLeftOut(Settings.Builder next, String what) {

@@ -8,7 +8,6 @@ import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.operator.UnruledNetwork;
 import tv.tiercast.controller.operator.UnruledNetworks;
-import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.site.SiteSettings;
 
@@ -56,12 +55,6 @@ final class UnruledHandBack {
     /** Returns the sites that have lost their names. */
     Set<Integer> makeNamesDistinct() {
         return SiteNames.makeDistinct(sites, origins);
-    }
-
-    boolean hasNewContents() {
-        NetworkConfig former = before.getConfig();
-        return !former.equals(
-                result().getConfig().toBuilder().setVersion(former.getVersion()).build());
     }
 
     UnruledNetwork result() {
