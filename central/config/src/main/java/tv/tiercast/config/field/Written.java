@@ -18,7 +18,7 @@ public final class Written {
 
     /** Quotation marks, strokes or their look-alikes, with nothing beside them but dashes and spaces. */
     private static final Pattern DITTO = Pattern.compile(
-            "[\\p{Pd}\\h]*+[\"'`/\\p{Pi}\\p{Pf}\\u00B4\\u201A\\u201E\\u2032\\u2033\\u3003][\\p{P}\\p{Sk}\\h]*+");
+            "[\\p{Pd}\\h]*+[\"'`/|,\\uFF02\\p{Pi}\\p{Pf}\\u00B4\\u201A\\u201E\\u2032\\u2033\\u3003][\\p{P}\\p{Sk}|\\h]*+");
 
     private Written() {}
 

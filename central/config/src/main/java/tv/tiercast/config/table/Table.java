@@ -27,7 +27,7 @@ public final class Table {
     private static final int MAX_TITLE_ROWS = 20;
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
     private static final CharMatcher BLANKS = CharMatcher.anyOf(" \u00A0");
-    private static final Pattern NUMBER = Pattern.compile("\\d[\\d.,-]*");
+    private static final Pattern NUMBER = Pattern.compile("\\d[\\d.,\\h-]*");
 
     private record Header(char separator, long line, List<String> columns, List<String> missing) {}
 
@@ -104,7 +104,8 @@ public final class Table {
                     ? lines.stream().anyMatch(line -> line.contains(separator))
                             && (column == 0 || !(first + last).isEmpty())
                     : !first.isEmpty() && record.getFieldCount() < columns().size();
-            if ((standAlone && swallows) || lines.stream().skip(1).anyMatch(this::looksLikeARow)) {
+            boolean holdsARow = lines.stream().skip(1).anyMatch(this::looksLikeARow);
+            if ((standAlone && swallows) || holdsARow || (lines.size() > 1 && isSeveralRows(record))) {
                 throw BadInputException.at(
                         file,
                         record.getStartingLineNumber(),
@@ -113,6 +114,12 @@ public final class Table {
                                 + "; remove it, or write it as \"\"\"\", or put a note of several lines on one");
             }
         }
+    }
+
+    /** As it would be without its quotation marks, which may stand between a row's numbers. */
+    private boolean isSeveralRows(CsvRecord record) {
+        String unquoted = String.join(String.valueOf(header.separator()), record.getFields());
+        return unquoted.lines().filter(this::looksLikeARow).count() > 1;
     }
 
     /**

@@ -212,7 +212,8 @@ class NetworkFileTest extends NetworkFolder {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"- \" -", "\u2013\"\u2013", "\u2019\u2019", "-//-", "\u00BB", "\u3003"})
+    @ValueSource(
+            strings = {"- \" -", "\u2013\"\u2013", "\u2019\u2019", "-//-", "\u00BB", "\u3003", ",,", "\uFF02", "-||-"})
     void noDittoMarkOfAnyFormIsAName(String mark, @TempDir Path folder) throws IOException {
         String cell = '"' + mark.replace("\"", "\"\"") + '"';
         Path file = Files.writeString(folder.resolve("network.yaml"), "sites: sites.csv\ncatalog: tiers.csv\n");

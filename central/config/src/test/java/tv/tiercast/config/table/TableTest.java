@@ -145,8 +145,30 @@ class TableTest {
         assertThat(lines).containsExactly(2L);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "site,address,mbps\n0,'Main St,100\n1,rack 19',2000\n",
+                "site;mbps;note\n0;100;'Main St\n1;1 000;rack 19'\n"
+            })
+    void strayMarksSwallowNoRowWhereverItsNumbersStand(String text) throws IOException {
+        Table table = sitesIn(text);
+        assertThatThrownBy(() -> table.forEach(row -> {})).hasMessageContaining(":2: a quotation mark in column");
+    }
+
+    @Test
+    void anAddressBeforeTheNumbersMayEndWithAHouseNumbersLine() throws IOException {
+        List<Long> lines = new ArrayList<>();
+        sitesIn("site,address,mbps\n0,'Hotel\n12, High Street',1000\n").forEach(row -> lines.add(row.line()));
+        assertThat(lines).containsExactly(2L);
+    }
+
     private Table withNotes(String rows) throws IOException {
-        Path file = write("site,mbps,vendor,contact\n" + rows.replace('\'', '"'));
+        return sitesIn("site,mbps,vendor,contact\n" + rows);
+    }
+
+    private Table sitesIn(String text) throws IOException {
+        Path file = write(text.replace('\'', '"'));
         return Table.open(file, new Headings(List.of("site", "mbps"), List.of()), warnings::add);
     }
 
