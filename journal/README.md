@@ -220,6 +220,7 @@ The bugs, by name:
 - [bug-ditto-marks-as-names](bug-ditto-marks-as-names.md): A ditto mark became a channel, or left a site out of its region.
 - [bug-dual-stack-standby-loses-viewer](bug-dual-stack-standby-loses-viewer.md): A standby wrote to an IPv4 viewer from its IPv6 socket.
 - [bug-earlier-mend-disarms-number-skip](bug-earlier-mend-disarms-number-skip.md): An earlier mend kept an owner from skipping a lost fallback's numbers.
+- [bug-early-report-hides-an-outage](bug-early-report-hides-an-outage.md): One report early in an outage let the audience expire.
 - [bug-error-prints-terminal-escapes](bug-error-prints-terminal-escapes.md): Errors printed a file's terminal escapes.
 - [bug-errors-swallowed-on-threads](bug-errors-swallowed-on-threads.md): A node that ran out of memory went on without a word.
 - [bug-expired-certificate-clears-its-alarm](bug-expired-certificate-clears-its-alarm.md): The `certificate` alarm went away when the certificate expired.
@@ -378,6 +379,7 @@ The bugs, by name:
 - [bug-restore-after-key-rotation-parks-viewers](bug-restore-after-key-rotation-parks-viewers.md): A restore refused the catalog after a rotation of ticket keys.
 - [bug-restore-drops-repeated-revocation](bug-restore-drops-repeated-revocation.md): A revocation after a restore was dropped when the site returned.
 - [bug-restore-loses-confirmed-withdrawal](bug-restore-loses-confirmed-withdrawal.md): A restored cluster dropped a withdrawal that it had confirmed.
+- [bug-restore-reorders-two-tokens-readings](bug-restore-reorders-two-tokens-readings.md): A restore brings back an older reading if two tokens have pushed for one source.
 - [bug-restore-revives-withdrawn-budget](bug-restore-revives-withdrawn-budget.md): A restore brought back a cut that had been withdrawn.
 - [bug-restore-revives-withdrawn-reading](bug-restore-revives-withdrawn-reading.md): A reading that was withdrawn after a restore came back.
 - [bug-restore-revokes-tokens-late](bug-restore-revokes-tokens-late.md): After a quick restore, a revoked token worked for up to 30 s.
@@ -442,6 +444,7 @@ The bugs, by name:
 - [bug-starved-controllers](bug-starved-controllers.md): Starved controllers are slow, and agents made that worse.
 - [bug-step-to-an-unplayable-tier](bug-step-to-an-unplayable-tier.md): A viewer with sparse reports stayed below a tier that it cannot play.
 - [bug-stranded-viewer-expires](bug-stranded-viewer-expires.md): Stranded viewers expired once the new owner had restarted.
+- [bug-stray-marks-between-a-rows-numbers](bug-stray-marks-between-a-rows-numbers.md): Stray quotation marks between a row's numbers still swallowed it.
 - [bug-superseded-cut-falls-back](bug-superseded-cut-falls-back.md): A site fell back for a cut that was answered `superseded`.
 - [bug-surfing-reversals](bug-surfing-reversals.md): Surfing in a deep shortage reversed viewers too often.
 - [bug-swinging-link-keeps-viewers-low](bug-swinging-link-keeps-viewers-low.md): A link that swung well above the load kept viewers low for ever.

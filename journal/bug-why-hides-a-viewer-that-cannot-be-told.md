@@ -11,3 +11,9 @@
 **What lost, on reading.** A set of such viewers, filled when a move is owed. Every member is owed its place when the table is first read, and a standby would fill the set and never empty it. The rows already hold both numbers, so no new state is needed.
 
 **Test.** `RestartsTest.aViewerThatTheNewAgentHasNotHeardIsListedAsUntoldOfItsMove`. **Cost.** One more pass over the packed rows for each digest, which was not timed.
+
+**What the fix broke.** The model tester `agent-fixes4` showed that a standby which took over called a web player untold that the old owner had told. A standby reads the table long before it owns the site, and has no address for a web player.
+The list now starts at the version at which the agent gained the site (`WebPlayersTest.aStandbyThatTakesOverDoesNotCallAPlayerUntoldThatTheOwnerTold`). A first test, with a UDP viewer, passed without that fix, since a brief gives the standby such a viewer's address.
+
+**Still open.** A viewer that was moved before the restart loses its warning, since the new agent does not know what it has confirmed (`RestartsTest.soIsOneThatWasMovedBeforeTheRestart`, which is expected to fail). And after a takeover, a UDP viewer that was told and then fell silent is called untold, as it was before.
+Both need the confirmed numbers to outlive the agent, which we did not build.

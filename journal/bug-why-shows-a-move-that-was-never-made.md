@@ -11,3 +11,5 @@
 **Limit.** The counts can still include a move that was committed in the moment between the forwarder's death and the agent's report of it. The site is shown as `forwarder_down` meanwhile.
 
 **Test.** `StatusDataTest.aRaiseThatADeadForwarderCannotMakeIsNotShownAsMade`. **Cost.** Up to four copies of such a site's ledger at each replica.
+
+**Still open.** The copies are only in memory. The model tester `agent-fixes4` restarted the only controller while the forwarder was down, and the counts then included the pending raise. `why` did add its caveat. That case has no test.

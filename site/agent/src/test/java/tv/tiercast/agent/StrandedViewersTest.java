@@ -72,6 +72,19 @@ class StrandedViewersTest {
         assertThat(rig.holdings).hasSize(5);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {13_000, 14_000, 15_000, 16_000, 17_000, 18_000, 19_000, 20_000})
+    void norDoesOneThatGetsThroughBeforeTheOutageIsNoticed(long afterMs) {
+        fourMore().forEach(other -> other.reporting = false);
+        viewer.reporting = false;
+        rig.run(afterMs);
+        viewer.reporting = true;
+        rig.run(1_100);
+        viewer.reporting = false;
+        rig.run(400_000);
+        assertThat(rig.holdings).hasSize(5);
+    }
+
     @Test
     void viewersThatAreSwitchedOffOneByOneAllExpire() {
         for (Player other : fourMore()) {

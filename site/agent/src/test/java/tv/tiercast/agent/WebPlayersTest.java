@@ -482,6 +482,20 @@ class WebPlayersTest {
     }
 
     @Test
+    void aStandbyThatTakesOverDoesNotCallAPlayerUntoldThatTheOwnerTold() {
+        String next = site.startAgent(WebSettings.PLAIN).toString();
+        awaitReply("/v1/assignment", reply -> reply.status == 307);
+        origin = "http://" + next;
+        ticket = site.ticket(2);
+        settled("/v1/tune", TUNE);
+        site.stopNewestAgent();
+
+        site.await(cluster -> !cluster.ledger.owner().getViewerAddress().equals(next)
+                && cluster.lastDigest.getSurveyedVersion() == cluster.ledger.version());
+        site.script(cluster -> assertThat(cluster.lastDigest.getUntoldList()).isEmpty());
+    }
+
+    @Test
     void aResponseTellsItsViewer() {
         settled("/v1/tune", TUNE);
         for (int i = 0; i < 6; i++) {

@@ -85,6 +85,10 @@ final class WebSite implements AutoCloseable {
         return newestAgent;
     }
 
+    void stopNewestAgent() {
+        platforms.remove(platforms.size() - 1).close();
+    }
+
     void stopForwarder() {
         forwarding.close();
     }

@@ -332,6 +332,25 @@ class MulticastPlaneTest {
     }
 
     @Test
+    @KnownBug("a group that was left never forgets its stalls, and new groups are taken to pause like it")
+    void theStallsOfAGroupThatWasLeftDelayNoOther() {
+        play(0, place(1, 7, 4_500, REQUESTED));
+        for (int stall = 0; stall < 2; stall++) {
+            device.mutedFromMs = rig.world.nowMs();
+            device.mutedUntilMs = device.mutedFromMs + 900;
+            rig.world.runFor(ofSeconds(2));
+        }
+        commit(5_000, place(1, 7, 0, BUDGET));
+        rig.world.runFor(ofSeconds(30));
+        commit(5_000, place(1, 6, 4_500, REQUESTED));
+        rig.world.runFor(ofMillis(1_500));
+        commit(5_000, place(1, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofMillis(300));
+
+        assertThat(device.gets("p1")).containsExactly(2_500);
+    }
+
+    @Test
     void twoStallsAreForgottenOnceTheStreamHasRunEvenly() {
         play(0, place(1, 7, 4_500, REQUESTED));
         for (int stall = 0; stall < 2; stall++) {

@@ -9,6 +9,7 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.SourceQuota;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.testing.KnownBug;
 
 class AdoptedBudgetTest {
     private static final long BASE_KBPS = 1_000;
@@ -95,5 +96,31 @@ class AdoptedBudgetTest {
                 .setSequence(sequence)
                 .setKbps(3)
                 .setMadeWallMs(wallMs);
+    }
+
+    @Test
+    @KnownBug("a token's turns start again after another token's reading, so its earlier one can look newer")
+    void aBackupsReadingDoesNotReplaceALaterOneAfterAnotherTokenHasPushed() {
+        Declaration.Builder reading = Declaration.newBuilder()
+                .setSource(Budgets.readingOf("snmp"))
+                .setLinkReading(true)
+                .setSequence(1)
+                .setWho("a");
+        Declaration backedUp =
+                reading.clone().setBorrowed(3).setMadeWallMs(10).setKbps(500).build();
+        Budget sites = Budgets.take(Budgets.of(BASE_KBPS), backedUp);
+        sites = Budgets.take(
+                sites,
+                reading.clone()
+                        .setWho("b")
+                        .setBorrowed(1)
+                        .setMadeWallMs(20)
+                        .setKbps(400)
+                        .build());
+        sites = Budgets.take(
+                sites, reading.setBorrowed(1).setMadeWallMs(30).setKbps(50).build());
+
+        assertThat(Budgets.effectiveKbps(AdoptedBudget.of(sites, List.of(backedUp))))
+                .isEqualTo(50);
     }
 }

@@ -25,6 +25,8 @@ public final class Audience {
     private final LossWatch loss;
     private final AddressGuard addresses;
     private final Ladders ladders;
+    /** Earlier owners have told the moves up to this version. */
+    private long gainedAtVersion;
 
     public Audience(int id, Keyring keyring, ViewerLane lane, Standing site) {
         announcer = new AssignmentAnnouncer(site::wake, lane.repeats());
@@ -130,6 +132,7 @@ public final class Audience {
 
     /** Calls the viewers over from the owner before us, which was at this address. Call it after {@link #onNewClock}. */
     public void onGained(String lastAgent, long nowMs) {
+        gainedAtVersion = reception.installedVersion();
         priorities.onGained();
         silence.onGained(lastAgent);
         standbyAnnouncer.onGained(nowMs);
@@ -141,6 +144,7 @@ public final class Audience {
             SessionRow row = sessions.table.row(slot);
             // A new agent has no address for a viewer that has not spoken to it, and so never tries to tell it.
             if (row.isMember()
+                    && row.number() > gainedAtVersion
                     && reception.hasNewsFor(row)
                     && sessions.all().get(slot).endpoint() == null) {
                 digest.addUntold(row.viewer());

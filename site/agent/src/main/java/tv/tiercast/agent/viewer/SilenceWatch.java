@@ -18,6 +18,8 @@ public final class SilenceWatch {
     public static final int MANY = 5;
 
     private static final long COUNT_EVERY_MS = 5_000;
+    /** The last viewer may be heard just before a count would have shown an outage, and the others a report before it began. */
+    private static final long TOGETHER_MS = SILENT_AFTER_MS + 2 * COUNT_EVERY_MS;
     /** Expiries within this time of the first are counted together. */
     private static final long WAVE_MS = 30_000;
 
@@ -139,7 +141,7 @@ public final class SilenceWatch {
                 && sessions.all().stream()
                                 .filter(Session::isMember)
                                 .mapToLong(this::heardMs)
-                                .filter(heardMs -> newestMs - heardMs < SILENT_AFTER_MS || heardMs <= absentSinceMs)
+                                .filter(heardMs -> newestMs - heardMs < TOGETHER_MS || heardMs <= absentSinceMs)
                                 .count()
                         >= MANY;
     }

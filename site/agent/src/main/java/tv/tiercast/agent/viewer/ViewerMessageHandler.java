@@ -308,6 +308,10 @@ public final class ViewerMessageHandler {
         return had;
     }
 
+    long installedVersion() {
+        return installedVersion;
+    }
+
     void onInstalled(long version) {
         firstVersion = firstVersion == 0 ? version : firstVersion;
         installedVersion = version;

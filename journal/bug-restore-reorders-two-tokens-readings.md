@@ -1,0 +1,11 @@
+# A restore brings back an older reading if two tokens have pushed for one source
+
+**Found by** the model tester `first-fixes4`. It is open, and no fix was built.
+
+**How it shows.** Token A pushes readings without a `sequence`, and a backup is taken. B pushes once, and then A pushes 5 Mbit/s. After the restore the budget is the backup's 50, until the next push.
+
+**Cause.** One token's readings go by their turns, and two tokens' by time, so the order is not transitive. After B's reading, A's turns start again, and the backup's later turn beats the site's in `AdoptedBudget.of`.
+
+**A lead.** A reading without a sequence could always take the turn after the known one, whoever made that. It would then inherit a revoked token's high sequence, which is what the order by time is there to prevent, so the two rules need one design.
+
+**Test.** `AdoptedBudgetTest.aBackupsReadingDoesNotReplaceALaterOneAfterAnotherTokenHasPushed`, which is expected to fail.
