@@ -205,6 +205,7 @@ The bugs, by name:
 - [bug-configuration-number-used-twice](bug-configuration-number-used-twice.md): A number of the configuration was used twice.
 - [bug-console-misleads](bug-console-misleads.md): The console called a pending budget "In force", and an alarm's link listed every site.
 - [bug-copied-key-folder-is-taken-for-a-node](bug-copied-key-folder-is-taken-for-a-node.md): A copy of a node's keys was taken for a node.
+- [bug-counters-come-before-the-table](bug-counters-come-before-the-table.md): A restarted forwarder sent counters before its table.
 - [bug-crash-during-add-strands-shard](bug-crash-during-add-strands-shard.md): A follower's crash at the start of a move stranded its shard.
 - [bug-cut-off-controller-confirms-rollback](bug-cut-off-controller-confirms-rollback.md): Answers from an old copy of the settings.
 - [bug-cut-off-controller-says-in-force](bug-cut-off-controller-says-in-force.md): A cut-off controller confirmed a budget that had been lifted.

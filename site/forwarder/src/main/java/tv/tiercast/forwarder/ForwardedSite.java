@@ -213,9 +213,14 @@ final class ForwardedSite {
         if (wants.getRoster()) {
             colleagues.showRoster(link);
         }
-        if (delivered.isReleased() || delivered.ledger().version() == 0) {
+        if (isShown()) {
             outbox.add(link, event().setDelivery(delivered.describe(Readouts.whole(fanout, nowUs))));
         }
+    }
+
+    /** Watchers get neither a table that is held back, nor counters without it. */
+    private boolean isShown() {
+        return delivered.isReleased() || delivered.ledger().version() == 0;
     }
 
     void forget(Link closed, long nowUs) {
@@ -302,6 +307,9 @@ final class ForwardedSite {
         Counters total = whole.toBuilder().clearGroups().build();
         agents.forEach(agent ->
                 outbox.add(agent, toAgent().setCounters(total.toBuilder().setVitals(vitals))));
+        if (!isShown()) {
+            return;
+        }
         for (Watcher watcher : watchers) {
             outbox.add(watcher.link, event().setCounters(watcher.wants.getGroupCounters() ? whole : total));
         }

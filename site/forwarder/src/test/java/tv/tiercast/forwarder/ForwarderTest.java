@@ -44,6 +44,20 @@ class ForwarderTest {
     }
 
     @Test
+    void aWatcherGetsNoCountersBeforeTheTableThatARestartedForwarderHoldsBack() {
+        rig.restart();
+        rig.connect(Role.AGENT, "0-3").open(0);
+        ForwarderRig.Peer watcher = rig.connect(Role.MONITOR, "all");
+        watcher.call(0, ForwarderCall.newBuilder().setWatch(Watch.getDefaultInstance()));
+        rig.world.runFor(ofSeconds(5));
+
+        assertThat(watcher.events)
+                .filteredOn(event -> event.hasDelivery() || event.hasCounters())
+                .extracting(ForwarderEvent::hasDelivery)
+                .startsWith(true, false);
+    }
+
+    @Test
     void aHandoffEndsAtTheForwardersOwnDeadline() {
         agent.install(install(5, record(0, 2, 10_000, place(1, 7, 2_500, BUDGET))));
         assertThat(handoffOfViewerOne()).containsExactly(4_500);
