@@ -193,6 +193,7 @@ The bugs, by name:
 - [bug-checker-misdates-slow-records](bug-checker-misdates-slow-records.md): The checker misdated records behind a slow commit.
 - [bug-claim-in-the-margin-blocks](bug-claim-in-the-margin-blocks.md): A claim in the last 1% kept a lower priority waiting for good.
 - [bug-claimants-read-as-retired-keys](bug-claimants-read-as-retired-keys.md): A note's claimants were read as retired ticket keys.
+- [bug-cleared-override-is-in-force-too-early](bug-cleared-override-is-in-force-too-early.md): A cleared override is called `in_force` before the ledger follows.
 - [bug-cleared-override-stays](bug-cleared-override-stays.md): A cleared override stayed if the agent came up before the forwarder.
 - [bug-client-keeps-dead-address-of-name](bug-client-keeps-dead-address-of-name.md): Viewers kept reporting to the old address of their agent's name.
 - [bug-clock-decides-cut-after-restore](bug-clock-decides-cut-after-restore.md): After a restore, a clock decided whether a cut counted.
