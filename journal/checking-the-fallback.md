@@ -37,7 +37,7 @@ With the fallback on, 1 of the first 400 default seeds failed, and 24 of the fir
 | Numbering a viewer again counted as its next request, which gave up the room kept for its refused one | 24000335 | A change with the same request, channel and priority leaves the reservation |
 
 Still open: once a fallback is lost with every copy, a committed record can reuse its number for another group, and the viewer then ignores that
-assignment (seeds 5216, 5317 and 5420; 5 of seeds 5001 to 5600 fail with this symptom). An agent notices only a number above its own. That [has since been mended](bug-lost-fallback-number-reused.md).
+assignment (seeds 5216, 5317 and 5420; 5 of seeds 5001 to 5600 fail with this symptom). An agent notices only a number above its own. That [has since been mended](bugs/lost-fallback-number-reused.md).
 
 ## What it costs
 

@@ -13,7 +13,7 @@ So every placement lowers one of the two. The one that is lowered is not passed 
 **A cut parks the neighbours of a viewer whose link has fallen.** Old boxes play only 900 kbit/s, and a premium tablet has followed its link of 800 down to 600. All would fit if the tablet went back to 900.
 But the lowest tiers do not all fit, since the tablet's is 600, and no report shows room for the move, which the checker's `fresh` rule demands. It would also take a premium viewer's picture to save a standard one's.
 A viewer may be *left* above its link, since that parks nobody under an unchanged budget. It is never *moved* there.
-The control found [a real bug](bug-parked-beside-a-recovered-link.md).
+The control found [a real bug](bugs/parked-beside-a-recovered-link.md).
 
 **A lower priority joins an open group that a higher one needs closed** (K12). The requirements say that "a request may join an open group meanwhile, since that spends nothing". The test shows that the higher priority is raised on time all the same, and that the joiner falls with the group.
 

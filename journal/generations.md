@@ -35,14 +35,14 @@ These lost on reading, and were not built.
 | Give every agent the whole settings, encrypted | It is by far the simplest, and would bring back new tokens and master keys too. But any old backup and one site's certificate would then yield today's master keys, so rotating them would be worthless. |
 | Seal under a secret that never changes | No backup of 0.4.0 has one. Sealing under retired master keys as well needs nothing new in the backup. A retired key is believed only while the cluster is taking things back. |
 | Always adopt the site's ledger in a new generation | The survivor may be ahead of the site. Its own ledger is kept when it has the site's last record. |
-| Make a ledger's version leap at every adoption | The site would get a snapshot, which needs a mend. Stamps make a reused version harmless between nodes. It leaps only [where the site may have lost records too](bug-restored-site-numbers-from-one-again.md). |
-| Flag the declarations that were made for an unreported site | The flag would go into a backup, and be wrong at the next restore. `AdoptedBudget` compares the times at which declarations were made. That relied on the clock, and [the generation's number now serves as the flag](bug-clock-decides-cut-after-restore.md). |
+| Make a ledger's version leap at every adoption | The site would get a snapshot, which needs a mend. Stamps make a reused version harmless between nodes. It leaps only [where the site may have lost records too](bugs/restored-site-numbers-from-one-again.md). |
+| Flag the declarations that were made for an unreported site | The flag would go into a backup, and be wrong at the next restore. `AdoptedBudget` compares the times at which declarations were made. That relied on the clock, and [the generation's number now serves as the flag](bugs/clock-decides-cut-after-restore.md). |
 
 ## What went wrong on the way
 
 - Generations were first numbered in seconds. The wider simulation restored one backup twice within a second or two, and in 6 of 200 seeds the second cluster reused the number that the first had given to a handed-back catalog.
   They are now milliseconds. Ticket keys have only 32 bits, so they still go by seconds.
-- At first only the controller that took the `recover` call knew that a generation was due. It now [leaves a mark on every disk](bug-recovery-forgets-its-generation.md), and all refuse changes of the settings until the generation is committed.
+- At first only the controller that took the `recover` call knew that a generation was due. It now [leaves a mark on every disk](bugs/recovery-forgets-its-generation.md), and all refuse changes of the settings until the generation is committed.
 - An offer from an agent other than the owner first needed a higher epoch than ours. `DeclarationTest` showed that the same epoch must do.
 - After a second restore every ledger waited 5 s for a catalog, since its version was the first restore's new number for the very catalog that the cluster had. Seed 100002 found a cut that was late for it. An agent now says whether it keeps a catalog, and only the ledger of one that does not waits.
 - Two of the 200 seeds blamed the product for lost overrides. The simulated operator had skipped its change because one site had handed it back.

@@ -11,7 +11,7 @@ No version is used twice, and a later generation's are higher. So all that opera
 | Channel, device | The last version that named or removed it | Wins for those that it names or removes | All others are joined in. The dates travel with the catalog, into backups and onto forwarders. |
 | Policy | The last version that was applied | Wins | The later one stands. |
 | Site, uplink | `SiteOrigin.config_version` | Wins for every site that it names or removes | The later one stands. A site that is added is awaited unless it already has been in this generation. |
-| Override | The site's version, and the viewers that were edited while it was unheard | Goes on top | As [before](bug-second-restore-undoes-revocation.md) |
+| Override | The site's version, and the viewers that were edited while it was unheard | Goes on top | As [before](bugs/second-restore-undoes-revocation.md) |
 | Retired key, revoked token or certificate | Nothing; the sets only grow | Is added | The union stands. |
 | New token, new master key | No site has it | | It is lost. |
 
@@ -26,7 +26,7 @@ No version is used twice, and a later generation's are higher. So all that opera
 
 ## The unruled network
 
-An apply after a loss dates everything that it names, and the join threw away whatever lost to those dates. So the controllers could neither [take the ruling back](bug-undo-after-a-restore-does-not-undo.md), nor offer [what it had kept out](bug-lost-items-are-left-out-in-silence.md).
+An apply after a loss dates everything that it names, and the join threw away whatever lost to those dates. So the controllers could neither [take the ruling back](bugs/undo-after-a-restore-does-not-undo.md), nor offer [what it had kept out](bugs/lost-items-are-left-out-in-silence.md).
 `Settings.unruled` keeps the network as it would be with no apply since the loss. It is set aside at the first apply while a site is in doubt, and every hand-back is joined into it too. The cost is one more network in the settings.
 
 ## Options that lost
@@ -47,7 +47,7 @@ These lost on reading.
 - An apply no longer ends the trust in retired keys. It ends after a week, once all sites have reported. Before, it lasted for ever if nobody applied anything. To abuse it takes a retired master key and a valid agent's certificate.
 - A history keeps 32 gaps and 2,000 removals. A catalog is sealed twice, since 0.4.0 passes on only the seals without the history.
 - A catalog that has passed through 0.4.0 has no history. It is taken to allow for all earlier versions, and is ignored if its own version is known.
-- An earlier item stays out, with an audit entry, if it clashes with a later one. So does [a site's name](bug-join-commits-an-invalid-network.md).
+- An earlier item stays out, with an audit entry, if it clashes with a later one. So does [a site's name](bugs/join-commits-an-invalid-network.md).
 - The order rests on the clock. If a second restore runs under a clock that is behind the first, what only a retired key has sealed since the first is refused.
 
 ## Tests

@@ -49,4 +49,4 @@ A handoff outlasts its 2 s while the forwarder is paused or dead. The idea was t
   The same holds if the new group's join is lost or still waits for room. A long handoff costs only room that was already counted.
 
 What might work is an nftables rule that drops a port's old group once a set element with its own timeout has run out, armed only after the confirmation and the new group's first packet. The kernel accepts such a rule. It was not built or measured, and
-a crash before the arming would still leave both groups. [A later fix](bug-paused-forwarder-keeps-handoff.md) built it, with the arming first.
+a crash before the arming would still leave both groups. [A later fix](bugs/paused-forwarder-keeps-handoff.md) built it, with the arming first.

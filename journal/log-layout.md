@@ -17,7 +17,7 @@ logs nothing while a received snapshot is being written. It drops messages for t
 quicker, but would turn known damage into an old disk. Two old disks can lose entries silently; two empty ones only stop.
 
 **Torn or flipped?** A batch is written only after the one before is durable. So unreadable bytes followed by an intact batch are
-damage, and those followed by none are a torn write. [A seal](bug-bad-last-batch-passes-for-torn.md) follows the last batch. The checksum covers the batch's offset, so that a batch inside a record's bytes
+damage, and those followed by none are a torn write. [A seal](bugs/bad-last-batch-passes-for-torn.md) follows the last batch. The checksum covers the batch's offset, so that a batch inside a record's bytes
 cannot pass for one. The format's version is in the file name, because a version byte in a torn header could read as anything.
 
 ## Zero-filling

@@ -22,14 +22,14 @@ Seven finds had one cause. A reading was a bare number that lived in four places
 
 The `site-fixes` tester, a model, read this design and found eight faults in it within twenty minutes. Five were worse than 0.4.0.
 
-- [A lowered share committed records for ever](bug-lowered-share-commits-for-ever.md).
-- [A withdrawal of 0.4.0 was ignored](bug-withdrawal-across-releases-answers-wrongly.md).
-- [Timely readings were dropped as late](bug-timely-readings-dropped-as-late.md).
-- [An upgrade after a roll-back revived a reading](bug-second-upgrade-revives-reading.md).
-- [An old disk revived a replaced monitor](bug-old-disk-revives-replaced-monitor.md).
-- [A refused withdrawal took effect](bug-refused-withdrawal-takes-effect.md).
-- [A raised share missed a standing reading](bug-raised-share-misses-standing-reading.md).
-- [An empty disk ended a stopped monitor's reading](bug-lost-disk-drops-stopped-monitors-reading.md).
+- [A lowered share committed records for ever](bugs/lowered-share-commits-for-ever.md).
+- [A withdrawal of 0.4.0 was ignored](bugs/withdrawal-across-releases-answers-wrongly.md).
+- [Timely readings were dropped as late](bugs/timely-readings-dropped-as-late.md).
+- [An upgrade after a roll-back revived a reading](bugs/second-upgrade-revives-reading.md).
+- [An old disk revived a replaced monitor](bugs/old-disk-revives-replaced-monitor.md).
+- [A refused withdrawal took effect](bugs/refused-withdrawal-takes-effect.md).
+- [A raised share missed a standing reading](bugs/raised-share-misses-standing-reading.md).
+- [An empty disk ended a stopped monitor's reading](bugs/lost-disk-drops-stopped-monitors-reading.md).
 
 ## Cost
 

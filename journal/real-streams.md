@@ -42,6 +42,6 @@ A channel change matches by codec and order alone. Matching languages there woul
 ## What fails
 
 Open-GOP H.264 has no picture like the BLA. Between tiers of different sizes, or of encoders that count alike, all 72 splices were clean. Between tiers of one size from encoders that began apart, ffmpeg 5.1 lost up to 16 pictures and showed up to 4 wrongly.
-To mend that, every later slice header would have to be renumbered. I judged that a greater risk to the commonest codec than the fault. [A later fix](bug-open-gop-h264-splice.md) did it, and mended the programme information below.
+To mend that, every later slice header would have to be renumbered. I judged that a greater risk to the commonest codec than the fault. [A later fix](bugs/open-gop-h264-splice.md) did it, and mended the programme information below.
 
 The forwarder's tap still needs the indicator and whole packets in each datagram. Without them it cannot time a move to a key frame. Programme information of a tier with another service number is passed on, but names a program that the player does not have.

@@ -24,4 +24,4 @@ first bridge, so the agent also refuses such channels with `NO_ADDRESS`, and rai
 Leaving only the one tier out would be kinder. It needs a lineup for each kind of site, in the planner, the fallback, `whatif` and the checker, all for a mistake that one line
 mends. Making `require_addresses` the default would break released files.
 
-That lineup [was built later](bug-invented-addresses-at-a-bridge.md), and it also moves the viewers that hold an invented address when their forwarder first gets `--bridge`.
+That lineup [was built later](bugs/invented-addresses-at-a-bridge.md), and it also moves the viewers that hold an invented address when their forwarder first gets `--bridge`.

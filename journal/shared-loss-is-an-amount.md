@@ -2,8 +2,8 @@
 
 Four bugs that the model tester `record3` found had one cause. The survey asked *whether* most viewers lose packets, from 20 ppm up, and
 handed the filter a flag. The filter then had a branch of its own for flagged viewers, and guessed the size of a loss from the received rate.
-The bugs are [paced viewers stranded](bug-shared-loss-strands-paced-viewers.md), [a stream below its peak](bug-shared-loss-lowers-a-stream-below-its-peak.md),
-[a narrow line hidden](bug-slight-shared-loss-hides-a-narrow-line.md) and [seldom reporters lowered](bug-shared-loss-lowers-seldom-reporters.md).
+The bugs are [paced viewers stranded](bugs/shared-loss-strands-paced-viewers.md), [a stream below its peak](bugs/shared-loss-lowers-a-stream-below-its-peak.md),
+[a narrow line hidden](bugs/slight-shared-loss-hides-a-narrow-line.md) and [seldom reporters lowered](bugs/shared-loss-lowers-seldom-reporters.md).
 
 ## The design
 
@@ -47,8 +47,8 @@ The tests are `UpstreamLossTest` and `SharedLineTest.lossThatAllShareKeepsNoPace
 
 ## What it broke
 
-The model tester `loss-fixes3` found three new bugs: [a climb into an overflow](bug-paced-viewers-climb-into-an-overflow.md), [a raise on old reports](bug-old-reports-raise-a-lossy-viewer.md), which disproves the claim above that old reports only put a verdict off, and [uneven loss](bug-uneven-shared-loss-lowers-seldom-reporters.md).
+The model tester `loss-fixes3` found three new bugs: [a climb into an overflow](bugs/paced-viewers-climb-into-an-overflow.md), [a raise on old reports](bugs/old-reports-raise-a-lossy-viewer.md), which disproves the claim above that old reports only put a verdict off, and [uneven loss](bugs/uneven-shared-loss-lowers-seldom-reporters.md).
 We kept the design, since the old bugs were worse. They took only 20 lost packets in a million on a feed, and kept every paced viewer low after any cut. The new ones need a whole audience on equal lines, or viewers that report seldom.
 
-All three were given a fix, and the model tester `loss-fixes4` tried those. The fixes for old reports and uneven loss brought worse bugs and were undone, so those two bugs are open. The climb needed [a second fix](bug-paced-viewers-still-climb.md).
+All three were given a fix, and the model tester `loss-fixes4` tried those. The fixes for old reports and uneven loss brought worse bugs and were undone, so those two bugs are open. The climb needed [a second fix](bugs/paced-viewers-still-climb.md).
 Both failed fixes leaned on the state of doubt, one by lengthening it and one by forbidding raises in it. Doubt is safe only while it is short or harmless.

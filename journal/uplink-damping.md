@@ -15,7 +15,7 @@ The first rule defeated itself: a site held low is not moved by further dips, so
 passes when every dip has the same depth. With depths drawn from 30% to 45% of need it failed 3 of 3 seeds: it followed each
 shallower dip up and the next deep one down. The third passes both.
 
-The third rule is gone again, since it [broke the promise of a raise](bug-swinging-link-keeps-viewers-low.md).
+The third rule is gone again, since it [broke the promise of a raise](bugs/swinging-link-keeps-viewers-low.md).
 
 The price is plain: in `flapping.yaml` the site stays low throughout, 21 points of at-goal share below an optimum that follows
 every flap, and it takes 36 s to come back when the flapping ends.

@@ -20,7 +20,7 @@ The rule that came of it is that **an inherited fact may be used to reach a view
 | Answers to its requests | The ledger has the last admission | The same | `AGENT_CHANGED`. |
 | A stray number from a lost fallback | From its next message | The same | |
 
-The bugs have their own entries: [tickets](bug-takeover-undoes-renewal.md), [addresses](bug-takeover-calls-old-address.md), [the socket](bug-dual-stack-standby-loses-viewer.md),
-[stranded viewers](bug-stranded-viewer-expires.md), [sleepers](bug-sleeper-never-finds-moved-agent.md), [planned moves](bug-moved-site-forgets-hold-downs.md) and [the note](bug-cleared-override-stays.md).
+The bugs have their own entries: [tickets](bugs/takeover-undoes-renewal.md), [addresses](bugs/takeover-calls-old-address.md), [the socket](bugs/dual-stack-standby-loses-viewer.md),
+[stranded viewers](bugs/stranded-viewer-expires.md), [sleepers](bugs/sleeper-never-finds-moved-agent.md), [planned moves](bugs/moved-site-forgets-hold-downs.md) and [the note](bugs/cleared-override-stays.md).
 
 Every new field is one that 0.4.0 ignores, and whose absence means what 0.4.0 did.

@@ -91,7 +91,7 @@ public final class AgentCommand implements Runnable {
     private @Nullable Path tlsCertificate;
 
     // Lets a proxy on another machine end TLS. It is off since anyone on the way could read a ticket's secret. Turn it
-    // on only where nobody else can. See journal/bug-ticket-secret-in-the-clear.md.
+    // on only where nobody else can. See journal/bugs/ticket-secret-in-the-clear.md.
     @Option(
             names = "--plain-http",
             description =

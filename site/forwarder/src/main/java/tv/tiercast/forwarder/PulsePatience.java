@@ -2,7 +2,7 @@ package tv.tiercast.forwarder;
 
 /**
  * For how many checks one lane's pulses may stay away. A healthy process stands still for some tenths of a second on a
- * busy machine, and a takeover would only add to the load. The figures are in journal/bug-collector-pause-costs-the-site.md.
+ * busy machine, and a takeover would only add to the load. The figures are in journal/bugs/collector-pause-costs-the-site.md.
  */
 final class PulsePatience {
     enum Verdict {

@@ -11,6 +11,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailure.class)
 public @interface KnownBug {
-    /** What goes wrong. The README's known issues describe it too. */
+    /** What goes wrong. The manual's known issues describe it too. */
     String value();
 }

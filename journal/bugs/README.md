@@ -1,0 +1,346 @@
+# Bugs
+
+Each note says who found the bug, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) list those that are open.
+
+- [a-request-ends-the-doubt-about-loss](a-request-ends-the-doubt-about-loss.md): A request blames a viewer for loss that is in doubt.
+- [a-request-unshares-a-loss](a-request-unshares-a-loss.md): A neighbour's slow request made a shared loss count as the others' own.
+- [add-takes-anothers-port](add-takes-anothers-port.md): `cluster add` took a port of another controller.
+- [address-text-ignored](address-text-ignored.md): A changed `address_text` was ignored with 200.
+- [agent-restart-clears-alarms](agent-restart-clears-alarms.md): An agent's restart cleared `agent_takeover`, and turned `no_standby` into advice.
+- [aligned-row-is-swallowed](aligned-row-is-swallowed.md): Stray quotation marks swallow a row that alone has a space.
+- [arguments-garbled-without-locale](arguments-garbled-without-locale.md): Without a locale, a name with an accent was garbled.
+- [asking-again-lowers-the-asker](asking-again-lowers-the-asker.md): A viewer that asked for the channel that it had was lowered.
+- [audit-forgets-budgets-of-removed-site](audit-forgets-budgets-of-removed-site.md): Removing a site took its budgets out of the audit trail.
+- [backup-lacks-confirmed-budgets](backup-lacks-confirmed-budgets.md): A backup without a quorum lacked confirmed budgets.
+- [bad-last-batch-passes-for-torn](bad-last-batch-passes-for-torn.md): A bad byte in a log's last batch passed for a torn write.
+- [bridge-forgets-a-draining-groups-bursts](bridge-forgets-a-draining-groups-bursts.md): A bursty group's gap is forgotten while it drains.
+- [bridge-handoff-takes-the-new-tier-back](bridge-handoff-takes-the-new-tier-back.md): A handoff took the new tier back.
+- [bridge-hidden-entry-after-adding-source](bridge-hidden-entry-after-adding-source.md): A line kept two groups after a group was given a source.
+- [bridge-join-starved-by-zapping](bridge-join-starved-by-zapping.md): An admitted viewer waited for its group as long as others changed channel.
+- [bridge-keeps-temporary-entry](bridge-keeps-temporary-entry.md): A viewer's own temporary entry was taken for the forwarder's.
+- [bridge-one-line-fills-the-table](bridge-one-line-fills-the-table.md): One line's IPv6 joins darkened the whole site.
+- [bridge-pass-group-returns-late](bridge-pass-group-returns-late.md): A passed group returned up to 10 s after the uplink.
+- [bridge-reload-drops-a-healthy-uplink](bridge-reload-drops-a-healthy-uplink.md): Two flushes of the firewall drop a healthy uplink.
+- [bridge-saved-ruleset-leaves-lines-open](bridge-saved-ruleset-leaves-lines-open.md): Reloading a saved firewall left newer lines unguarded.
+- [bridge-swap-with-scene-cuts](bridge-swap-with-scene-cuts.md): With key frames at scene cuts, most planned swaps lost up to two seconds.
+- [bridge-v2-group-query-drops-source](bridge-v2-group-query-drops-source.md): One IGMPv2 query about a single group doubled the uplink's load.
+- [browser-deaf-after-address-change](browser-deaf-after-address-change.md): The browser example was deaf after its machine changed address.
+- [browser-redirect-loop-on-443](browser-redirect-loop-on-443.md): The browser example looped after a takeover on port 443.
+- [browser-two-requests-one-id](browser-two-requests-one-id.md): Two requests had one id, and the second was called admitted.
+- [budget-pending-after-restart](budget-pending-after-restart.md): `budget_pending` for a cut-off site whose budget has not changed.
+- [budget-reported-failed-but-applied](budget-reported-failed-but-applied.md): `budget` reported a refusal, and the budget took effect.
+- [bursty-group-looks-drained](bursty-group-looks-drained.md): A group that came in bursts looked drained.
+- [change-after-a-restore-loses-later-channels](change-after-a-restore-loses-later-channels.md): A change of the network after a restore lost later channels, sites and devices.
+- [channel-change-lands-above-the-link](channel-change-lands-above-the-link.md): A change of channel landed far above the viewer's link.
+- [checker-misdates-slow-records](checker-misdates-slow-records.md): The checker misdated records behind a slow commit.
+- [claim-in-the-margin-blocks](claim-in-the-margin-blocks.md): A claim in the last 1% kept a lower priority waiting for good.
+- [claimants-read-as-retired-keys](claimants-read-as-retired-keys.md): A note's claimants were read as retired ticket keys.
+- [cleared-override-is-in-force-too-early](cleared-override-is-in-force-too-early.md): A cleared override is called `in_force` before the ledger follows.
+- [cleared-override-stays](cleared-override-stays.md): A cleared override stayed if the agent came up before the forwarder.
+- [client-keeps-dead-address-of-name](client-keeps-dead-address-of-name.md): Viewers kept reporting to the old address of their agent's name.
+- [clock-decides-cut-after-restore](clock-decides-cut-after-restore.md): After a restore, a clock decided whether a cut counted.
+- [clock-set-back-stays-pending](clock-set-back-stays-pending.md): A request from a clock that was set back stayed pending.
+- [cmcd-player-on-a-lower-track-is-not-lowered](cmcd-player-on-a-lower-track-is-not-lowered.md): A CMCD player on a lower track keeps its tier where the rungs are close.
+- [cmcd-player-on-its-own-track-is-lowered](cmcd-player-on-its-own-track-is-lowered.md): A CMCD player on its own track was lowered.
+- [cmcd-raises-viewer-past-its-link](cmcd-raises-viewer-past-its-link.md): A CMCD player was raised far past its link.
+- [cmcd-set-ups-flood-during-outage](cmcd-set-ups-flood-during-outage.md): The CMCD set-ups made ever more calls while the agent was away.
+- [collector-pause-costs-the-site](collector-pause-costs-the-site.md): Needless takeovers.
+- [configuration-number-used-twice](configuration-number-used-twice.md): A number of the configuration was used twice.
+- [console-misleads](console-misleads.md): The console called a pending budget "In force", and an alarm's link listed every site.
+- [copied-key-folder-is-taken-for-a-node](copied-key-folder-is-taken-for-a-node.md): A copy of a node's keys was taken for a node.
+- [counters-come-before-the-table](counters-come-before-the-table.md): A restarted forwarder sent counters before its table.
+- [crash-during-add-strands-shard](crash-during-add-strands-shard.md): A follower's crash at the start of a move stranded its shard.
+- [cut-off-controller-confirms-rollback](cut-off-controller-confirms-rollback.md): Answers from an old copy of the settings.
+- [cut-off-controller-says-in-force](cut-off-controller-says-in-force.md): A cut-off controller confirmed a budget that had been lifted.
+- [cut-parks-for-a-weak-link](cut-parks-for-a-weak-link.md): A cut parks neighbours for one viewer's weak link.
+- [damaged-log-darkens-sites](damaged-log-darkens-sites.md): One bad byte in a forwarder's log darkened all its sites.
+- [dark-boxes-block-the-agent](dark-boxes-block-the-agent.md): Boxes that had gone dark blocked the agent's UDP socket.
+- [dash-player-on-its-own-track-is-lowered](dash-player-on-its-own-track-is-lowered.md): A DASH player on its own track was lowered.
+- [data-folders-are-world-readable](data-folders-are-world-readable.md): Any local user could read the master ticket key.
+- [dead-forwarder-darkens-its-sites](dead-forwarder-darkens-its-sites.md): A dead forwarder darkens its sites.
+- [departed-viewers-fill-the-site](departed-viewers-fill-the-site.md): Viewers that had left filled the site.
+- [directories-queue-behind-a-slow-disk](directories-queue-behind-a-slow-disk.md): Directories queued without bound behind a slow disk.
+- [disk-of-earlier-restore](disk-of-earlier-restore.md): A disk from an earlier restore of the same backup replaced the cluster's settings.
+- [ditto-marks-as-names](ditto-marks-as-names.md): A ditto mark became a channel, or left a site out of its region.
+- [dual-stack-standby-loses-viewer](dual-stack-standby-loses-viewer.md): A standby wrote to an IPv4 viewer from its IPv6 socket.
+- [earlier-mend-disarms-number-skip](earlier-mend-disarms-number-skip.md): An earlier mend kept an owner from skipping a lost fallback's numbers.
+- [early-report-hides-an-outage](early-report-hides-an-outage.md): One report early in an outage let the audience expire.
+- [error-prints-terminal-escapes](error-prints-terminal-escapes.md): Errors printed a file's terminal escapes.
+- [errors-swallowed-on-threads](errors-swallowed-on-threads.md): A node that ran out of memory went on without a word.
+- [expired-certificate-clears-its-alarm](expired-certificate-clears-its-alarm.md): The `certificate` alarm went away when the certificate expired.
+- [expired-ticket-401-after-site-reboot](expired-ticket-401-after-site-reboot.md): An agent without its table told web players that their sessions were gone.
+- [export-to-full-disk-succeeds](export-to-full-disk-succeeds.md): Commands exited with 0 when their output could not be written.
+- [failed-sync-read-as-saved](failed-sync-read-as-saved.md): Bytes whose sync had failed were read back as saved.
+- [failed-trials-never-back-off](failed-trials-never-back-off.md): A seldom reporter's failed trials never back off.
+- [fallback-reuses-a-lost-number](fallback-reuses-a-lost-number.md): A fallback reused the number of a lost one.
+- [fenced-standbys-ledger-adopted](fenced-standbys-ledger-adopted.md): After a restore, an older ledger could be adopted for good.
+- [first-move-after-a-restart-is-abrupt](first-move-after-a-restart-is-abrupt.md): The first move after a forwarder's restart does not wait for a key frame.
+- [first-swap-guesses-the-skew](first-swap-guesses-the-skew.md): A site's first swap misses a tier that comes very early.
+- [flood-locks-out-api-callers](flood-locks-out-api-callers.md): A flood from many addresses locks callers out of the API.
+- [flushed-rules-let-a-query-out](flushed-rules-let-a-query-out.md): A query could leave while the firewall was reloaded.
+- [forgotten-source-takes-late-cut](forgotten-source-takes-late-cut.md): A late cut took effect once 64 other sources had come and gone.
+- [founders-old-disk-splits-cluster](founders-old-disk-splits-cluster.md): A founder's old disk made a second cluster.
+- [founding-file-is-refused-by-the-last-release](founding-file-is-refused-by-the-last-release.md): The last release refused a new key folder.
+- [full-site-calls-new-joins-too-old](full-site-calls-new-joins-too-old.md): A full site called new joins `TOO_OLD`.
+- [full-site-keeps-reading](full-site-keeps-reading.md): At a full site, a link reading could not be withdrawn.
+- [gone-stops-a-serving-controller](gone-stops-a-serving-controller.md): `gone` put out controllers that were serving.
+- [grant-loses-its-token](grant-loses-its-token.md): `access grant --profile` made a token and then lost it.
+- [grouped-number-read-as-fraction](grouped-number-read-as-fraction.md): `25.000` in a viewer table was read as 25 kbit/s.
+- [half-emoji-kills-every-controller](half-emoji-kills-every-controller.md): Half an emoji stopped every controller for good.
+- [hls-example-leaves-its-tier](hls-example-leaves-its-tier.md): The hls example left its tier after one failed segment.
+- [hls-example-measures-the-pace](hls-example-measures-the-pace.md): The hls example took a low-latency stream's pace for its link.
+- [holds-stand-still](holds-stand-still.md): Room was kept for over 10 s after an agent's clock stood still.
+- [hung-disk-stops-moving-shard](hung-disk-stops-moving-shard.md): A leader with a hung disk stops its shards.
+- [hung-forwarder-disk-looks-healthy](hung-forwarder-disk-looks-healthy.md): A forwarder with a hung disk freezes its sites unseen.
+- [interrupted-add-cannot-be-repeated](interrupted-add-cannot-be-repeated.md): A repeated `cluster add` handed out half a key folder.
+- [interrupted-renewal-wedges-keys](interrupted-renewal-wedges-keys.md): An interrupted renewal left a folder that no command could mend.
+- [invented-addresses-at-a-bridge](invented-addresses-at-a-bridge.md): Invented addresses at a site that steers video.
+- [jitter-never-raises](jitter-never-raises.md): Readings that wobbled kept a recovered site low, and later rises put off earlier ones.
+- [join-after-a-pause-ignores-report](join-after-a-pause-ignores-report.md): A join after a minute's pause ignored its own report.
+- [join-commits-an-invalid-network](join-commits-an-invalid-network.md): A join commits a network that no operator could apply.
+- [k1-fallback-lost](k1-fallback-lost.md): A fallback that viewers have heard can be lost.
+- [k14-sparse-reports-lose-room](k14-sparse-reports-lose-room.md): A join took the room of a viewer whose reports were sparse.
+- [k2-two-old-disks-lose-a-budget](k2-two-old-disks-lose-a-budget.md): Two old disks lost decisions silently.
+- [k27-unheard-site-does-not-refuse](k27-unheard-site-does-not-refuse.md): A site that hears its controllers, but is not heard, did not refuse.
+- [k28-nobody-stands-in](k28-nobody-stands-in.md): Nobody stood in when the forwarder died just before the owner.
+- [k4-recover-loses-settings](k4-recover-loses-settings.md): A recovery lost settings that the sites knew.
+- [k40-leader-dies-during-move](k40-leader-dies-during-move.md): A shard that loses its leader while it is moved.
+- [k45-retry-changes-reason](k45-retry-changes-reason.md): A retry got another reason from the next agent.
+- [k47-remade-token-inherits-sequence](k47-remade-token-inherits-sequence.md): A token that was made again inherited its name's sequence.
+- [k48-sampled-preview-parks-viewer](k48-sampled-preview-parks-viewer.md): `config apply` parked viewers at sites that its preview had not looked at.
+- [k5-restore-after-agents-restart](k5-restore-after-agents-restart.md): A restore lost newer channels and sites.
+- [k50-retired-key-and-restart](k50-retired-key-and-restart.md): A restart ended the sessions of members on a retired key.
+- [k54-narrow-link-starves-a-cmcd-player](k54-narrow-link-starves-a-cmcd-player.md): A CMCD player on a link a little too narrow was lowered only once it starved.
+- [k6-restore-revives-keys-and-viewers](k6-restore-revives-keys-and-viewers.md): A restore brought back retired ticket keys and revoked viewers.
+- [k61-raced-copy](k61-raced-copy.md): A raced copy of a datagram drew a viewer's assignments away.
+- [k9-roll-back-skips-fallback](k9-roll-back-skips-fallback.md): A roll-back to 0.3.0 skips a standing fallback.
+- [large-agent-on-the-default-heap](large-agent-on-the-default-heap.md): An agent with many sites and the default heap stalls.
+- [large-backup-cannot-be-restored](large-backup-cannot-be-restored.md): A large backup could not be restored.
+- [large-lane-unmeasured-after-takeover](large-lane-unmeasured-after-takeover.md): A large lane's viewers go unmeasured after a takeover.
+- [late-reporter-never-lowered](late-reporter-never-lowered.md): A viewer whose reports were 1.2 s late stopped being measured.
+- [late-site-removes-a-watched-channel](late-site-removes-a-watched-channel.md): A late site's hand-back removes a confirmed, watched channel.
+- [late-web-report-raises](late-web-report-raises.md): An undated web report raised a viewer, however late it came.
+- [later-restore-revokes-kept-token](later-restore-revokes-kept-token.md): A token that one restore kept was revoked by the next.
+- [leaver-rejoins-a-full-site](leaver-rejoins-a-full-site.md): A viewer that had just left could join a full site again.
+- [left-above-its-link](left-above-its-link.md): A viewer stayed above its link though a lower tier had room.
+- [listed-controller-stops-expiries](listed-controller-stops-expiries.md): Nothing expired between `cluster add` and the newcomer's start.
+- [listener-throw-hangs-every-viewer](listener-throw-hangs-every-viewer.md): One throw in a Java listener hung every viewer.
+- [locale-named-but-not-installed](locale-named-but-not-installed.md): Arguments were garbled under a locale that is not installed.
+- [lone-owner-cannot-fall-back](lone-owner-cannot-fall-back.md): An owner that has lost its standby cannot fall back after its forwarder's restart.
+- [lone-restored-controller-never-serves](lone-restored-controller-never-serves.md): A controller restored without all others waited for them.
+- [lone-restored-founder-ignores-peers](lone-restored-founder-ignores-peers.md): A controller that was restored alone trusted an old disk, whatever its `--peer`.
+- [long-bursts-look-drained](long-bursts-look-drained.md): A group with long bursts was learnt to have no gaps.
+- [look-ups-strand-and-stall-viewers](look-ups-strand-and-stall-viewers.md): A name server's fault stranded viewers, or stalled them.
+- [lost-answer-sends-change-twice](lost-answer-sends-change-twice.md): A command sent a change twice, and reported the second copy's refusal.
+- [lost-disk-drops-stopped-monitors-reading](lost-disk-drops-stopped-monitors-reading.md): An empty forwarder disk ended a stopped monitor's reading.
+- [lost-fallback-number-reused](lost-fallback-number-reused.md): A record reused the number of a lost fallback.
+- [lost-items-are-left-out-in-silence](lost-items-are-left-out-in-silence.md): Lost channels and devices are left out without a word.
+- [lowered-for-an-equal](lowered-for-an-equal.md): A viewer was lowered to raise its equal.
+- [lowered-share-commits-for-ever](lowered-share-commits-for-ever.md): A lowered share committed records for ever.
+- [m3u-entry-dropped-unnamed](m3u-entry-dropped-unnamed.md): An M3U entry without an address was dropped unnamed.
+- [many-shards-lose-quorum-to-reads](many-shards-lose-quorum-to-reads.md): With many shards, reads raised a false `no_quorum`.
+- [mend-guesses-after-a-lost-table](mend-guesses-after-a-lost-table.md): A mend guesses what a lost table held.
+- [monitor-counts-the-upload-shaper](monitor-counts-the-upload-shaper.md): A site that uploaded more than it watched had the wrong shaper counted.
+- [monitor-exempt-tv-counted-as-shaped](monitor-exempt-tv-counted-as-shaped.md): TV that bypassed the ingress shaper was held to its rate.
+- [monitor-ignores-shaper-of-a-router-port](monitor-ignores-shaper-of-a-router-port.md): The monitor ignores the outgoing shaper of any router port of a bridge.
+- [monitor-mirrored-tv-counted-as-shaped](monitor-mirrored-tv-counted-as-shaped.md): Mirrored TV was counted as shaped, and a dead redirect as no limit.
+- [monitor-two-overwrite-each-other](monitor-two-overwrite-each-other.md): With two monitors at a site, the last to speak counted.
+- [monitors-name-read-as-no-link](monitors-name-read-as-no-link.md): A monitor's name without a reading counted as a link of 0.
+- [move-to-another-forwarder-never-settles](move-to-another-forwarder-never-settles.md): Agents with two forwarders took a site from each other for ever.
+- [moved-site-forgets-hold-downs](moved-site-forgets-hold-downs.md): Moving a large site lost its hold-downs.
+- [moved-site-loses-its-keys](moved-site-loses-its-keys.md): A site that moves to another forwarder loses the keys that only it had.
+- [name-of-two-agents-strands-viewers](name-of-two-agents-strands-viewers.md): A look-up took viewers away from a healthy owner.
+- [nat-hides-the-new-owner](nat-hides-the-new-owner.md): A viewer behind a NAT does not hear a new owner.
+- [new-agent-prolongs-a-claim](new-agent-prolongs-a-claim.md): A change of agent prolongs a silent viewer's claim.
+- [new-key-ticket-is-not-genuine](new-key-ticket-is-not-genuine.md): A cut-off agent called a ticket under a new key not genuine.
+- [new-port-is-unguarded](new-port-is-unguarded.md): A new port is unguarded until the next survey.
+- [odd-address-kills-every-controller](odd-address-kills-every-controller.md): An odd address stopped the controllers for good.
+- [offloaded-bridge-goes-unnoticed](offloaded-bridge-goes-unnoticed.md): An offloaded bridge was not detected.
+- [old-disk-drops-stopped-monitors-reading](old-disk-drops-stopped-monitors-reading.md): An old forwarder disk ended a stopped monitor's reading.
+- [old-disk-ended-reading](old-disk-ended-reading.md): An old forwarder disk brought back an ended link reading.
+- [old-disk-never-catches-up](old-disk-never-catches-up.md): An old disk whose peers had been replaced never caught up.
+- [old-disk-revives-replaced-monitor](old-disk-revives-replaced-monitor.md): An old disk brought back a replaced monitor's reading.
+- [old-disk-revokes-new-token](old-disk-revokes-new-token.md): A token that was granted on an old disk was revoked when a site returned.
+- [old-forwarder-disk-overspends](old-forwarder-disk-overspends.md): A forwarder with an old disk delivers above a budget that is in force.
+- [old-reports-raise-a-lossy-viewer](old-reports-raise-a-lossy-viewer.md): Neighbours' old reports raise a lossy viewer.
+- [old-rotation-voids-hand-back](old-rotation-voids-hand-back.md): Sites were not believed if 0.4.0 had retired the backup's ticket key.
+- [old-rules-darken-a-moved-line](old-rules-darken-a-moved-line.md): A stopped forwarder's rules darkened a line that had moved to another bridge.
+- [old-tune-decides-the-tier](old-tune-decides-the-tier.md): A tune that was 12 s old decided the tier.
+- [one-datagram-expires-an-audience](one-datagram-expires-an-audience.md): One datagram in an outage made a whole audience expire.
+- [one-fast-controller-expires-tickets](one-fast-controller-expires-tickets.md): One fast controller had valid tickets refused everywhere.
+- [one-lost-report-behind-a-slow-path](one-lost-report-behind-a-slow-path.md): Behind a slow path, one lost report got a viewer lowered.
+- [open-gop-h264-splice](open-gop-h264-splice.md): A move between open-GOP H.264 tiers showed wrong pictures.
+- [open-quote-drops-table-rows](open-quote-drops-table-rows.md): An open quotation mark dropped the rest of a table.
+- [overload-refuses-critical-for-basic](overload-refuses-critical-for-basic.md): Under overload, critical joins were refused while basic viewers were served.
+- [override-asked-for-ever](override-asked-for-ever.md): An override on a removed channel was asked for every 2 s.
+- [own-loss-under-the-peak-strands-viewers](own-loss-under-the-peak-strands-viewers.md): Own loss just above a shared one strands viewers on the lowest tier.
+- [own-overflow-under-the-peak-is-never-lowered](own-overflow-under-the-peak-is-never-lowered.md): An overflow that a quarter of the viewers have is never lowered.
+- [owner-cut-from-viewers-drops-them](owner-cut-from-viewers-drops-them.md): An owner that its viewers could not reach dropped them all.
+- [paced-viewers-climb-into-an-overflow](paced-viewers-climb-into-an-overflow.md): Paced viewers are tried ever higher into an overflow.
+- [paced-viewers-still-climb](paced-viewers-still-climb.md): Paced viewers still climb after a quiet second or a restart.
+- [parked-beside-a-recovered-link](parked-beside-a-recovered-link.md): Viewers were parked though one whose link had recovered could share their group.
+- [parked-for-a-weak-link](parked-for-a-weak-link.md): One viewer's weak link parked others.
+- [parked-to-resume-an-equal](parked-to-resume-an-equal.md): A viewer was parked to resume its equal on another channel.
+- [pause-ends-cut-early](pause-ends-cut-early.md): After a pause, a timed cut ended early.
+- [paused-agent-never-falls-back](paused-agent-never-falls-back.md): An agent took its own pause for a slow disk, for good.
+- [paused-forwarder-keeps-handoff](paused-forwarder-keeps-handoff.md): A handoff outlasted its 2 s while the forwarder was paused or dead.
+- [paused-owner-jumps-the-line](paused-owner-jumps-the-line.md): A replaced owner went to the head of the standbys' line.
+- [pending-budget-hides-budget-in-force](pending-budget-hides-budget-in-force.md): A pending budget hid the one in force from a stale standby.
+- [plan-switches-codecs](plan-switches-codecs.md): `tiercast plan` let every device switch codec.
+- [planner-not-fixed](planner-not-fixed.md): Known faults of the planner that were weighed and left.
+- [priority-change-ends-loss-hold](priority-change-ends-loss-hold.md): A change of priority ended the hold-down for loss.
+- [priority-flood-empties-audit](priority-flood-empties-audit.md): One token could push all other priority changes out of the audit trail.
+- [proxy-keeps-aborted-waits](proxy-keeps-aborted-waits.md): The proxy kept a wait open that its player had given up.
+- [python-example-dies-offline](python-example-dies-offline.md): The Python example died when its box had no address.
+- [python-example-looks-up-too-late](python-example-looks-up-too-late.md): The Python example looked a silent agent up only every 20 s.
+- [python-example-stalls-without-name-server](python-example-stalls-without-name-server.md): The Python example stood still while the name server was silent.
+- [raised-share-misses-standing-reading](raised-share-misses-standing-reading.md): A raised share missed a standing reading after a restart.
+- [reading-keeps-old-tv-share](reading-keeps-old-tv-share.md): A standing link reading kept the old `tv_share`.
+- [reboot-loses-a-later-key](reboot-loses-a-later-key.md): After a restore, a reboot with the agent first lost the later ticket key.
+- [recover-forks-ledger](recover-forks-ledger.md): A recovery forked a site's ledger.
+- [recover-parks-viewers](recover-parks-viewers.md): A recovery parked the viewers of a newer channel.
+- [recovery-forgets-its-generation](recovery-forgets-its-generation.md): A recovery's generation was lost if every controller died.
+- [redirect-makes-an-old-report-fresh](redirect-makes-an-old-report-fresh.md): A redirect made an old undated report fresh.
+- [redirected-reports-are-too-old](redirected-reports-are-too-old.md): After a takeover, a web player with a fixed URL was never measured.
+- [redundancy-alert-blames-healthy-controllers](redundancy-alert-blames-healthy-controllers.md): The redundancy alert named the healthy controllers too.
+- [refused-budget-takes-effect](refused-budget-takes-effect.md): A refused declaration took effect after a change of leader.
+- [refused-withdrawal-takes-effect](refused-withdrawal-takes-effect.md): A refused withdrawal took effect.
+- [region-cut-misses-sites](region-cut-misses-sites.md): A region's cut missed sites whose region differed in punctuation.
+- [remove-leaves-two-controllers](remove-leaves-two-controllers.md): `cluster remove` could leave two controllers.
+- [removed-controllers-number-given-again](removed-controllers-number-given-again.md): A removed controller's number was given again.
+- [removed-device-wedges-fallen-site](removed-device-wedges-fallen-site.md): Removing a device wedged a site that had fallen back.
+- [removed-sites-overrides-take-room](removed-sites-overrides-take-room.md): The overrides of a removed site took room for good.
+- [renewal-fails-over-to-the-standby](renewal-fails-over-to-the-standby.md): Every renewal of a certificate made the standby take over.
+- [repeat-keeps-old-expiry](repeat-keeps-old-expiry.md): A cut with no end was confirmed, and expired all the same.
+- [repeated-mends-choke-the-link](repeated-mends-choke-the-link.md): One cut at a large site filled its control link with copies of its table.
+- [repeated-report-is-no-sign-of-life](repeated-report-is-no-sign-of-life.md): A web player that reported every second was expired.
+- [replace-at-same-address-hangs](replace-at-same-address-hangs.md): `cluster replace` at the dead controller's own address never ended.
+- [replaced-agent-calls-web-players-back](replaced-agent-calls-web-players-back.md): A replaced agent called web players back.
+- [replaced-owners-mend-is-judged](replaced-owners-mend-is-judged.md): The checker reports a lowering that no viewer was given.
+- [request-that-fits-expires-an-audience](request-that-fits-expires-an-audience.md): A request that fitted ended an absent audience's sessions.
+- [restart-ends-a-slow-viewers-claim](restart-ends-a-slow-viewers-claim.md): A restart of the agent ends the claim of a viewer that reports seldom.
+- [restless-site-refuses-for-an-unmet-claim](restless-site-refuses-for-an-unmet-claim.md): A restless site refused joins for a claim that it never met.
+- [restore-after-key-rotation-parks-viewers](restore-after-key-rotation-parks-viewers.md): A restore refused the catalog after a rotation of ticket keys.
+- [restore-drops-repeated-revocation](restore-drops-repeated-revocation.md): A revocation after a restore was dropped when the site returned.
+- [restore-loses-confirmed-withdrawal](restore-loses-confirmed-withdrawal.md): A restored cluster dropped a withdrawal that it had confirmed.
+- [restore-reorders-two-tokens-readings](restore-reorders-two-tokens-readings.md): A restore brings back an older reading if two tokens have pushed for one source.
+- [restore-revives-withdrawn-budget](restore-revives-withdrawn-budget.md): A restore brought back a cut that had been withdrawn.
+- [restore-revives-withdrawn-reading](restore-revives-withdrawn-reading.md): A reading that was withdrawn after a restore came back.
+- [restore-revokes-tokens-late](restore-revokes-tokens-late.md): After a quick restore, a revoked token worked for up to 30 s.
+- [restore-shrinks-uplink-parks-viewers](restore-shrinks-uplink-parks-viewers.md): A restore put a site's old uplink back.
+- [restore-undoes-applied-uplink](restore-undoes-applied-uplink.md): A network that was applied after a restore was undone, or undid too much.
+- [restore-undoes-change-made-during-upgrade](restore-undoes-change-made-during-upgrade.md): A restore undid an uplink that a controller of 0.4.0 had changed.
+- [restore-without-an-unknown-controller](restore-without-an-unknown-controller.md): `restore --without` takes a number that the backup lacks.
+- [restored-cluster-forgets-revoked-certificate](restored-cluster-forgets-revoked-certificate.md): A restored cluster forgot a revoked certificate at its next restart.
+- [restored-cluster-says-not-watching](restored-cluster-says-not-watching.md): A restored cluster called a watching viewer `not_watching`.
+- [restored-cluster-takes-unheard-site-for-empty](restored-cluster-takes-unheard-site-for-empty.md): A restored cluster took a site that had not reported for an empty one.
+- [restored-site-numbers-from-one-again](restored-site-numbers-from-one-again.md): After a restore without the site's table, running clients ignored their assignments.
+- [retired-key-viewer-is-lost](retired-key-viewer-is-lost.md): A viewer on a retired key could neither report nor leave.
+- [reused-config-version-kills-both-agents](reused-config-version-kills-both-agents.md): One site's bad state stopped both agents.
+- [revoked-controller-collects-tokens](revoked-controller-collects-tokens.md): Commands sent their token to a revoked controller.
+- [revoked-controller-goes-on-answering](revoked-controller-goes-on-answering.md): A revoked controller went on answering.
+- [revoked-owner-keeps-web-players](revoked-owner-keeps-web-players.md): A revoked owner kept its web players.
+- [revoked-token-at-cut-off-controller](revoked-token-at-cut-off-controller.md): A revoked token still reads at a controller that has not heard of it.
+- [revoked-token-finishes-held-call](revoked-token-finishes-held-call.md): A revoked token finished a call that it had held open.
+- [revoked-viewer-still-joins](revoked-viewer-still-joins.md): Overrides were confirmed before the site had them.
+- [rollback-is-not-what-was-shown](rollback-is-not-what-was-shown.md): A rollback gives something other than its preview.
+- [run-passes-though-nobody-is-raised](run-passes-though-nobody-is-raised.md): The checker passed a run in which half of the viewers were never raised.
+- [safe-to-restart-on-old-news](safe-to-restart-on-old-news.md): The API called a restart safe on news that was 3 s old.
+- [saved-rules-darken-newer-ports](saved-rules-darken-newer-ports.md): Loading a saved ruleset darkened every port that was added since.
+- [seal-doubles-a-commit](seal-doubles-a-commit.md): A commit took an extra sync wherever a log file ended.
+- [second-restore-parks-viewers](second-restore-parks-viewers.md): An agent that started after a restore could not hand the channels back.
+- [second-restore-undoes-revocation](second-restore-undoes-revocation.md): A backup of an unreported site undid later overrides there.
+- [second-rise-skips-the-late-wave](second-rise-skips-the-late-wave.md): A second rise reached lower priorities without their extra wait.
+- [second-upgrade-revives-reading](second-upgrade-revives-reading.md): An upgrade after a roll-back brought back a withdrawn reading.
+- [second-upgrade-undoes-an-apply](second-upgrade-undoes-an-apply.md): A second upgrade takes a stale `catalog` file for lost history (open).
+- [seldom-old-ticket-demotes-a-viewer](seldom-old-ticket-demotes-a-viewer.md): A second player that seldom shows an old ticket demotes the viewer.
+- [shaka-that-catches-up-is-lowered](shaka-that-catches-up-is-lowered.md): A healthy player that caught up with the live edge was lowered.
+- [shared-loss-blamed-on-viewers](shared-loss-blamed-on-viewers.md): Loss that every viewer shared was blamed on each one's line.
+- [shared-loss-lowers-a-stream-below-its-peak](shared-loss-lowers-a-stream-below-its-peak.md): Shared loss drove a stream below its peak to the lowest tier.
+- [shared-loss-lowers-seldom-reporters](shared-loss-lowers-seldom-reporters.md): Shared loss lowered viewers that seldom report.
+- [shared-loss-strands-paced-viewers](shared-loss-strands-paced-viewers.md): Slight shared loss kept paced viewers low.
+- [shared-loss-walks-a-surfer-down](shared-loss-walks-a-surfer-down.md): Shared loss walked a surfing viewer down to its lowest tier.
+- [simulated-operator-undoes-its-own-change](simulated-operator-undoes-its-own-change.md): The restore mix says that the catalog is lost, after its own operator has replaced it.
+- [site-put-back-second-is-not-awaited](site-put-back-second-is-not-awaited.md): A site that a second change put back after a restore was not awaited.
+- [sites-forget-old-revocations](sites-forget-old-revocations.md): A restore revives a token that was revoked over 500 revocations ago.
+- [sleeper-never-finds-moved-agent](sleeper-never-finds-moved-agent.md): A viewer that slept while its only agent moved never found it.
+- [slight-shared-loss-hides-a-narrow-line](slight-shared-loss-hides-a-narrow-line.md): Slight shared loss hid a narrow line.
+- [slow-disks-block-withdrawals](slow-disks-block-withdrawals.md): With slow disks, cuts worked but no withdrawal did.
+- [slow-follower-probed](slow-follower-probed.md): A follower with slow syncs was probed, and so missed a sync.
+- [slow-leader-shows-as-no-quorum](slow-leader-shows-as-no-quorum.md): A slow leader showed as a lost quorum.
+- [slow-round-trip-raises-nobody](slow-round-trip-raises-nobody.md): Behind a round trip of 1.2 s nobody was ever raised.
+- [slow-uploads-hang-the-agent](slow-uploads-hang-the-agent.md): Unfinished uploads hung the agent.
+- [snmp-cut-waits-for-a-walk](snmp-cut-waits-for-a-walk.md): A cut that SNMP had shown waited for a walk of every name.
+- [snmp-cut-waits-where-rows-are-sparse](snmp-cut-waits-where-rows-are-sparse.md): A cut that SNMP shows takes 9 s where the rows have gaps.
+- [snmp-move-among-sparse-rows-is-a-cut](snmp-move-among-sparse-rows-is-a-cut.md): An uplink that moved among sparse SNMP rows counted as cut.
+- [snmp-name-with-nul-or-accent](snmp-name-with-nul-or-accent.md): An `ifName` with a NUL or an accent was said not to exist.
+- [snmp-sixteen-members-too-big](snmp-sixteen-members-too-big.md): Sixteen interfaces did not fit one answer.
+- [socket-hears-of-expiry-that-never-was](socket-hears-of-expiry-that-never-was.md): A socket player that never watched heard that its session had expired.
+- [socket-misses-expiry](socket-misses-expiry.md): A socket was never told that its session had expired.
+- [stale-reading-after-partition](stale-reading-after-partition.md): A link reading that was 13 s old parked viewers.
+- [stale-standby-overspends](stale-standby-overspends.md): A standby put a table from before a cut on an empty forwarder.
+- [stale-standby-revives-withdrawn-reading](stale-standby-revives-withdrawn-reading.md): A stale standby handed back a withdrawn reading.
+- [stalled-lane-complains-too-soon](stalled-lane-complains-too-soon.md): A lane that had stalled could blame its controllers before it had read its sockets.
+- [stand-in-names-no-standby](stand-in-names-no-standby.md): A stand-in named no standby.
+- [standby-doubts-a-vouched-table](standby-doubts-a-vouched-table.md): After a forwarder's restart, a quiet site's standby made no fallback.
+- [standby-lost-after-partition](standby-lost-after-partition.md): After a short partition, a healthy standby dropped off the roster for good.
+- [standby-never-names-the-owner-to-a-browser](standby-never-names-the-owner-to-a-browser.md): A standby never named the owner to a web player.
+- [starved-controllers](starved-controllers.md): Starved controllers are slow, and agents made that worse.
+- [step-to-an-unplayable-tier](step-to-an-unplayable-tier.md): A viewer with sparse reports stayed below a tier that it cannot play.
+- [stranded-viewer-expires](stranded-viewer-expires.md): Stranded viewers expired once the new owner had restarted.
+- [stray-marks-between-a-rows-numbers](stray-marks-between-a-rows-numbers.md): Stray quotation marks between a row's numbers still swallowed it.
+- [superseded-cut-falls-back](superseded-cut-falls-back.md): A site fell back for a cut that was answered `superseded`.
+- [surfing-reversals](surfing-reversals.md): Surfing in a deep shortage reversed viewers too often.
+- [swinging-link-keeps-viewers-low](swinging-link-keeps-viewers-low.md): A link that swung well above the load kept viewers low for ever.
+- [switched-off-audience-keeps-its-room](switched-off-audience-keeps-its-room.md): An audience that was switched off keeps its room, and the next join is refused.
+- [takeover-calls-old-address](takeover-calls-old-address.md): A new owner called a viewer at its old address.
+- [takeover-crowns-the-old-ticket](takeover-crowns-the-old-ticket.md): A takeover or a lull made a viewer's old ticket win for good.
+- [takeover-undoes-renewal](takeover-undoes-renewal.md): A takeover undid a ticket's renewal.
+- [ticket-secret-in-the-clear](ticket-secret-in-the-clear.md): A ticket's secret travelled in the clear by default.
+- [timely-readings-dropped-as-late](timely-readings-dropped-as-late.md): Timely readings were dropped as late.
+- [ts-av1-spliced-at-any-picture](ts-av1-spliced-at-any-picture.md): AV1 was spliced at any picture.
+- [ts-listed-video-never-sent](ts-listed-video-never-sent.md): A listed picture that was not sent silenced the program.
+- [ts-one-bad-dts-sticks](ts-one-bad-dts-sticks.md): One wrong DTS spoiled every later picture's.
+- [ts-receiver-plays-strangers-datagrams](ts-receiver-plays-strangers-datagrams.md): A neighbour could put its own pictures into a viewer's channel.
+- [ts-rtp-restart-taken-for-late](ts-rtp-restart-taken-for-late.md): After an RTP sender's restart, datagrams were dropped as late.
+- [ts-sound-leaves-time-line-at-failover](ts-sound-leaves-time-line-at-failover.md): At a change of encoder, sound left the time line.
+- [ts-wrapped-pes-length](ts-wrapped-pes-length.md): A PES length that had wrapped damaged every picture.
+- [tune-after-a-pause-loses-its-report](tune-after-a-pause-loses-its-report.md): A tune after a pause loses the bandwidth that it carries.
+- [tv-share-change-parks-unpreviewed](tv-share-change-parks-unpreviewed.md): `config apply` parked viewers after a preview that moved nobody.
+- [two-late-raises](two-late-raises.md): Two late raises whose fixes had lacked tests.
+- [two-tickets-flap-a-neighbour](two-tickets-flap-a-neighbour.md): Two tickets made a neighbour's picture come and go.
+- [unchanged-budget-shown-as-pending](unchanged-budget-shown-as-pending.md): A call that changed no budget raised `budget_pending`.
+- [uncommitted-cut-parks-viewers](uncommitted-cut-parks-viewers.md): With one link between controllers down, a cut moved viewers and was never committed.
+- [unconfirmed-handoff-stops-the-picture](unconfirmed-handoff-stops-the-picture.md): A forwarder that stopped before confirming a handoff stopped the picture.
+- [undated-web-reports-are-dropped-silently](undated-web-reports-are-dropped-silently.md): Undated web reports 4 s apart never counted.
+- [undo-after-a-restore-does-not-undo](undo-after-a-restore-does-not-undo.md): After a restore, the printed undo does not undo.
+- [undone-apply-still-rules](undone-apply-still-rules.md): An undone apply still overrules the sites (partly open).
+- [uneven-shared-loss-lowers-seldom-reporters](uneven-shared-loss-lowers-seldom-reporters.md): Shared loss that varies lowers viewers that seldom report.
+- [unheard-site-has-no-stand-in](unheard-site-has-no-stand-in.md): Nobody stood in at a site that heard but was not heard.
+- [unhosted-site-looks-ok](unhosted-site-looks-ok.md): A site that its forwarder no longer hosts showed as `ok`.
+- [unnumbered-withdrawal-misses-a-cut](unnumbered-withdrawal-misses-a-cut.md): A withdrawal without a sequence does not stop a cut that is on its way.
+- [unplanned-requests-are-never-refused](unplanned-requests-are-never-refused.md): A request that waited seconds to be planned was not refused.
+- [unplayable-for-max-groups](unplayable-for-max-groups.md): A playable channel was refused as `UNPLAYABLE`.
+- [unsaved-forwarder-called-safe](unsaved-forwarder-called-safe.md): A forwarder that could not save was called safe to restart.
+- [unsettled-join-is-never-called-off](unsettled-join-is-never-called-off.md): The example viewers left an unsettled join behind.
+- [unspent-claim-blocks-all](unspent-claim-blocks-all.md): A claim in the last 1% was never met, yet blocked all lower priorities.
+- [upgrade-counted-as-recovery](upgrade-counted-as-recovery.md): An upgrade of the uplink counted as a recovery.
+- [upgrade-reorders-link-readings](upgrade-reorders-link-readings.md): After an upgrade, an older link reading replaced a newer one.
+- [viewer-above-its-link-blocks-a-join](viewer-above-its-link-blocks-a-join.md): A basic viewer above its link got a critical join refused.
+- [viewer-bounces-off-a-lone-owner](viewer-bounces-off-a-lone-owner.md): A viewer went to and fro between a stand-in and an owner that heard nobody.
+- [viewer-ignores-the-redirect-back](viewer-ignores-the-redirect-back.md): A viewer that followed its agent's name away from the owner never came back.
+- [viewer-message-stops-agent](viewer-message-stops-agent.md): An exception over a viewer's message stopped the agent.
+- [viewers-cannot-reach-their-agent](viewers-cannot-reach-their-agent.md): Viewers that could not reach their agent expired, or heard of no move.
+- [web-players-use-up-the-descriptors](web-players-use-up-the-descriptors.md): Two lanes of web players took all the files.
+- [what-players-still-suffer](what-players-still-suffer.md): Faults of players and their clocks that stay.
+- [why-blames-a-line-without-evidence](why-blames-a-line-without-evidence.md): `why` blamed a viewer's line where the site could not know.
+- [why-calls-web-viewer-untold](why-calls-web-viewer-untold.md): `why` called a web player untold, though every answer told it.
+- [why-hides-a-viewer-that-cannot-be-told](why-hides-a-viewer-that-cannot-be-told.md): After an agent's restart, `why` hid that a viewer had not been told.
+- [why-shows-a-move-that-was-never-made](why-shows-a-move-that-was-never-made.md): While the forwarder was down, `why` showed moves that were never made.
+- [withdrawal-across-releases-answers-wrongly](withdrawal-across-releases-answers-wrongly.md): A withdrawal of 0.4.0 was confirmed and ignored.
+- [withdrawal-finds-nothing-yet-ends-cut](withdrawal-finds-nothing-yet-ends-cut.md): A withdrawal said that it had found nothing, and then ended a cut.
+- [withdrawn-change-old-address](withdrawn-change-old-address.md): A withdrawn change of channel gave a whole group its old address back.
+- [withdrawn-reading-returns](withdrawn-reading-returns.md): A withdrawn reading came back after a forwarder's restart.
+- [wobble-counts-as-recovery](wobble-counts-as-recovery.md): A tick of 10 kbit/s counted as a recovery.
+- [wrong-agent-clock-judges-tickets](wrong-agent-clock-judges-tickets.md): Tickets expired by the agent's own clock.
+- [wrong-clock-blocks-cuts](wrong-clock-blocks-cuts.md): One fast clock silenced a source.
