@@ -14,3 +14,6 @@ So each of the two could be newer than the other. The asymmetry was deliberate, 
 That cannot be told from the late retry above, since the stored reading is the same in both.
 
 **Tests.** `BudgetsTest.aReadingThatAnOlderReleaseTookIsOrderedBySequenceBothWays`, and both of the tester's scripts pass. `aRemadeTokenIsNotBoundByASequenceThatAnOlderReleaseTook` is expected to fail.
+
+**How it ended.** From 0.6.0 on, controllers of two releases never serve together, so the special case went: a stored reading without a token's number counts as another token's, in both directions, and time decides.
+The restore stays right, since the comparison is symmetric. What is given up is a retry that was first sent to 0.4.0, outlives the stop of every controller, and is the source's first call afterwards. It then stands until the next poll, where the remade token was silenced for good.

@@ -69,9 +69,7 @@ public final class Budgets {
             return true;
         }
         boolean otherToken = next.getLinkReading()
-                && !next.getWho().isEmpty()
-                && (!next.getWho().equals(known.getWho())
-                        || (next.getToken() != 0 && known.getToken() != 0 && next.getToken() != known.getToken()));
+                && (next.getToken() != known.getToken() || !next.getWho().equals(known.getWho()));
         if (otherToken) {
             return next.getMadeWallMs() > known.getMadeWallMs();
         }
@@ -102,29 +100,55 @@ public final class Budgets {
 
     /**
      * Takes a new declaration as {@link #declare} does, if there is room for it. A withdrawal also ends the source's
-     * link reading, and notes if there was nothing to end. The reading keeps its sequence, so the next one counts.
+     * link reading, unless that was numbered after it, and notes if there was nothing to end. One token's numbered calls
+     * leave the same figures in whatever order they come.
      */
     public static Budget take(Budget budget, Declaration declaration) {
         Declaration before = find(budget, declaration.getSource());
-        if (!isNewer(declaration, before) || wasRefused(budget, declaration)) {
+        if (wasRefused(budget, declaration) || isFencedOff(budget, declaration)) {
             return budget;
         }
+        if (before != null && !isNewer(declaration, before)) {
+            return takeOvertaken(budget, before, declaration);
+        }
         Budget next = budget;
-        Declaration taken = declaration;
+        Declaration taken = ReadingFence.handedOn(before, declaration);
         if (declaration.getWithdrawn()) {
-            next = endReading(budget, declaration.getSource());
+            next = leavesReading(budget, declaration) ? budget : endReading(budget, declaration.getSource());
             if (next.equals(budget) && (before == null || before.getWithdrawn())) {
-                taken = declaration.toBuilder().setFoundNothing(true).build();
+                taken = taken.toBuilder().setFoundNothing(true).build();
             }
         } else if (before != null
                 && !declaration.getLinkReading()
                 && withdrewWallMs(before) > declaration.getWithdrewWallMs()) {
-            taken = declaration.toBuilder()
-                    .setWithdrewWallMs(withdrewWallMs(before))
-                    .build();
+            taken = taken.toBuilder().setWithdrewWallMs(withdrewWallMs(before)).build();
         }
         // The withdrawal of a reading is kept even at a full site.
         return !next.equals(budget) || SourceQuota.objection(budget, taken) == null ? declare(next, taken) : budget;
+    }
+
+    /** A withdrawal that comes after its source's next declaration still ends the readings that were before it. */
+    private static Budget takeOvertaken(Budget budget, Declaration newest, Declaration late) {
+        Declaration fenced = ReadingFence.raised(newest, late);
+        if (fenced == null) {
+            return budget;
+        }
+        Budget next = budget.toBuilder()
+                .setDeclarations(indexOf(budget, late.getSource()), fenced)
+                .build();
+        Declaration reading = find(budget, readingOf(late.getSource()));
+        return reading != null && ReadingFence.stops(fenced, reading) ? endReading(next, late.getSource()) : next;
+    }
+
+    /** Whether it is a reading that a withdrawal with a later number has ended, or has come before. */
+    public static boolean isFencedOff(Budget budget, Declaration call) {
+        return call.getSource().startsWith(READING_PREFIX)
+                && ReadingFence.stops(find(budget, call.getSource().substring(READING_PREFIX.length())), call);
+    }
+
+    /** Whether it is a withdrawal, and its source has a live reading with a later number. */
+    public static boolean leavesReading(Budget budget, Declaration call) {
+        return ReadingFence.spares(call, find(budget, readingOf(call.getSource())));
     }
 
     /** Withdraws the source's link reading, if it has one. */
@@ -149,7 +173,9 @@ public final class Budgets {
     /** As {@link #take}, but one that finds no room is noted, so that no copy of it is taken once there is room. */
     public static Budget takeOrRefuse(Budget budget, Declaration declaration) {
         Budget next = take(budget, declaration);
-        if (!isNewer(declaration, find(next, declaration.getSource())) || wasRefused(budget, declaration)) {
+        if (!isNewer(declaration, find(next, declaration.getSource()))
+                || isFencedOff(budget, declaration)
+                || wasRefused(budget, declaration)) {
             return next;
         }
         List<Long> earlier = budget.getRefusedList();

@@ -192,29 +192,14 @@ class BudgetsTest {
     }
 
     @Test
-    void aReadingThatAnOlderReleaseTookIsOrderedBySequenceBothWays() {
-        Declaration older = reading("snmp", "poller", 6, 500);
-        Declaration late = reading("snmp", "poller", 5, 900).toBuilder()
-                .setToken(77)
-                .setMadeWallMs(2)
-                .build();
-        assertThat(Budgets.isNewer(late, older)).isFalse();
-
-        Declaration unnumbered = late.toBuilder().setSequence(1).setBorrowed(1).build();
-        Declaration placed = Budgets.isNewer(unnumbered, older) ? unnumbered : Budgets.after(older, unnumbered);
-        assertThat(Budgets.isNewer(placed, older)).isTrue();
-        assertThat(Budgets.isNewer(older, placed)).isFalse();
-    }
-
-    @Test
-    @KnownBug("a reading that 0.4.0 took does not say which of the tokens with its name made it")
-    void aRemadeTokenIsNotBoundByASequenceThatAnOlderReleaseTook() {
+    void aStoredReadingThatNamesNoTokenBindsNoneAndIsOrderedByTimeBothWays() {
+        Declaration stored = reading("snmp", "poller", 5000, 900);
         Declaration remade = reading("snmp", "poller", 1, 500).toBuilder()
                 .setToken(77)
                 .setMadeWallMs(2)
                 .build();
-        assertThat(Budgets.isNewer(remade, reading("snmp", "poller", 5000, 900)))
-                .isTrue();
+        assertThat(Budgets.isNewer(remade, stored)).isTrue();
+        assertThat(Budgets.isNewer(stored, remade)).isFalse();
     }
 
     private static Declaration reading(String source, String token, long sequence, long kbps) {

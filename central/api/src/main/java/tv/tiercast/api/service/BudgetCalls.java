@@ -46,7 +46,10 @@ public final class BudgetCalls {
         long call = Hashing.farmHashFingerprint64()
                 .hashBytes(request.toBuilder().setSequence(sequence).build().toByteArray())
                 .asLong();
-        Declaration signed = common.toBuilder().setWho(who).build();
+        Declaration signed = common.toBuilder()
+                .setWho(who)
+                .setToken(request.getDryRun() ? 0 : backend.tokenId(who))
+                .build();
         SiteIndex index = backend.index();
         Map<Integer, BudgetOutcome> outcomes = new LinkedHashMap<>();
         List<SiteDeclaration> declarations = new ArrayList<>();

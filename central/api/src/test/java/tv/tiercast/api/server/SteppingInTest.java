@@ -128,6 +128,37 @@ class SteppingInTest {
         assertThat(impact.at("/total/budget_now_kbps").asLong()).isEqualTo(1_600_000 + NORMAL_KBPS);
     }
 
+    @Test
+    void aSourcesReadingsAndWithdrawalsHaveOneOrder() {
+        assertThat(withdraw("both", 2)).isEqualTo("pending");
+        assertThat(read("both", 1)).isEqualTo("superseded");
+        assertThat(budgetKbps()).isEqualTo(NORMAL_KBPS);
+
+        assertThat(read("both", 4)).isEqualTo("pending");
+        assertThat(withdraw("both", 3)).isEqualTo("superseded");
+        assertThat(budgetKbps()).isLessThanOrEqualTo(4000);
+
+        assertThat(cut("both", 6)).isEqualTo("pending");
+        assertThat(withdraw("both", 5)).isEqualTo("superseded");
+        assertThat(budgetKbps()).isEqualTo(5000);
+        withdraw("both", "");
+    }
+
+    private static String read(String source, long sequence) {
+        String body = "{'source': '%s', 'sequence': %d, 'readings': [{'site': 1, 'uplink_kbps': 4000}]}";
+        return cluster.call("POST", "/v1/link-readings", body.formatted(source, sequence))
+                .json()
+                .at("/sites/0/state")
+                .asText();
+    }
+
+    private static String withdraw(String source, long sequence) {
+        return post("{'source': '%s', 'sequence': %d, 'budgets': [{'site': 1, 'withdraw': true}]}"
+                        .formatted(source, sequence))
+                .get("state")
+                .asText();
+    }
+
     private static String cut(String source, long sequence) {
         return post("{'source': '%s', 'sequence': %d, 'budgets': [{'site': 1, 'kbps': 5000}]}"
                         .formatted(source, sequence))

@@ -149,6 +149,9 @@ final class HeldDeclarations {
     private DeclarationOutcome.@Nullable Builder judge(Held one, SiteLog log, SiteContact contact, SiteHost host) {
         Budget budget = log.ledger().budget();
         Declaration committed = Budgets.find(budget, one.declaration.getSource());
+        if (Budgets.isFencedOff(budget, one.declaration)) {
+            return outcome(State.SUPERSEDED);
+        }
         if (committed == null || Budgets.isNewer(one.declaration, committed)) {
             return Budgets.wasRefused(budget, one.declaration)
                     ? outcome(State.ERROR)
@@ -157,8 +160,11 @@ final class HeldDeclarations {
                                     "the site had no room for another source"))
                     : null;
         }
-        if (!isSame(committed, one.declaration) || (one.unnumbered && !isSameCall(committed, one.declaration))) {
-            return outcome(State.SUPERSEDED);
+        if (!isSame(committed, one.declaration)
+                || (one.unnumbered && !isSameCall(committed, one.declaration))
+                || Budgets.leavesReading(budget, one.declaration)) {
+            // An overtaken withdrawal may still have an older reading to end.
+            return Budgets.take(budget, one.declaration).equals(budget) ? outcome(State.SUPERSEDED) : null;
         }
         if (one.version == 0) {
             one.version = log.budgetVersion();
