@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
@@ -79,6 +80,10 @@ final class ForwardedSite {
 
     InstallValidator validator() {
         return validator;
+    }
+
+    DataPlane plane() {
+        return fanout.plane();
     }
 
     SiteReadings readings() {
@@ -294,6 +299,14 @@ final class ForwardedSite {
         LongList ended = fanout.endDueHandoffs(nowUs);
         if (!ended.isEmpty()) {
             announce(ended, List.of(), nowUs, 0);
+        }
+    }
+
+    /** Call it every 100 ms. */
+    void sendLoss() {
+        if (plane().measuresLoss()) {
+            MeasuredLoss loss = plane().takeLoss();
+            agents.forEach(agent -> outbox.add(agent, event().setLoss(loss)));
         }
     }
 

@@ -124,6 +124,7 @@ final class ForwarderLane {
                 }
                 case BRIEF -> answers.add(() -> site.colleagues().brief(link, call.getBrief()));
                 case SET_CAPACITY -> read(link, site, call.getSetCapacity(), entries, answers);
+                case SET_LOSS -> site.plane().assumeLoss(call.getSetLoss());
                 case BODY_NOT_SET -> throw new IllegalArgumentException("a call without a body was let through");
             }
         }
@@ -273,6 +274,7 @@ final class ForwarderLane {
             ForwardedSite site = sites.get(i);
             site.releaseIfDue(nowUs - listeningSinceUs, nowUs);
             site.endDueHandoffs(nowUs);
+            site.sendLoss();
             if (i % TICKS_PER_COUNTERS == tick) {
                 site.sendCounters(() -> nowAt(site), vitals);
                 // Not at each change, or a cut's fallback would wait behind that sync.

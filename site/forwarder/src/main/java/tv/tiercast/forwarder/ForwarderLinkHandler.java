@@ -185,7 +185,7 @@ final class ForwarderLinkHandler implements LinkHandler {
         if (call.getBodyCase() == ForwarderCall.BodyCase.BODY_NOT_SET) {
             return rejection(Rejected.Cause.MALFORMED, "this forwarder does not know the call");
         }
-        Role needed = call.hasWatch() || call.hasSetCapacity() ? Role.MONITOR : Role.AGENT;
+        Role needed = call.hasWatch() || call.hasSetCapacity() || call.hasSetLoss() ? Role.MONITOR : Role.AGENT;
         if (peer.is(needed, site) || (call.hasWatch() && peer.is(Role.AGENT, site))) {
             return null;
         }

@@ -113,6 +113,7 @@ final class Readouts {
     static NodeVitals.Builder vitals(Fanout fanout, NodeVitals ofProcess) {
         return ofProcess.toBuilder()
                 .setSteersVideo(fanout.plane().steersVideo())
+                .setMeasuresLoss(fanout.plane().measuresLoss())
                 .addAllConcerns(fanout.plane().concerns());
     }
 

@@ -206,7 +206,7 @@ public final class AgentSite implements Standing {
                         event.getBriefing(), ownership.owned(), lane.clock().nowMs());
                 return;
             }
-            case DELIVERY, BODY_NOT_SET -> {}
+            case DELIVERY, LOSS, BODY_NOT_SET -> {}
         }
         wake();
     }

@@ -1,5 +1,7 @@
 package tv.tiercast.forwarder.plane;
 
+import tv.tiercast.protocol.forwarder.MeasuredLoss;
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.LongList;
 
 /** The default data plane, which carries no video: each open group counts bytes at its rate. */
@@ -15,6 +17,7 @@ public final class ByteCounters implements DataPlane {
     private long countedUntilUs;
     private long sentBytes;
     private long remainder;
+    private @Nullable MeasuredLoss assumedLoss;
 
     @Override
     public void deliver(Holdings holdings, LongList viewers, long nowUs) {
@@ -47,6 +50,21 @@ public final class ByteCounters implements DataPlane {
     @Override
     public long sentBytes(Feed feed, long openUs) {
         return feed.kbps() * openUs / KBPS_MICROS_PER_BYTE;
+    }
+
+    @Override
+    public boolean measuresLoss() {
+        return assumedLoss != null;
+    }
+
+    @Override
+    public MeasuredLoss takeLoss() {
+        return assumedLoss == null ? MeasuredLoss.getDefaultInstance() : assumedLoss;
+    }
+
+    @Override
+    public void assumeLoss(MeasuredLoss loss) {
+        assumedLoss = loss;
     }
 
     private void countUntil(long nowUs) {

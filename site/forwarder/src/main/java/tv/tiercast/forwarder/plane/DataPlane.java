@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder.plane;
 
+import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongLists;
 import java.util.List;
@@ -38,6 +39,19 @@ public interface DataPlane {
 
     /** What the uplink has carried of a group that has been open for this long. */
     long sentBytes(Feed feed, long openUs);
+
+    /** Whether it knows what is lost before it reaches the site. */
+    default boolean measuresLoss() {
+        return false;
+    }
+
+    /** What the groups have lost upstream in the last 1.1 s. It is called every 100 ms, and counts time by that. */
+    default MeasuredLoss takeLoss() {
+        return MeasuredLoss.getDefaultInstance();
+    }
+
+    /** A simulation's loss, which a plane that sees real packets ignores. */
+    default void assumeLoss(MeasuredLoss loss) {}
 
     /** What an operator must mend. */
     default List<Concern> concerns() {
