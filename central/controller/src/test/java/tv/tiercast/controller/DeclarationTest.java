@@ -7,12 +7,14 @@ import static tv.tiercast.controller.TestCluster.declaration;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.DeclarationOutcome.State;
+import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.ledger.Ledger;
@@ -65,6 +67,20 @@ class DeclarationTest {
         cluster.world.network().tapFrames((from, to, frame) -> frame);
         apart.heal();
         assertThat(cluster.await(outcome).get(0).getState()).isEqualTo(State.PENDING);
+    }
+
+    @Test
+    void aCallThatWasGivenUpDoesNotStepInAfterALaterOne() {
+        assertThat(cluster.declare(leader, 0, declaration(5, CUT_KBPS)).getState())
+                .isEqualTo(State.IN_FORCE);
+        AtomicInteger asked = new AtomicInteger();
+        SiteDeclaration withdrawal = SiteDeclaration.newBuilder()
+                .setDeclaration(declaration(0, 0).setWithdrawn(true))
+                .build();
+        var outcome = cluster.operator(follower).declare(List.of(withdrawal), () -> asked.getAndIncrement() > 0);
+        assertThat(cluster.await(outcome).get(0).getState()).isEqualTo(State.UNKNOWN);
+        cluster.run(5_000);
+        assertThat(agent.ledger.budgetKbps()).isEqualTo(CUT_KBPS);
     }
 
     private static boolean answersADeclaration(byte[] frame) {

@@ -46,6 +46,12 @@ public final class ApiServer implements AutoCloseable {
                     .setDaemon(true)
                     .setNameFormat("api-timer-%d")
                     .build());
+    private final ScheduledExecutorService ticker =
+            Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
+                    .setDaemon(true)
+                    .setNameFormat("api-pauses")
+                    .build());
+    private final PauseWatch pauses = new PauseWatch(System::nanoTime);
     private final Backend backend;
     private final SettingsGate settings;
     private final ApiAuthorizer gate;
@@ -72,6 +78,7 @@ public final class ApiServer implements AutoCloseable {
     public static ApiServer start(ControllerNode node, Credentials credentials, Address address) {
         JavalinLogger.startupInfo = false;
         ApiServer server = new ApiServer(node, credentials, address);
+        server.ticker.scheduleWithFixedDelay(server.pauses::tick, 0, PauseWatch.TICK_MS, TimeUnit.MILLISECONDS);
         try {
             server.javalin.start();
         } catch (JavalinBindException e) {
@@ -97,6 +104,7 @@ public final class ApiServer implements AutoCloseable {
     @Override
     public void close() {
         timer.shutdownNow();
+        ticker.shutdownNow();
         javalin.stop();
     }
 
@@ -113,7 +121,7 @@ public final class ApiServer implements AutoCloseable {
             config.routes.addHttpHandler(
                     HandlerType.findOrCreate(route.endpoint().method()),
                     route.endpoint().path(),
-                    http -> route.serve(http, admit(http, route.endpoint().kind()), gate, settings, bodies));
+                    http -> route.serve(http, admit(http, route.endpoint().kind()), gate, settings, bodies, pauses));
         }
         config.routes.get("/metrics", http -> {
             admit(http, Endpoint.Kind.READ);

@@ -12,6 +12,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import tv.tiercast.api.model.Health;
 import tv.tiercast.api.server.SettingsGate.Need;
+import tv.tiercast.api.service.Caller;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.JsonReader;
@@ -30,14 +31,17 @@ record Route<Q extends Message, A extends Message>(
     }
 
     /** {@code who} has been admitted. Its token is checked again last of all, since the body may have taken any time. */
-    void serve(Context http, String who, ApiAuthorizer gate, SettingsGate settings, BodyReader bodies) {
+    void serve(
+            Context http, String who, ApiAuthorizer gate, SettingsGate settings, BodyReader bodies, PauseWatch pauses) {
         Function<byte[], A> call = body -> gate.run(endpoint.kind(), () -> {
             Q request = read(http, body);
             return settings.answer(need.apply(request), () -> {
                 if (endpoint.kind() != Endpoint.Kind.OPEN) {
                     gate.authorize(endpoint.kind(), http.header("Authorization"));
                 }
-                return handler.apply(request, who);
+                try (OpenCall open = new OpenCall(http, pauses)) {
+                    return Caller.serve(open::isGivenUp, () -> handler.apply(request, who));
+                }
             });
         });
         A answer = endpoint.hasBody()

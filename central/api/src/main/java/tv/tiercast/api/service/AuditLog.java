@@ -59,7 +59,7 @@ public final class AuditLog {
     Settings change(String who, String action, String detail, UnaryOperator<Settings> edit) {
         AuditEntry entry = AuditEntries.of(who, action, detail);
         Settings changed = SettingsWriter.update(backend, before -> {
-            Settings after = edit.apply(requireToken(who, before));
+            Settings after = edit.apply(requireCaller(who, before));
             long version = after.getConfig().getVersion();
             boolean newConfig = version != before.getConfig().getVersion();
             return AuditEntries.addedTo(
@@ -88,11 +88,12 @@ public final class AuditLog {
         AuditEntry asked =
                 entry.toBuilder().setAction(action + " (unconfirmed)").build();
         if (action.equals(GONE) || action.equals(RECOVER)) {
+            Caller.requireWaiting();
             AuditEntries.log(asked);
             notes.save(new Note(asked, false)); // it must work without a quorum
         } else {
             SettingsWriter.update(
-                    backend, settings -> AuditEntries.addedTo(requireToken(who, settings), List.of(asked)));
+                    backend, settings -> AuditEntries.addedTo(requireCaller(who, settings), List.of(asked)));
         }
         boolean changed;
         try {
@@ -109,8 +110,9 @@ public final class AuditLog {
         }
     }
 
-    /** A revocation may have got in first, after the call was admitted. */
-    private static Settings requireToken(String who, Settings settings) {
+    /** Since the call was admitted, its caller may have given up, or a revocation may have got in first. */
+    private static Settings requireCaller(String who, Settings settings) {
+        Caller.requireWaiting();
         if (Backend.accessOf(settings).getTokensList().stream()
                 .noneMatch(token -> token.getName().equals(who))) {
             throw ApiException.revokedToken();

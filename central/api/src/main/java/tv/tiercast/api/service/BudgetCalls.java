@@ -176,7 +176,10 @@ public final class BudgetCalls {
     /** The shards' answers fill in those in {@code outcomes}, which has every site of the call in its order. */
     private BudgetAnswer commit(
             Declaration common, List<SiteDeclaration> declarations, Map<Integer, BudgetOutcome> outcomes) {
-        for (DeclarationOutcome answer : Backend.await(backend.operator().declare(declarations))) {
+        if (!declarations.isEmpty()) {
+            Caller.requireWaiting();
+        }
+        for (DeclarationOutcome answer : Backend.await(backend.operator().declare(declarations, Caller.gaveUp()))) {
             BudgetOutcome.Builder outcome = requireNonNull(outcomes.get(answer.getSite())).toBuilder()
                     .setState(state(answer.getState()))
                     .setVersion(answer.getVersion())

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.api.model.OverrideNumber;
 import tv.tiercast.api.model.PriorityOutcome;
 import tv.tiercast.api.model.PriorityOutcome.State;
 import tv.tiercast.api.model.PriorityOverride;
@@ -29,6 +30,11 @@ public final class PriorityCalls {
     private static final int MAX_OVERRIDES = 100_000;
     private static final long PATIENCE_MS = 2_000;
     private static final long LOOK_EVERY_MS = 20;
+
+    /** Ends an edit with no change and no audit entry. */
+    private static final class NotNewer extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+    }
 
     private final Backend backend;
     private final ShardQueries shards;
@@ -61,34 +67,65 @@ public final class PriorityCalls {
         if (!Priorities.isValid(priority) || (revoked && priority != Priority.BASIC)) {
             throw new BadInputException("give a 'priority' (critical, premium, standard or basic), or else 'revoked'");
         }
-        int site = backend.index().site(request.getSite()).getId();
-        Settings committed = commit(who, site, request.getViewer(), revoked ? PriorityOverrides.REVOKED : priority);
-        return awaitEffect(site, request.getViewer(), priority, committed);
+        return rule(
+                who,
+                request.getSite(),
+                request.getViewer(),
+                request.getSequence(),
+                revoked ? PriorityOverrides.REVOKED : priority);
     }
 
     public PriorityOutcome clear(ViewerRequest request, String who) {
-        int site = backend.index().site(request.getSite()).getId();
-        return awaitEffect(site, request.getViewer(), null, commit(who, site, request.getViewer(), null));
+        return rule(who, request.getSite(), request.getViewer(), request.getSequence(), null);
     }
 
-    /** One at a time, or they would only make each other start again. */
-    private synchronized Settings commit(String who, int site, long viewer, @Nullable Priority ruling) {
+    private PriorityOutcome rule(String who, String siteName, long viewer, long sequence, @Nullable Priority ruling) {
+        int site = backend.index().site(siteName).getId();
         if (viewer < 1 || viewer > Ticket.MAX_VIEWER) {
             throw new BadInputException("a viewer is a number from 1 to " + Ticket.MAX_VIEWER);
         }
+        OverrideNumber call = OverrideNumber.newBuilder()
+                .setToken(backend.tokenId(who))
+                .setSite(site)
+                .setViewer(viewer)
+                .setSequence(sequence)
+                .build();
+        Settings committed;
+        try {
+            committed = commit(who, call, ruling);
+        } catch (NotNewer old) {
+            committed = backend.settings();
+            if (OverrideOrder.compare(committed, call) != 0
+                    || SettingsEdits.overridesOf(committed, site).get(viewer) != ruling) {
+                return PriorityOutcome.newBuilder().setState(State.SUPERSEDED).build();
+            }
+        }
+        return awaitEffect(site, viewer, ruling == PriorityOverrides.REVOKED ? Priority.BASIC : ruling, committed);
+    }
+
+    /** One at a time, or they would only make each other start again. */
+    private synchronized Settings commit(String who, OverrideNumber call, @Nullable Priority ruling) {
+        int site = call.getSite();
+        long viewer = call.getViewer();
+        boolean numbered = call.getSequence() != 0;
         String subject = "viewer " + viewer + " at site " + site;
         String words =
                 ruling == null ? "cleared" : ruling == PriorityOverrides.REVOKED ? "revoked" : JsonWriter.label(ruling);
         return audit.change(who, AuditEntries.PRIORITY, subject + ": " + words, settings -> {
+            if (numbered && OverrideOrder.compare(settings, call) <= 0) {
+                throw new NotNewer();
+            }
             PriorityOverrides overrides = SettingsEdits.overridesOf(settings, site);
             if (overrides.get(viewer) == null) {
                 if (ruling != null) {
                     requireRoom(settings, overrides);
-                } else if (!SiteOrigins.isUnheard(settings, site)) {
+                } else if (!numbered && !SiteOrigins.isUnheard(settings, site)) {
+                    // A numbered one may have overtaken the override that it clears.
                     throw ApiException.notFound("there is no override for " + subject);
                 }
             }
-            return SettingsEdits.withOverride(settings, site, viewer, ruling);
+            Settings next = SettingsEdits.withOverride(settings, site, viewer, ruling);
+            return numbered ? OverrideOrder.with(next, call) : next;
         });
     }
 

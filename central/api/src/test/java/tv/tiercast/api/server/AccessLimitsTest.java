@@ -107,6 +107,33 @@ class AccessLimitsTest {
     }
 
     @Test
+    void aLateNumberedOverrideUndoesNothing() {
+        String path = "/v1/sites/3/priorities/8";
+        assertThat(cluster.call("PUT", path, "{'priority': 'critical', 'sequence': 2}")
+                        .body())
+                .contains("not_watching");
+        int audited = cluster.get("/v1/audit").json().get("entries").size();
+        assertThat(cluster.call("PUT", path, "{'priority': 'critical', 'sequence': 2}")
+                        .body())
+                .as("a repeat")
+                .contains("not_watching");
+        assertThat(cluster.call("PUT", path, "{'revoked': true, 'sequence': 1}").body())
+                .contains("superseded");
+        assertThat(cluster.call("DELETE", path + "?sequence=2", "").body()).contains("superseded");
+        assertThat(cluster.get("/v1/sites/3/priorities").body()).contains("critical");
+        assertThat(cluster.get("/v1/audit").json().get("entries")).hasSize(audited);
+
+        assertThat(cluster.call("DELETE", path, "").status()).isEqualTo(200);
+        assertThat(cluster.call("DELETE", path + "?sequence=4", "").status())
+                .as("it has overtaken call 3")
+                .isEqualTo(200);
+        assertThat(cluster.call("PUT", path, "{'revoked': true, 'sequence': 3}").body())
+                .contains("superseded");
+        assertThat(cluster.get("/v1/sites/3/priorities").json().get("overrides"))
+                .isEmpty();
+    }
+
+    @Test
     void anOverrideStandsAboveNewTicketsUntilItIsCleared() {
         String path = "/v1/sites/0/priorities/7";
         assertThat(cluster.call("PUT", path, "{}").status()).isEqualTo(400);

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.NodeContext;
@@ -122,9 +123,10 @@ public final class ClusterOperator implements Operator {
     }
 
     @Override
-    public CompletableFuture<List<DeclarationOutcome>> declare(List<SiteDeclaration> declarations) {
+    public CompletableFuture<List<DeclarationOutcome>> declare(
+            List<SiteDeclaration> declarations, BooleanSupplier gaveUp) {
         List<SiteDeclaration> copy = List.copyOf(declarations);
-        return call((now, result) -> now.declares.start(nextCall++, copy, result));
+        return call((now, result) -> now.declares.start(nextCall++, copy, gaveUp, result));
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.ClusterView;
@@ -34,10 +35,12 @@ public final class DeclareCalls {
     private static final class Call {
         final List<OpenDeclaration> parts = new ArrayList<>();
         final CompletableFuture<List<DeclarationOutcome>> result;
+        final BooleanSupplier gaveUp;
         int unanswered;
         int sends;
 
-        Call(CompletableFuture<List<DeclarationOutcome>> result) {
+        Call(BooleanSupplier gaveUp, CompletableFuture<List<DeclarationOutcome>> result) {
+            this.gaveUp = gaveUp;
             this.result = result;
         }
     }
@@ -54,13 +57,17 @@ public final class DeclareCalls {
         this.inTouch = inTouch;
     }
 
-    public void start(long id, List<SiteDeclaration> declarations, CompletableFuture<List<DeclarationOutcome>> result) {
+    public void start(
+            long id,
+            List<SiteDeclaration> declarations,
+            BooleanSupplier gaveUp,
+            CompletableFuture<List<DeclarationOutcome>> result) {
         if (openDeclarations + declarations.size() > MAX_OPEN_DECLARATIONS) {
             result.completeExceptionally(new OperationFailedException(
                     "this controller has room for " + MAX_OPEN_DECLARATIONS + " declarations at a time"));
             return;
         }
-        Call call = new Call(result);
+        Call call = new Call(gaveUp, result);
         for (SiteDeclaration declaration : declarations) {
             OpenDeclaration part = new OpenDeclaration(declaration, call.parts.size(), declarations.size());
             call.parts.add(part);
@@ -100,7 +107,12 @@ public final class DeclareCalls {
                 finish(answer.getCall(), call);
             }
         }
-        renumbered.forEach(this::send);
+        renumbered.forEach((id, parts) -> {
+            Call call = calls.get(id);
+            if (call != null && !call.gaveUp.getAsBoolean()) {
+                send(id, parts);
+            }
+        });
         passedBack.forEach((origin, items) -> node.peers()
                 .send(
                         origin,
@@ -115,7 +127,7 @@ public final class DeclareCalls {
         }
         List<OpenDeclaration> open =
                 call.parts.stream().filter(part -> part.outcome() == null).toList();
-        if (open.isEmpty() || call.sends++ == MAX_SENDS) {
+        if (open.isEmpty() || call.sends++ == MAX_SENDS || call.gaveUp.getAsBoolean()) {
             open.forEach(part -> part.fail(State.UNKNOWN, "no controller that leads this site answered in time"));
             finish(id, call);
         } else {

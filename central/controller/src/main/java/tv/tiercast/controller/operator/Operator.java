@@ -3,6 +3,7 @@ package tv.tiercast.controller.operator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import tv.tiercast.protocol.vitals.NodeVitals;
 
@@ -26,9 +27,15 @@ public interface Operator {
      * Declares or withdraws budgets. Repeating a call, here or at another controller, is harmless. A declaration with
      * no sequence takes the turn after its source's newest, so repeating that one declares it anew.
      *
+     * @param gaveUp once it holds, nothing more is sent, and what is still open is answered {@code UNKNOWN}
      * @return one outcome per declaration, in order
      */
-    CompletableFuture<List<DeclarationOutcome>> declare(List<SiteDeclaration> declarations);
+    CompletableFuture<List<DeclarationOutcome>> declare(List<SiteDeclaration> declarations, BooleanSupplier gaveUp);
+
+    /** For a caller that waits for the answer. */
+    default CompletableFuture<List<DeclarationOutcome>> declare(List<SiteDeclaration> declarations) {
+        return declare(declarations, () -> false);
+    }
 
     /** The {@code expires_wall_ms} for a declaration that must last this long, even if one clock is wrong. */
     long expiryAfter(long durationMs);

@@ -129,7 +129,7 @@ public final class CutDrill implements ShardStateMachine.Watcher {
 
     private void declare(Declaration.Builder declaration) {
         SiteDeclaration.Builder cut = SiteDeclaration.newBuilder().setSite(original.site());
-        calls.start(1, List.of(cut.setDeclaration(declaration).build()), new CompletableFuture<>());
+        calls.start(1, List.of(cut.setDeclaration(declaration).build()), () -> false, new CompletableFuture<>());
     }
 
     /** The scratch shard stands for each of the site's replicas, so it hears a declaration more than once. */
