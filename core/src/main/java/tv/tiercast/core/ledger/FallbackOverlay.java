@@ -23,8 +23,7 @@ public final class FallbackOverlay {
 
     private final Fallback message;
     private final Ledger delivered;
-    /** For each record; null for one that has a change for each viewer. */
-    private final List<@Nullable CohortMoves> moves = new ArrayList<>(1);
+    private final List<CutRecord> cuts = new ArrayList<>(1);
 
     private @Nullable Fallback inRows;
 
@@ -40,13 +39,7 @@ public final class FallbackOverlay {
         message = fallback;
         delivered = new Ledger(table);
         for (SiteRecord record : fallback.getRecordsList()) {
-            checkOnlyLowers(record);
-            if (record.hasCohorts()) {
-                moves.add(new CohortMoves(delivered, record));
-            } else {
-                moves.add(null);
-                delivered.apply(record);
-            }
+            cuts.add(CutRecord.applyTo(delivered, record));
         }
     }
 
@@ -73,11 +66,8 @@ public final class FallbackOverlay {
     public Fallback inRows() {
         if (inRows == null) {
             Fallback.Builder rows = message.toBuilder();
-            for (int i = 0; i < moves.size(); i++) {
-                CohortMoves made = moves.get(i);
-                if (made != null) {
-                    rows.setRecords(i, made.inRows(delivered));
-                }
+            for (int i = 0; i < cuts.size(); i++) {
+                rows.setRecords(i, cuts.get(i).inRows(delivered));
             }
             inRows = rows.build();
         }
@@ -148,29 +138,5 @@ public final class FallbackOverlay {
                                 .toList())
                         .build())
                 .toList();
-    }
-
-    private void checkOnlyLowers(SiteRecord record) {
-        if (!record.hasBudget()
-                || Budgets.effectiveKbps(record.getBudget()) >= delivered.loadKbps()
-                || record.hasOwner()
-                || record.getThroughSeq() != 0
-                || record.getConfigVersion() != 0
-                || record.getRefusalsCount() > 0) {
-            throw RecordCheck.malformed(
-                    delivered.site(), "a fallback cuts the budget below the load, and settles nothing");
-        }
-        for (int i = 0; i < record.getChangesCount(); i++) {
-            Change change = record.getChanges(i);
-            int slot = delivered.slotOf(change.getViewer());
-            if (slot == Ledger.NONE
-                    || change.getGone()
-                    || Priorities.isValid(change.getPriority())
-                    || change.getChannel() != delivered.channel(slot)
-                    || change.getKbps() >= delivered.kbps(slot)) {
-                throw RecordCheck.malformed(
-                        delivered.site(), "a fallback may only lower or park viewer " + change.getViewer());
-            }
-        }
     }
 }

@@ -19,8 +19,10 @@ import tv.tiercast.core.plan.ration.AmplePlan;
 import tv.tiercast.core.plan.ration.OfferBar;
 import tv.tiercast.core.plan.ration.Rationing;
 import tv.tiercast.core.plan.ration.SiteSurvey;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Mend;
+import tv.tiercast.protocol.site.UnheardCut;
 
 /**
  * Makes one site's records, as docs/planner.md describes. It never changes the ledger. Its own state is only a cache
@@ -138,6 +140,23 @@ public final class SitePlanner {
     }
 
     /**
+     * The {@link FallbackPlanner}'s record for a cut, which also starts the uplink's hold. It reads no measurement, and
+     * surveys no viewer.
+     *
+     * @param catalog one that {@link FallbackPlanner#knows} the ledger
+     */
+    public SiteRecord.Builder cut(Ledger ledger, Lineup catalog, Budget budget, long siteNowMs) {
+        SiteHolds holds = holdsFor(ledger, false);
+        holds.discountSteps(leaptMs, setBackMs);
+        holds.observe(ledger, Budgets.effectiveKbps(budget), OptionalLong.of(siteNowMs), false);
+        holds.noteShortage();
+        expected = null;
+        SiteRecord.Builder record = FallbackPlanner.plan(ledger, catalog, budget).toBuilder();
+        holds.saveUplink(record);
+        return record;
+    }
+
+    /**
      * Drafts the first kind of record that there is cause for. While the budget binds, a record is of one kind only.
      *
      * @return null if the draft gave a higher priority's room away. It must then be made again, under the new
@@ -171,7 +190,7 @@ public final class SitePlanner {
         return rationing.finish(idle && rationing.admitFirst(now.work.requests()) ? 1 : 0);
     }
 
-    /** A cut, a mend or a new lineup: everyone is placed anew, and requests wait. */
+    /** A cut, a mend, an opening or a new lineup: everyone is placed anew, and requests wait. */
     private @Nullable Decision refit(Occasion now, Draft draft, SiteHolds holds, boolean cut) {
         Mend mend = now.work.mend();
         if (mend != null) {
@@ -185,7 +204,12 @@ public final class SitePlanner {
             }
             DraftRepairs.mend(draft, mend);
         }
-        if (draft.hasNewLineup()) {
+        UnheardCut opening = now.work.opening();
+        if (opening != null && opening.getCutKbps() < opening.getLoadKbps()) {
+            holds.forgetAllButFallback(opening);
+            holds.noteShortage();
+        }
+        if (draft.hasNewLineup() || opening != null) {
             DraftRepairs.followLineup(draft);
         }
         Rationing rationing = rationing(now, draft, holds);

@@ -8,6 +8,7 @@ import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.site.UnheardCut;
 
 /**
  * What a site's next record must deal with.
@@ -16,12 +17,23 @@ import tv.tiercast.protocol.site.SiteRequest;
  *     it settled. While the budget binds that is one, or none if the record has something else to do.
  * @param budget the budget that replaces the ledger's
  * @param mend what viewers really hold, if the agent holds records back
+ * @param opening only in the record that fits a site as it is opened: the uplink before a standby's cut, if one stands
  */
 public record Work(
         List<SiteRequest> requests,
         @Nullable Budget budget,
-        @Nullable Mend mend) {
+        @Nullable Mend mend,
+        @Nullable UnheardCut opening) {
     public static final Work NONE = new Work(List.of(), null, null);
+
+    public Work(List<SiteRequest> requests, @Nullable Budget budget, @Nullable Mend mend) {
+        this(requests, budget, mend, null);
+    }
+
+    /** Places everyone anew, in a ledger that was put together from several, and may fit neither budget nor lineup. */
+    public static Work opening(Budget budget, UnheardCut before) {
+        return new Work(List.of(), budget, null, before);
+    }
 
     public static Work of(List<SiteRequest> requests) {
         return new Work(requests, null, null);
@@ -50,7 +62,7 @@ public record Work(
 
     /** Whether the ledger no longer tells the whole truth of who has what. */
     boolean upsets(Ledger ledger, Lineup lineup) {
-        return mend != null || !lineup.isThatOf(ledger);
+        return mend != null || opening != null || !lineup.isThatOf(ledger);
     }
 
     /** Whether a mend starts from a table that this budget cuts. */
@@ -59,6 +71,6 @@ public record Work(
     }
 
     Work withFirstRequests(int count) {
-        return count == requests.size() ? this : new Work(requests.subList(0, count), budget, mend);
+        return count == requests.size() ? this : new Work(requests.subList(0, count), budget, mend, opening);
     }
 }

@@ -1,6 +1,5 @@
 package tv.tiercast.forwarder;
 
-import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.core.ledger.InstallValidator;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.protocol.forwarder.Counters;
@@ -20,6 +20,7 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Installed;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.Open;
 import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.forwarder.Table;
@@ -63,7 +64,7 @@ final class ForwardedSite {
 
     ForwardedSite(SavedTable saved, DataPlane plane, ForwarderOutbox outbox, Pulses pulses, long nowUs) {
         this.id = saved.ledger().site();
-        this.validator = new InstallValidator(saved);
+        this.validator = saved.validator();
         this.delivered = new DeliveredTable(saved, plane, nowUs);
         this.fanout = delivered.fanout();
         this.outbox = outbox;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.core.ledger.InstallValidator;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.SavedReadings;
@@ -33,9 +34,13 @@ record SavedTable(
         }
     }
 
+    InstallValidator validator() {
+        return new InstallValidator(ledger, fallback, epoch, note);
+    }
+
     /** One entry that stands for it. */
     TableEntry entry() {
-        Install whole = new InstallValidator(this).checkpoint();
+        Install whole = validator().checkpoint();
         return TableEntry.of(
                 ledger.site(), whole.toBuilder().setSavedReadings(readings).build());
     }

@@ -12,7 +12,6 @@ import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Reservation;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.ledger.UplinkHold;
 import tv.tiercast.protocol.site.UnheardCut;
 
 /**
@@ -304,13 +303,17 @@ public final class SiteHolds {
         if (routine && record.getRefusalsCount() == 0) {
             return;
         }
-        UplinkHold uplink = damper.save();
         if (record.getRefusalsCount() > 0
                 || !isTiedIn(ledger)
-                || !uplink.equals(ledger.holds().saved().getUplink())) {
-            Holds.Builder holds = Holds.newBuilder().setNowMs(nowMs).setUplink(uplink);
-            record.setHolds(offsetMs == null ? holds : holds.setSiteMs(nowMs - offsetMs));
-            unsavedLeapMs = 0;
+                || !damper.save().equals(ledger.holds().saved().getUplink())) {
+            saveUplink(record);
         }
+    }
+
+    /** Adds the uplink's hold and the clock to a record. */
+    public void saveUplink(SiteRecord.Builder record) {
+        Holds.Builder holds = Holds.newBuilder().setNowMs(nowMs).setUplink(damper.save());
+        record.setHolds(offsetMs == null ? holds : holds.setSiteMs(nowMs - offsetMs));
+        unsavedLeapMs = 0;
     }
 }

@@ -1,8 +1,8 @@
 package tv.tiercast.forwarder.plane;
 
-import tv.tiercast.protocol.forwarder.MeasuredLoss;
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.LongList;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.forwarder.MeasuredLoss;
 
 /** The default data plane, which carries no video: each open group counts bytes at its rate. */
 public final class ByteCounters implements DataPlane {

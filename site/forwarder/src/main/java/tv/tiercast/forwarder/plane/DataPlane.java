@@ -1,10 +1,10 @@
 package tv.tiercast.forwarder.plane;
 
-import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongLists;
 import java.util.List;
 import java.util.function.LongSupplier;
+import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Loop;
 

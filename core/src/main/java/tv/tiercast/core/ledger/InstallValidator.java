@@ -1,43 +1,39 @@
-package tv.tiercast.forwarder;
+package tv.tiercast.core.ledger;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.core.ledger.CountLimit;
-import tv.tiercast.core.ledger.FallbackOverlay;
-import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
- * Decides whether a site takes an install. It judges against everything accepted so far, which runs
+ * Decides whether a forwarder takes an install for a site. It judges against everything accepted so far, which runs
  * ahead of what is delivered by the installs that are still on their way to the disk.
  */
-final class InstallValidator {
-    static final int MAX_UNSAVED_RECORDS = 4_096;
-    static final int MAX_NOTE_BYTES = 64 << 10;
+public final class InstallValidator {
+    public static final int MAX_UNSAVED_RECORDS = 4_096;
+    public static final int MAX_NOTE_BYTES = 64 << 10;
     private static final int MOST_CHECKED_AGAIN = 12;
 
     /** An install's fate. */
-    sealed interface Outcome {}
+    public sealed interface Outcome {}
 
     /**
      * @param table what the records follow, if that is not what is being delivered
      * @param fallback what stands after the install
      * @param result a copy of {@code table} with the records applied, if judging the install took one
      */
-    record Accepted(
+    public record Accepted(
             @Nullable Ledger table,
             List<SiteRecord> records,
             @Nullable Ledger result,
             @Nullable FallbackOverlay fallback)
             implements Outcome {}
 
-    record Refused(Rejected rejected) implements Outcome {}
+    public record Refused(Rejected rejected) implements Outcome {}
 
     private final List<SiteRecord> unsaved = new ArrayList<>();
     private Ledger base;
@@ -46,15 +42,15 @@ final class InstallValidator {
     private long epoch;
     private ByteString note;
 
-    /** The ledger is shared with the {@link Fanout}, which applies records to it once they are saved. */
-    InstallValidator(SavedTable saved) {
-        this.base = saved.ledger();
-        this.fallback = saved.fallback();
-        this.epoch = saved.epoch();
-        this.note = saved.note();
+    /** The table is shared with the caller, which applies records to it once they are saved. */
+    public InstallValidator(Ledger table, @Nullable FallbackOverlay fallback, long epoch, ByteString note) {
+        this.base = table;
+        this.fallback = fallback;
+        this.epoch = epoch;
+        this.note = note;
     }
 
-    Outcome offer(Install install, long nowUs, long wallMs) {
+    public Outcome offer(Install install, long nowUs, long wallMs) {
         if (install.getEpoch() < epoch) {
             return refuse(Rejected.Cause.OLD_EPOCH, "another agent has taken the site");
         }
@@ -89,7 +85,7 @@ final class InstallValidator {
     }
 
     /** The install's records have been applied to {@code table}. */
-    void onApplied(Ledger table, Accepted install) {
+    public void onApplied(Ledger table, Accepted install) {
         if (table == base && install.result() == null) {
             unsaved.subList(0, install.records().size()).clear();
             ahead = unsaved.isEmpty() ? null : ahead;
@@ -97,13 +93,13 @@ final class InstallValidator {
     }
 
     /** A fallback that was accepted could not be saved, so the one before it stands, if any. */
-    Rejected withdraw(Accepted lost, @Nullable FallbackOverlay before) {
+    public Rejected withdraw(Accepted lost, @Nullable FallbackOverlay before) {
         fallback = Objects.equals(fallback, lost.fallback()) ? before : fallback;
         return refuse(Rejected.Cause.UNSAVED, "the disk has failed").rejected();
     }
 
     /** One install that stands for all that has been accepted. */
-    Install checkpoint() {
+    public Install checkpoint() {
         Install.Builder install = Install.newBuilder()
                 .setEpoch(epoch)
                 .setNote(note)
@@ -112,15 +108,15 @@ final class InstallValidator {
         return (fallback == null ? install : install.setFallback(fallback.message())).build();
     }
 
-    boolean allowsEpoch(long named, long wallMs) {
+    public boolean allowsEpoch(long named, long wallMs) {
         return CountLimit.allows(named, epoch, wallMs);
     }
 
-    long epoch() {
+    public long epoch() {
         return epoch;
     }
 
-    ByteString note() {
+    public ByteString note() {
         return note;
     }
 
@@ -153,6 +149,9 @@ final class InstallValidator {
         Ledger table = install.hasSnapshot() ? Ledger.fromSnapshot(install.getSnapshot()) : null;
         if (fallback == null || (table == null && install.getRecordsCount() == 0)) {
             return accept(install, table, fallback);
+        }
+        if (install.getChained()) {
+            return refuse(Rejected.Cause.FALLEN_BACK, "the records were not planned on fallback " + fallback.number());
         }
         Ledger start = table == null ? base : table;
         Ledger next = new Ledger(start);
@@ -212,7 +211,7 @@ final class InstallValidator {
         }
     }
 
-    long version() {
+    public long version() {
         return base.version() + unsaved.size();
     }
 
