@@ -12,6 +12,7 @@ import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteRecordOrBuilder;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.UnheardCut;
 
@@ -35,6 +36,7 @@ public final class Ledger {
     private final Members members;
     private final List<String> deviceNames = new ArrayList<>();
     private long version;
+    private long planVersion;
     private long stamp;
     private Budget budget = Budget.getDefaultInstance();
     private long budgetKbps;
@@ -60,6 +62,7 @@ public final class Ledger {
         members = new Members(original.members, groups);
         deviceNames.addAll(original.deviceNames);
         version = original.version;
+        planVersion = original.planVersion;
         stamp = original.stamp;
         setBudget(original.budget);
         owner = original.owner;
@@ -75,6 +78,7 @@ public final class Ledger {
         RecordCheck.checkColumns(snapshot);
         Ledger ledger = new Ledger(snapshot.getSite());
         ledger.version = snapshot.getVersion();
+        ledger.planVersion = snapshot.getVersion();
         ledger.stamp = snapshot.getStamp();
         ledger.setBudget(snapshot.getBudget());
         ledger.owner = snapshot.getOwner();
@@ -193,6 +197,22 @@ public final class Ledger {
 
     public long version() {
         return version;
+    }
+
+    /**
+     * The version of the last record that changed anything that a plan rests on, or else of the snapshot. Later ones have
+     * only used up a version, or settled requests without effect.
+     */
+    public long planVersion() {
+        return planVersion;
+    }
+
+    /** The {@link #planVersion} after this record. */
+    public long planVersionAfter(SiteRecordOrBuilder record) {
+        boolean placesAnyone = record.getChangesCount() > 0 || record.hasCohorts() || record.getMendId() != 0;
+        boolean keepsRoom = record.hasHolds() || record.getNewClaimsCount() > 0 || record.getLapsedClaimsCount() > 0;
+        boolean setsTerms = record.hasBudget() || record.hasOwner() || record.getConfigVersion() != 0;
+        return placesAnyone || keepsRoom || setsTerms ? record.getVersion() : planVersion;
     }
 
     /** Of the last record. It tells this ledger from one of the same version in a history that was lost. */
@@ -387,6 +407,7 @@ public final class Ledger {
 
     private void applyChecked(SiteRecord record) {
         version = record.getVersion();
+        planVersion = planVersionAfter(record);
         stamp = record.getStamp();
         holds.apply(record, this);
         departures.apply(record);

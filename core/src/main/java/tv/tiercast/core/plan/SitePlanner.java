@@ -26,7 +26,8 @@ import tv.tiercast.protocol.site.UnheardCut;
 
 /**
  * Makes one site's records, as docs/planner.md describes. It never changes the ledger. Its own state is only a cache
- * and its timers: a new planner can take over at any record, and one whose record was lost notices.
+ * and its timers: a new planner can take over at any record, and one whose record was lost notices. Others may write
+ * records between its own, which cost it nothing unless they change the ledger's {@link Ledger#planVersion}.
  */
 public final class SitePlanner {
     /** Joins past this many viewers are refused. */
@@ -38,7 +39,7 @@ public final class SitePlanner {
     private static final int LOWEST_RANK = Priorities.COUNT - 1;
 
     /** Enough of a ledger, and of what it is planned with, to tell whether it is the one that was expected. */
-    private record Basis(long version, long loadKbps, int size, long budgetKbps, long lineupVersion) {}
+    private record Basis(long planVersion, long loadKbps, int size, long budgetKbps, long lineupVersion) {}
 
     /** What one record is planned from. {@code changed} has the viewers whose links have; null if anything may have. */
     private record Occasion(
@@ -125,18 +126,17 @@ public final class SitePlanner {
         Work done = work.withFirstRequests(decision.settled());
         boolean newLineup = draft.hasNewLineup();
         boolean silent = record.getChangesCount() == 0 && done.isEmpty() && !newLineup && !holds.mustSave(ledger);
-        expected = new Basis(
-                ledger.version() + (silent ? 0 : 1), draft.loadKbps(), draft.size(), budgetKbps, lineup.version());
+        if (!silent) {
+            done.describeIn(record);
+            if (newLineup) {
+                record.setConfigVersion(lineup.version());
+            }
+            holds.save(draft, record);
+        }
+        long planVersion = silent ? ledger.planVersion() : ledger.planVersionAfter(record);
+        expected = new Basis(planVersion, draft.loadKbps(), draft.size(), budgetKbps, lineup.version());
         mayResume = !silent;
-        if (silent) {
-            return null;
-        }
-        done.describeIn(record);
-        if (newLineup) {
-            record.setConfigVersion(lineup.version());
-        }
-        holds.save(draft, record);
-        return record;
+        return silent ? null : record;
     }
 
     /**
@@ -278,6 +278,6 @@ public final class SitePlanner {
     }
 
     private static Basis basisOf(Ledger ledger, Lineup lineup) {
-        return new Basis(ledger.version(), ledger.loadKbps(), ledger.size(), ledger.budgetKbps(), lineup.version());
+        return new Basis(ledger.planVersion(), ledger.loadKbps(), ledger.size(), ledger.budgetKbps(), lineup.version());
     }
 }

@@ -185,7 +185,7 @@ public final class SiteHolds {
 
     /** A review waits for fresh measurements. */
     public boolean isReviewDue(Ledger ledger) {
-        return fresh && nowMs >= reviews.dueMs(ledger.version());
+        return fresh && nowMs >= reviews.dueMs(ledger.planVersion());
     }
 
     /** A review that ends a restless spell is already free of its timers. */
@@ -235,7 +235,7 @@ public final class SiteHolds {
         Ledger ledger = draft.ledger;
         boolean wasRestless = isRestless();
         restless = denied && binds && reviews.isRestless(ledger);
-        reviews.reviewed(ledger.version(), wasteLeft, nowMs);
+        reviews.reviewed(ledger.planVersion(), wasteLeft, nowMs);
         if (wasRestless && denied && !restless) {
             reviews.hurry(); // this review left some to their timers, which now stop
         }
@@ -251,7 +251,7 @@ public final class SiteHolds {
     /** In site time; {@link Long#MAX_VALUE} if nothing is waited for. */
     public long dueAtMs(Ledger ledger) {
         followClock(ledger);
-        long raiseMs = fresh ? Math.min(reviews.dueMs(ledger.version()), nextRaiseMs()) : Long.MAX_VALUE;
+        long raiseMs = fresh ? Math.min(reviews.dueMs(ledger.planVersion()), nextRaiseMs()) : Long.MAX_VALUE;
         long dueMs = Math.min(damper.nextWaveMs(), raiseMs);
         return offsetMs == null ? 0 : dueMs == Long.MAX_VALUE ? dueMs : dueMs - offsetMs;
     }
