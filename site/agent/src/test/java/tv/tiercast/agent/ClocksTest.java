@@ -64,11 +64,7 @@ class ClocksTest {
     void aCrowdWhoseReportsWereALittleLateIsMeasuredSoonAfter() {
         crowdJustAfterADelayOf(1_500);
 
-        assertThat(LongStream.range(2, 3_002)
-                        .filter(id -> LinkState.isFresh(rig.controllers.measurements.link(id)))
-                        .count())
-                .as("measured")
-                .isEqualTo(3_000);
+        assertThat(measuredOfTheCrowd()).isEqualTo(3_000);
     }
 
     @Test
@@ -140,6 +136,32 @@ class ClocksTest {
                 .isGreaterThan(2_800);
         assertThat(LinkState.ceilingKbps(rig.controllers.measurements.link(1)))
                 .isGreaterThan(ScriptedControllers.JOIN_KBPS);
+    }
+
+    /** The lengths are on both sides of a filter's window, and of the time after which a reading has aged. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 8, 9, 10, 40})
+    void aWakeCostsOneHello(int seconds) {
+        sleep(home, seconds);
+        viewer.sent.clear();
+        rig.run(30_000);
+
+        assertThat(viewer.sent)
+                .filteredOn(sent -> Datagrams.readFromViewer(sent, sent.length).hasHello())
+                .hasSize(1);
+        assertThat(isMeasured()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3_500, 12_000})
+    void aCrowdThatWakesTogetherIsSoonMeasured(long sleepMs) {
+        crowd();
+        home.sleep();
+        rig.run(sleepMs);
+        home.wake();
+        rig.run(3_600); // one report draws the Hello, and two more make a state for the next digest
+
+        assertThat(measuredOfTheCrowd()).isEqualTo(3_000);
     }
 
     @Test
@@ -310,8 +332,8 @@ class ClocksTest {
         assertThat(rig.ratesHeld.get(1L)).allMatch(kbps -> kbps <= atDeadlineKbps);
     }
 
-    /** Viewers 2 to 3,001, whose reports were late for 17 s and have been prompt for 2.1 s. */
-    private List<Player> crowdJustAfterADelayOf(int delayMs) {
+    /** Viewers 2 to 3,001, whose reports are spread over each second. */
+    private List<Player> crowd() {
         List<Player> crowd = new ArrayList<>();
         for (int id = 2; id < 3_002; id++) {
             crowd.add(rig.player(id));
@@ -319,6 +341,18 @@ class ClocksTest {
             rig.run(id % 3 == 0 ? 1 : 0);
         }
         rig.run(1_000);
+        return crowd;
+    }
+
+    private long measuredOfTheCrowd() {
+        return LongStream.range(2, 3_002)
+                .filter(id -> LinkState.isFresh(rig.controllers.measurements.link(id)))
+                .count();
+    }
+
+    /** Its reports were late for 17 s, and have been prompt for 2.1 s. */
+    private List<Player> crowdJustAfterADelayOf(int delayMs) {
+        List<Player> crowd = crowd();
         crowd.forEach(player -> player.reportDelayMs = delayMs);
         rig.run(17_000);
         crowd.forEach(player -> {

@@ -7,7 +7,8 @@ import tv.tiercast.core.link.PackedRow;
  * How far one viewer's idea of site time can be trusted. Either side's clock may be slewed, and a device's stands still
  * while it sleeps. A viewer that is out of step is asked for a Hello. If it may be ahead, its Welcome names a new
  * <em>reading</em> of the site's clock. That makes any client start its estimate afresh, and shows which estimate a message is dated by.
- * A viewer whose reports stay late is never seen in step, so it gets a new reading at each of its rare Hellos.
+ * One that has slept is in step after one Hello. One whose reports stay late is never seen in step, so it gets a new
+ * reading at each of its rare Hellos.
  */
 final class ClockSync extends PackedRow {
     /** A viewer that is further ahead of site time must say Hello again. */
@@ -37,7 +38,9 @@ final class ClockSync extends PackedRow {
     // Those that every report needs come first.
     private static final Layout LAYOUT = new Layout();
     private static final Column READING = LAYOUT.add(Integer.SIZE);
+    /** The number of the Hello that it is next asked for, in a spell of late reports; 0 outside one. */
     private static final Column RECALLS = LAYOUT.add(Byte.SIZE);
+
     private static final Column DOUBTED = LAYOUT.add(1);
     private static final Column STALE = LAYOUT.add(1);
     private static final Column MAY_HAVE_SLEPT = LAYOUT.add(1);
@@ -77,7 +80,7 @@ final class ClockSync extends PackedRow {
     void onHello(long nowMs) {
         if (cell(IN_STEP_MS) == LONG_AGO) {
             onTold(nowMs);
-        } else if (is(DOUBTED) || ((get(RECALLS) == 0 || is(LAGS)) && nowMs - cell(IN_STEP_MS) > SETTLE_MS)) {
+        } else if (needsNewReading(nowMs)) {
             int recalls = is(DOUBTED) ? 0 : get(RECALLS);
             set(READING, get(READING) + 1);
             setCell(FORMER_IN_STEP_MS, cell(IN_STEP_MS));
@@ -89,9 +92,16 @@ final class ClockSync extends PackedRow {
             setCell(READ_MS, nowMs);
         }
         set(MAY_HAVE_SLEPT, false);
-        if (get(RECALLS) > 0) {
+        if (get(RECALLS) > 0 && nowMs >= cell(RECALL_AT_MS)) { // or else it is a repeat
             setCell(RECALL_AT_MS, nowMs + (FIRST_RECALL_GAP_MS << (get(RECALLS) - 1)));
+            set(RECALLS, Math.min(MAX_RECALL_DOUBLINGS + 1, get(RECALLS) + 1));
         }
+    }
+
+    /** A sleep ends with the first Hello. Later ones point to congestion, in which new readings would overtake requests. */
+    private boolean needsNewReading(long nowMs) {
+        boolean hasAged = nowMs - cell(IN_STEP_MS) > SETTLE_MS;
+        return is(DOUBTED) || (get(RECALLS) == 1 && is(MAY_HAVE_SLEPT)) || (hasAged && (get(RECALLS) <= 1 || is(LAGS)));
     }
 
     /** After our own sleep every estimate is ahead by its length, which a delay as long would hide. */
@@ -185,14 +195,14 @@ final class ClockSync extends PackedRow {
         set(NEEDS_HELLO, true);
     }
 
+    /** Returns whether a Hello is due. It stays due until it comes, since the lane may be too busy to ask for it. */
     private boolean recall(long nowMs) {
-        if (nowMs < cell(RECALL_AT_MS)) {
-            return false;
+        if (get(RECALLS) == 0) {
+            set(RECALLS, 1);
+            setCell(RECALL_AT_MS, cell(TOLD_MS) + FIRST_RECALL_GAP_MS);
         }
-        setCell(RECALL_AT_MS, nowMs + FIRST_RECALL_GAP_MS);
-        set(RECALLS, Math.min(MAX_RECALL_DOUBLINGS + 1, get(RECALLS) + 1));
-        set(NEEDS_HELLO, true);
-        return true;
+        set(NEEDS_HELLO, nowMs >= cell(RECALL_AT_MS));
+        return is(NEEDS_HELLO);
     }
 
     /** Whether its newest message should be answered with a call for a Hello. */

@@ -27,15 +27,12 @@ final class DatagramShedder {
     private static final int BACKLOG_PER_PRIORITY = 4;
 
     /**
-     * After a restart every viewer must say Hello again. Those that only report are asked to at these rates, so that the
+     * After a restart every viewer must say Hello again, and so must a crowd that wakes. Those that only report are asked to at these rates, so that the
      * others, which wait for an answer or an assignment, do not queue behind them.
      */
     private static final int RECALLS_PER_S = 10_000;
 
     private static final int RECALLS_WHEN_BEHIND_PER_S = 500;
-
-    /** Congestion makes a whole crowd late at once, and their Hellos would add to it. */
-    private static final int RESYNCS_PER_S = 500;
 
     // What one sender may have: 2,000 messages and 20 Hellos a second, and 1,000 bad tickets from one address.
     private static final long MESSAGE_US = 500;
@@ -46,7 +43,6 @@ final class DatagramShedder {
 
     private final Allowance recalls = new Allowance(RECALLS_PER_S, 20);
     private final Allowance recallsWhenBehind = new Allowance(RECALLS_WHEN_BEHIND_PER_S, 20);
-    private final Allowance resyncs = new Allowance(RESYNCS_PER_S, 1_000);
     private final SenderLimits messages = new SenderLimits();
     private final SenderLimits hellos = new SenderLimits();
     private final SenderLimits badTickets = new SenderLimits();
@@ -101,13 +97,9 @@ final class DatagramShedder {
         return (isBehind(nowMs) ? recallsWhenBehind : recalls).draw(1, nowMs);
     }
 
-    /** Whether to ask for a Hello from a viewer whose message could be taken, as when its reports are late. */
+    /** The same for one whose message could be taken. While the lane is behind, a report may be late by its own fault. */
     boolean wantsResync(ClockSync clock, long nowMs) {
-        return clock.needsHello() && (clock.isDoubted() ? mayRecall(nowMs) : mayResync(nowMs));
-    }
-
-    boolean mayResync(long nowMs) {
-        return !isBehind(nowMs) && resyncs.draw(1, nowMs);
+        return clock.needsHello() && (clock.isDoubted() || !isBehind(nowMs)) && mayRecall(nowMs);
     }
 
     private boolean isBehind(long nowMs) {

@@ -26,9 +26,18 @@ class DatagramShedderTest {
     }
 
     @Test
-    void aCrowdThatIsLateTogetherIsAskedForHellosSlowly() {
-        assertThat(IntStream.range(0, 40_000).filter(viewer -> shedder.mayResync(10_000 + viewer / 40)))
-                .hasSizeBetween(990, 1_010);
+    void aCrowdIsAskedForHellosAtABoundedRateAndSlowlyWhileTheLaneIsBehind() {
+        assertThat(recallsInASecond(1, 10_000)).isBetween(10_000L, 10_210L);
+        assertThat(recallsInASecond(DatagramShedder.BEHIND + 1, 20_000)).isBetween(500L, 515L);
+    }
+
+    private long recallsInASecond(int readInARow, long fromMs) {
+        return IntStream.range(0, 100_000)
+                .filter(viewer -> {
+                    shedder.observe(readInARow, fromMs + viewer / 100);
+                    return shedder.mayRecall(fromMs + viewer / 100);
+                })
+                .count();
     }
 
     private List<Integer> thinnedRanks(int readInARow, long lastAgeMs, long nowMs) {
