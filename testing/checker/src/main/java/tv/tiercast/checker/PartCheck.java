@@ -48,7 +48,7 @@ record PartCheck(Findings findings, RunCoverage traffic) {
         for (int id : IntStream.of(sites.keySet().toIntArray()).sorted().toArray()) {
             SiteReplay replay = sites.remove(id);
             replay.end(endUs[0]);
-            traffic.add(replay.site(), history.window().getEndUs(), endUs[0]);
+            traffic.add(replay.site(), history.window(), endUs[0]);
         }
         return new PartCheck(findings, traffic);
     }

@@ -5,11 +5,13 @@ import java.util.List;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.Tally;
 import tv.tiercast.checker.history.UnreadReports;
+import tv.tiercast.checker.history.Window;
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedViewer;
 import tv.tiercast.checker.replay.Request;
 import tv.tiercast.checker.replay.RunFacts;
+import tv.tiercast.protocol.ledger.Reason;
 
 /** How much a history shows. One that shows too little proves nothing. */
 public final class RunCoverage {
@@ -23,12 +25,16 @@ public final class RunCoverage {
     /** For an agent to empty its socket after a fault. */
     private static final long DRAIN_US = 1_000_000;
 
+    /** For restarted nodes to warm up, and to work off what a fault has left waiting. */
+    private static final long BACKLOG_US = 20_000_000;
+
     private long servedSites;
     private long comparedLedgers;
     private long darkSites;
     private long viewers;
     private long admitted;
     private long refused;
+    private long shed;
     private long unsettled;
     private long stranded;
     private long answeredLate;
@@ -82,9 +88,10 @@ public final class RunCoverage {
         return worstLagUs;
     }
 
-    /** @param askedUntilUs no request fell due after this */
-    void add(ReplayedSite site, long askedUntilUs, long endUs) {
-        boolean longCalm = endUs >= askedUntilUs + STRANDED_US && site.outages().calm(endUs - STRANDED_US, endUs);
+    /** @param window the cluster was starting before it, and no request fell due after it */
+    void add(ReplayedSite site, Window window, long endUs) {
+        boolean longCalm =
+                endUs >= window.getEndUs() + STRANDED_US && site.outages().calm(endUs - STRANDED_US, endUs);
         servedSites += site.table().version() > 0 ? 1 : 0;
         comparedLedgers += site.ledger() != null ? 1 : 0;
         darkSites += site.isInSight(endUs) ? 0 : 1;
@@ -95,6 +102,7 @@ public final class RunCoverage {
             for (Request request : viewer.requests()) {
                 admitted += request.isAdmitted() ? 1 : 0;
                 refused += request.isRefused() ? 1 : 0;
+                shed += request.sentUs() >= window.getStartUs() && isShedWithNoFault(site, request) ? 1 : 0;
                 long dueUs = request.sentUs() + ANSWER_US;
                 boolean late = Math.min(request.firstAnswerUs(), endUs) > dueUs;
                 answeredLate += late && site.agentCouldAnswer(request.sentUs() - ANSWER_US, dueUs) ? 1 : 0;
@@ -104,6 +112,11 @@ public final class RunCoverage {
             unsettled += waits ? 1 : 0;
             stranded += waits && longCalm ? 1 : 0;
         }
+    }
+
+    private static boolean isShedWithNoFault(ReplayedSite site, Request request) {
+        return request.reason() == Reason.OVERLOAD
+                && site.outages().calm(request.sentUs() - BACKLOG_US, request.settledUs());
     }
 
     private static boolean outlasted(ReplayedSite site, ReplayedViewer viewer, ReplayedViewer.Sleep sleep, long endUs) {
@@ -143,6 +156,7 @@ public final class RunCoverage {
         viewers += other.viewers;
         admitted += other.admitted;
         refused += other.refused;
+        shed += other.shed;
         unsettled += other.unsettled;
         stranded += other.stranded;
         answeredLate += other.answeredLate;
@@ -162,6 +176,9 @@ public final class RunCoverage {
         if (stranded > 0) {
             doubts.add(
                     stranded + " viewers still had a request unsettled 20 s after the last fault and the last request");
+        }
+        if (shed > 0) {
+            doubts.add(shed + " requests were refused as OVERLOAD, with no fault in the 20 s before");
         }
         if (admitted == 0) {
             doubts.add("no viewer was admitted");

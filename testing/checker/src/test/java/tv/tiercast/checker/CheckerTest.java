@@ -23,6 +23,7 @@ import tv.tiercast.checker.history.UnreadReports;
 import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.viewer.Answer;
 
 /** Most tests tell two stories that differ in one thing: the first is allowed, and the second is not. */
 class CheckerTest {
@@ -60,6 +61,26 @@ class CheckerTest {
                 .singleElement()
                 .asString()
                 .contains("21 datagrams unread");
+    }
+
+    @Test
+    void aRunDoesNotPassIfARequestIsRefusedForOverloadWithNoFault() {
+        assertThat(shedding(twoViewers()).doubts())
+                .singleElement()
+                .asString()
+                .contains("1 requests were refused as OVERLOAD");
+        assertThat(shedding(afterAPause().at(22)).doubts()).isEmpty();
+        assertThat(shedding(afterAPause().at(24)).doubts()).hasSize(1);
+    }
+
+    private static Story afterAPause() {
+        return twoViewers().fault(Fault.Kind.PAUSE, Fault.Target.CONTROLLER, "", 1);
+    }
+
+    private static Verdict shedding(Story story) {
+        return story.asks(4, 3)
+                .hears(4, Answer.Outcome.REFUSED, Reason.OVERLOAD)
+                .verdict();
     }
 
     /** Of 1,010 reports. */

@@ -1,11 +1,14 @@
 package tv.tiercast.lab.summary;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import tv.tiercast.checker.history.Tally;
 import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.protocol.ledger.Reason;
 
 /** The sums and distributions behind a summary. Each part of a history fills one, and they are added up. */
 final class Figures {
@@ -18,6 +21,7 @@ final class Figures {
     final Map<Long, Long> worstLagUsBySecond = new HashMap<>();
     final long[] askedByRank = new long[Priorities.COUNT];
     final long[] refusedByRank = new long[Priorities.COUNT];
+    final Multiset<Reason> refusedByReason = EnumMultiset.create(Reason.class);
     final long[] secondsByRank = new long[Priorities.COUNT];
     final long[] atGoalSecondsByRank = new long[Priorities.COUNT];
     long admitted;
@@ -118,6 +122,7 @@ final class Figures {
             askedByRank[rank] += other.askedByRank[rank];
             refusedByRank[rank] += other.refusedByRank[rank];
         }
+        refusedByReason.addAll(other.refusedByReason);
         admitted += other.admitted;
         pending += other.pending;
         unfinishedRecoveries += other.unfinishedRecoveries;

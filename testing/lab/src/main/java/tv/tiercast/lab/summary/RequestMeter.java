@@ -51,6 +51,7 @@ final class RequestMeter {
             recordTune(request, nowUs);
         } else {
             figures.refusedByRank[Priorities.rank(request.getPriority())]++;
+            figures.refusedByReason.add(answer.getReason());
             figures.refusal.record(nowUs - request.getDueUs());
         }
     }

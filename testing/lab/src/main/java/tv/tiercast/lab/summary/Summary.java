@@ -96,6 +96,8 @@ public final class Summary {
             asked.put(label(rank), figures.askedByRank[rank]);
             refused.put(label(rank), figures.refusedByRank[rank]);
         }
+        ObjectNode byReason = requests.putObject("refused_by_reason");
+        figures.refusedByReason.forEachEntry((reason, count) -> byReason.put(reason.name(), count));
     }
 
     private void putQuality() {

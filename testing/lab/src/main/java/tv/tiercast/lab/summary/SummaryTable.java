@@ -70,6 +70,7 @@ final class SummaryTable {
         if (whole("/requests/refused") > 0) {
             row("Refused", waits(summary.path("refusal_ms"), "requests"));
             row("  by priority", nonZero(summary.at("/requests/refused_by_priority")));
+            row("  by reason", nonZero(summary.at("/requests/refused_by_reason")));
         }
         if (whole("/requests/pending") > 0) {
             row("Never settled", format("%,d requests", whole("/requests/pending")));

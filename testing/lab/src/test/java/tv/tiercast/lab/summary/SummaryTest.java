@@ -226,6 +226,7 @@ class SummaryTest {
         expect(summary, "/requests/admitted", 1);
         expect(summary, "/requests/refused", 1);
         expect(summary, "/requests/refused_by_priority/standard", 1);
+        assertThat(summary.at("/requests/refused_by_reason")).hasToString("{\"BUDGET\":1}");
         expect(summary, "/requests/asked_by_priority/standard", 3);
         expect(summary, "/requests/pending", 1);
         expect(summary, "/tune_ms/p50", 150);
