@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,8 +40,8 @@ public final class CompareCommand implements Callable<Integer> {
             description = "A scenario file. Faults of processes and networks are left out.")
     private Path file;
 
-    @Option(names = "--sites", paramLabel = "N", description = "Shrinks or grows the fleet.")
-    private @Nullable Integer sites;
+    @Mixin
+    private FleetSizeOption sites;
 
     @Option(names = "--seed", paramLabel = "N", description = "Replaces the scenario's seed.")
     private @Nullable Long seed;
@@ -99,7 +100,7 @@ public final class CompareCommand implements Callable<Integer> {
         for (Map.Entry<String, String> link : links.entrySet()) {
             scenario = scenario.withLink(link.getKey(), LinkModel.of(link.getValue(), Path.of(link.getValue())));
         }
-        scenario = sites == null ? scenario : scenario.withSites(sites);
+        scenario = sites.applyTo(scenario);
         return seed == null ? scenario : scenario.withSeed(seed);
     }
 }

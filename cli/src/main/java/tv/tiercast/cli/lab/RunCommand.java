@@ -34,8 +34,8 @@ public final class RunCommand implements Callable<Integer> {
     @Parameters(paramLabel = "SCENARIO.yaml", description = "The fleet, its audience and what happens to them.")
     private Path file;
 
-    @Option(names = "--sites", paramLabel = "N", description = "Shrink or grow the fleet.")
-    private @Nullable Integer sites;
+    @Mixin
+    private FleetSizeOption sites;
 
     @Option(names = "--seed", paramLabel = "N", description = "In place of the scenario's seed.")
     private @Nullable Long seed;
@@ -66,8 +66,7 @@ public final class RunCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Scenario scenario = Scenario.load(file);
-        scenario = sites == null ? scenario : scenario.withSites(sites);
+        Scenario scenario = sites.applyTo(Scenario.load(file));
         scenario = seed == null ? scenario : scenario.withSeed(seed);
         if (needsOwnNetwork(scenario)) {
             return inOwnNetwork(spec);

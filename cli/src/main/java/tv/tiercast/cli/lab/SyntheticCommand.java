@@ -35,12 +35,11 @@ public final class SyntheticCommand {
         @Parameters(paramLabel = "SCENARIO", description = "A scenario file.")
         private Path file;
 
-        @Option(names = "--sites", paramLabel = "N", description = "Shrinks or grows the fleet.")
-        private @Nullable Integer sites;
+        @Mixin
+        private FleetSizeOption sites;
 
         Scenario scenario() {
-            Scenario scenario = Scenario.load(file);
-            return sites == null ? scenario : scenario.withSites(sites);
+            return sites.applyTo(Scenario.load(file));
         }
     }
 

@@ -22,6 +22,14 @@ public record Event(double atS, double forS, Action action) {
         return atS <= nowS && nowS < untilS();
     }
 
+    /** How many sites it acts on, in a fleet of this size. An event on a node counts as one, if that is there. */
+    int reach(int siteCount) {
+        return clip(siteCount)
+                .map(event ->
+                        event.action instanceof Action.OnSites on ? on.sites().size() : 1)
+                .orElse(0);
+    }
+
     Optional<Event> clip(int siteCount) {
         if (action instanceof Action.OnSites onSites) {
             Action.OnSites clipped = onSites.at(onSites.sites().clip(siteCount));

@@ -6,7 +6,9 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.lab.link.LinkModel;
@@ -116,6 +118,31 @@ public record Scenario(
         Sites fleet = new Sites(
                 count, sites.viewers, sites.spread, sites.minUplinkMbps, sites.maxUplinkMbps, sites.screensPerLine);
         return with(seed, durationS, fleet, links, script);
+    }
+
+    /** Says how {@link #withSites} would change the events, which keep their site numbers; empty if it would not. */
+    public Optional<String> describeClipping(int count) {
+        List<Event> changed = script.stream()
+                .filter(event -> event.atS() < durationS && !keepsItsShare(event, count))
+                .toList();
+        return changed.stream()
+                .findFirst()
+                .map(first -> String.format(
+                        Locale.ROOT,
+                        "Events keep their site numbers, so %d of them now reach another share of the fleet."
+                                + " The one at %s s reaches %d of %d sites, in place of %d of %d.",
+                        changed.size(),
+                        first.atS(),
+                        first.reach(count),
+                        count,
+                        first.reach(sites.count),
+                        sites.count));
+    }
+
+    private boolean keepsItsShare(Event event, int count) {
+        return event.action() instanceof Action.OnSites
+                ? (long) event.reach(count) * sites.count == (long) event.reach(sites.count) * count
+                : event.reach(count) == event.reach(sites.count);
     }
 
     public Scenario withSeed(long newSeed) {

@@ -109,6 +109,23 @@ class ScenarioTest {
                 .isEqualTo(new Action.CutOff(SiteSet.parse("0-99")));
     }
 
+    @Test
+    void anotherFleetSaysWhichEventsLoseTheirShareOfIt() {
+        Scenario scenario = Scenario.parse("""
+                sites: {count: 100}
+                events:
+                  - {at_s: 1, do: cut_off}
+                  - {at_s: 2, do: cut_off, sites: 0-99/2}
+                  - {at_s: 3, do: kill, node: agent-of-site-50}
+                  - {at_s: 4, do: kill, node: controller-0}
+                """);
+
+        assertThat(scenario.describeClipping(60)).isEmpty();
+        assertThat(scenario.describeClipping(10).orElseThrow()).contains("so 1 of them", "at 3.0 s reaches 0 of 10");
+        assertThat(scenario.describeClipping(400).orElseThrow())
+                .contains("so 1 of them", "at 2.0 s reaches 50 of 400 sites, in place of 50 of 100");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             durration_s: 5                                          | unknown key 'durration_s'
