@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.forwarder.ForwarderNode;
 import tv.tiercast.forwarder.ForwarderSettings;
 import tv.tiercast.forwarder.plane.ByteCounters;
@@ -130,6 +131,22 @@ final class AgentRig {
         assertThat(player.tune(channel).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
         run(4_000);
         return player;
+    }
+
+    /** Lets silence count. Someone outside {@link #homes} keeps asking the owner for a channel that it refuses by itself. */
+    void keepSomeoneHeard() {
+        Platform nextDoor = world.machine("next door").boot();
+        Loop loop = nextDoor.newLoop("neighbour");
+        Ticket ticket = SiteKey.derive(MasterKeys.newest(controllers.masters), SITE)
+                .issue(Ticket.MAX_VIEWER, Priority.BASIC, 0);
+        Player neighbour = new Player(this, ticket, nextDoor, loop);
+        loop.every(1, TimeUnit.SECONDS, () -> {
+            neighbour.agent =
+                    Address.parse(controllers.ledger.owner().getViewerAddress()).resolve();
+            if (!neighbour.session.busy()) {
+                neighbour.ask(Ledger.MAX_CHANNEL + 1);
+            }
+        });
     }
 
     SimNetwork.Partition cutOff() {

@@ -36,6 +36,7 @@ class ClocksTest {
     @ParameterizedTest
     @ValueSource(ints = {-FASTEST_SLEW_PPM, -5_000, FASTEST_SLEW_PPM})
     void aViewerIsMeasuredAndServedWhileTheAgentsClockIsSlewed(int ppm) {
+        rig.keepSomeoneHeard();
         viewer.sent.clear();
         rig.agent.setClockRatePpm(ppm);
         for (int i = 0; i < 10; i++) {

@@ -22,6 +22,7 @@ class ConnectedViewerTest implements ViewerEndpoint {
 
     @Test
     void anyCallIsASignOfLife() {
+        rig.keepSomeoneHeard();
         rig.watching(1, 5).reporting = false;
         Entrance lane = rig.agent.program(AgentNode.class).entrances().get(0);
         ViewerMessageHandler reception = requireNonNull(lane.reception(SITE));
@@ -35,6 +36,7 @@ class ConnectedViewerTest implements ViewerEndpoint {
 
     @Test
     void aPlayerThatDoesNotSayWhatItHoldsHearsOfAnExpiryLongPast() {
+        rig.keepSomeoneHeard();
         rig.watching(1, 5).reporting = false;
         rig.run(600_000);
         Entrance lane = rig.agent.program(AgentNode.class).entrances().get(0);

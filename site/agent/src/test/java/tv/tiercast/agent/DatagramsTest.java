@@ -36,6 +36,7 @@ class DatagramsTest {
 
     @Test
     void replaysMoveNobodyWhileTheSessionLastsAfterItHasGoneOrUnderANewAgent() {
+        rig.keepSomeoneHeard();
         viewer.tune(6);
         viewer.tune(0);
         viewer.tune(7);
@@ -165,6 +166,7 @@ class DatagramsTest {
 
     @Test
     void anExpiredTicketKeepsItsPictureEvenThroughARestartButAsksForNothingNew() {
+        rig.keepSomeoneHeard();
         long expiresS = rig.home.wallMs() / 1_000 + 10;
         Player brief = new Player(rig, SiteKey.derive(rig.master, SITE).issue(3, Priority.BASIC, expiresS));
         brief.tune(5);
@@ -180,6 +182,7 @@ class DatagramsTest {
     void keysRotateWithoutDroppingAViewer() {
         TicketKey next = MasterKeys.generate(2, rig.world.random()::nextLong);
         rig.controllers.masters = List.of(next);
+        rig.keepSomeoneHeard();
         Player renewed = new Player(rig, SiteKey.derive(next, SITE).issue(3, Priority.BASIC, 0));
         assertThat(renewed.tune(5).getOutcome()).isEqualTo(ADMITTED);
         rig.run(300_000);
@@ -205,6 +208,7 @@ class DatagramsTest {
     @Test
     void aMemberWhoseKeyIsRetiredWatchesOnThroughARestart() {
         rig.controllers.masters = List.of(MasterKeys.generate(2, rig.world.random()::nextLong));
+        rig.keepSomeoneHeard();
         rig.run(35_000);
         rig.agent.restart();
         rig.run(300_000);
@@ -218,6 +222,7 @@ class DatagramsTest {
     void aMemberWatchesOnIfItsKeyIsRetiredWhileItsAgentIsDown() {
         rig.agent.kill();
         rig.controllers.masters = List.of(MasterKeys.generate(2, rig.world.random()::nextLong));
+        rig.keepSomeoneHeard();
         viewer.reporting = false;
         rig.agent.restart();
         rig.run(40_000);
@@ -272,6 +277,7 @@ class DatagramsTest {
 
     @Test
     void anAdmittedJoinIsNotRefusedLongAfterItsSessionHasEnded() {
+        rig.keepSomeoneHeard();
         Answer admission = viewer.settled;
         viewer.reporting = false;
         rig.run(600_000);
@@ -288,6 +294,7 @@ class DatagramsTest {
     @Test
     @KnownBug("an expired session leaves no trace in the ledger, so a later agent refuses the join that began it")
     void norByAnAgentThatStartedSince() {
+        rig.keepSomeoneHeard();
         Answer admission = viewer.settled;
         viewer.reporting = false;
         rig.run(600_000);

@@ -86,6 +86,7 @@ class InheritedFactsTest {
 
     @Test
     void aStrandedViewerOutlastsARestartOfTheNewOwner() {
+        rig.keepSomeoneHeard();
         rig.agent.kill();
         Machine second = rig.startStandby("second", SECOND);
         rig.run(8_000);

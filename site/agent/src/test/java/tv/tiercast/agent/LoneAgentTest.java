@@ -45,6 +45,7 @@ class LoneAgentTest {
 
     @Test
     void aViewersSilenceAddsUpOverRestarts() {
+        rig.keepSomeoneHeard();
         Player viewer = rig.watching(1, 5);
         viewer.reporting = false;
         viewer.deaf = true;
@@ -60,6 +61,7 @@ class LoneAgentTest {
 
     @Test
     void aSilenceThatEndedJustBeforeARestartStartsAfresh() {
+        rig.keepSomeoneHeard();
         speakOnceAfterALongSilence(() -> {});
         rig.agent.restart();
         rig.run(255_000);
@@ -68,6 +70,7 @@ class LoneAgentTest {
 
     @Test
     void soDoesOneWhoseEndTheForwarderNeverSaved() {
+        rig.keepSomeoneHeard();
         speakOnceAfterALongSilence(rig.forwarder::kill);
         rig.run(40_000);
         rig.agent.kill();

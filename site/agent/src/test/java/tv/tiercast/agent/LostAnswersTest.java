@@ -40,6 +40,7 @@ class LostAnswersTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aLeaveThatWasDoneAndForgottenIsNotRefused(boolean agentRestarts) {
+        rig.keepSomeoneHeard();
         viewer.deaf = true;
         viewer.reporting = false;
         viewer.ask(0);

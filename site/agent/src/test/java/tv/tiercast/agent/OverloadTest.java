@@ -109,6 +109,7 @@ class OverloadTest {
 
     @Test
     void timeSpentBehindIsNotSilence() {
+        rig.keepSomeoneHeard();
         viewer.reporting = false;
         rig.run(250_000);
         stayBehind(20_000);

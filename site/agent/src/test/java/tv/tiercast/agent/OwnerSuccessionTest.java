@@ -50,6 +50,7 @@ class OwnerSuccessionTest {
 
     @Test
     void aViewerThatOnceCheckedInButHasForgottenTheAgentDoesNotExpire() {
+        rig.keepSomeoneHeard();
         viewer.knowsOneStandby = true;
         Machine third = rig.startStandby("third", THIRD);
         rig.run(3_000);
@@ -69,6 +70,7 @@ class OwnerSuccessionTest {
 
     @Test
     void aViewersSilenceAddsUpOverTakeovers() {
+        rig.keepSomeoneHeard();
         viewer.reporting = false;
         viewer.deaf = true;
         takeTurns(4, 64_000);
@@ -79,6 +81,7 @@ class OwnerSuccessionTest {
 
     @Test
     void aSilenceThatHasEndedIsNotHandedOn() {
+        rig.keepSomeoneHeard();
         viewer.checksIn = false;
         viewer.behindNat = false;
         viewer.reporting = false;

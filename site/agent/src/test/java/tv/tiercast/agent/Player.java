@@ -22,6 +22,8 @@ import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.protocol.viewer.Request;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.DatagramPort;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Platform;
 
 /** A viewer, on the client library, that keeps a record of all that it sends and hears. */
 final class Player implements SessionHost {
@@ -57,17 +59,25 @@ final class Player implements SessionHost {
     private final Map<InetSocketAddress, Long> writtenUs = new HashMap<>();
 
     private final AgentRig rig;
+    private final Platform home;
+    private final Loop loop;
     private Ticket ticket;
     private final byte[] buffer = new byte[Datagrams.MAX_BYTES];
     private DatagramPort port;
 
     Player(AgentRig rig, Ticket ticket) {
+        this(rig, ticket, rig.home, rig.homeLoop);
+    }
+
+    Player(AgentRig rig, Ticket ticket, Platform home, Loop loop) {
         this.rig = rig;
+        this.home = home;
+        this.loop = loop;
         this.ticket = ticket;
         id = ticket.viewer();
         session = new ViewerSession(ticket, "tv", this);
         changeAddress();
-        rig.homeLoop.every(1, SECONDS, this::report);
+        loop.every(1, SECONDS, this::report);
     }
 
     /** Says Hello with this ticket, from the same address. */
@@ -81,7 +91,7 @@ final class Player implements SessionHost {
         if (port != null) {
             port.close();
         }
-        port = rig.home.network().bind(Address.loopback(0), rig.homeLoop, (from, data, length) -> {
+        port = home.network().bind(Address.loopback(0), loop, (from, data, length) -> {
             boolean natOpen = writtenUs.containsKey(from) && nowUs() - writtenUs.get(from) < 30_000_000;
             if (!deaf && (natOpen || !behindNat)) {
                 received++;
@@ -93,7 +103,7 @@ final class Player implements SessionHost {
 
     void ask(int channel) {
         settled = null;
-        rig.homeLoop.execute(() -> session.request(channel, nowUs()));
+        loop.execute(() -> session.request(channel, nowUs()));
     }
 
     Answer tune(int channel) {
@@ -112,7 +122,7 @@ final class Player implements SessionHost {
 
     /** Sends any bytes from this viewer's address. */
     void sendRaw(byte[] datagram) {
-        rig.homeLoop.execute(() -> port.send(agent, datagram, datagram.length));
+        loop.execute(() -> port.send(agent, datagram, datagram.length));
     }
 
     @Override
@@ -129,12 +139,12 @@ final class Player implements SessionHost {
 
     @Override
     public long nonce() {
-        return rig.home.randomLong();
+        return home.randomLong();
     }
 
     @Override
     public void wakeAt(long atUs) {
-        rig.homeLoop.schedule(atUs - nowUs() + 1, MICROSECONDS, () -> session.onTimer(nowUs()));
+        loop.schedule(atUs - nowUs() + 1, MICROSECONDS, () -> session.onTimer(nowUs()));
     }
 
     @Override
@@ -198,7 +208,7 @@ final class Player implements SessionHost {
             int length = session.writeReport(buffer);
             if (length > 0 && reportDelayMs > 0) {
                 byte[] late = Arrays.copyOf(buffer, length);
-                rig.homeLoop.schedule(reportDelayMs * 1_000, MICROSECONDS, () -> sendRaw(late));
+                loop.schedule(reportDelayMs * 1_000, MICROSECONDS, () -> sendRaw(late));
             } else if (length > 0) {
                 send(length);
             }
@@ -206,6 +216,6 @@ final class Player implements SessionHost {
     }
 
     private long nowUs() {
-        return Math.floorDiv(rig.homeLoop.nowNanos(), 1_000);
+        return Math.floorDiv(loop.nowNanos(), 1_000);
     }
 }

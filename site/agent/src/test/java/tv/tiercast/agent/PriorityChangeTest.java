@@ -102,6 +102,7 @@ class PriorityChangeTest {
 
     @Test
     void aRevokedViewerWatchesOnAsBasicAndCanOnlyLeave() {
+        rig.keepSomeoneHeard();
         rule(PriorityOverrides.REVOKED);
         assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.TICKET_EXPIRED);
         rig.run(300_000);

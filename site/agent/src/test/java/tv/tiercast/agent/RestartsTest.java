@@ -301,6 +301,7 @@ class RestartsTest {
 
     @Test
     void aViewerExpiresAfter260SecondsOfSilenceAndNotBefore() {
+        rig.keepSomeoneHeard();
         viewer.reporting = false;
         rig.run(260_000);
         assertThat(rig.holdings).containsKey(1L);
@@ -311,6 +312,7 @@ class RestartsTest {
 
     @Test
     void neitherAnOutageNorOurOwnPauseCountsAsSilence() {
+        rig.keepSomeoneHeard();
         viewer.reporting = false;
         SimNetwork.Partition cut = rig.cutOff();
         rig.run(300_000);

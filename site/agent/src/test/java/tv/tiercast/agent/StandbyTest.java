@@ -335,6 +335,7 @@ class StandbyTest {
 
     @Test
     void aViewerThatCanReachOnlyTheStandbyExpiresOnlyOnceItStopsCheckingIn() {
+        rig.keepSomeoneHeard();
         rig.run(3_000);
         rig.world.network().partition(rig.homes, rig.agent);
         rig.run(400_000);

@@ -19,6 +19,7 @@ final class SiteConcerns {
     private static final long FIRST_STANDBY_MS = 60_000;
 
     private static final long EXPIRY_SHOWN_MS = 600_000;
+    private static final int FEWEST_VIEWERS = 5;
     private static final int ONE_IN = 4;
 
     private final int site;
@@ -113,7 +114,7 @@ final class SiteConcerns {
     }
 
     private static boolean isMany(int count, int among) {
-        return count >= SilenceWatch.MANY && count * ONE_IN >= among;
+        return count >= FEWEST_VIEWERS && count * ONE_IN >= among;
     }
 
     private static Concern concern(String name, boolean critical, String detail) {

@@ -194,7 +194,8 @@ public final class Audience {
     /** Counts time for which the site ran, and asks for the expiry of viewers that were silent throughout. */
     public void run(long elapsedMs, long nowMs) {
         surveyor.countPeriod(elapsedMs);
-        sessions.run(silence.look(elapsedMs), silent -> queue.add(PendingRequest.expiry(silent, nowMs)));
+        silence.look(elapsedMs);
+        sessions.run(elapsedMs, silent -> queue.add(PendingRequest.expiry(silent, nowMs)));
     }
 
     /** Counts time as a standby, which forgets viewers that have left and expires nobody. */

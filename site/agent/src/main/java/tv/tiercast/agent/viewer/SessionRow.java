@@ -28,6 +28,7 @@ class SessionRow extends PackedRow {
     private static final int NEWEST_MESSAGE_MS = LAYOUT.addCells(1);
     private static final int HEARD_AT_RUNNING_MS = LAYOUT.addCells(1);
     private static final Column BRIEFED_SILENCE_MS = LAYOUT.add(Integer.SIZE);
+    private static final Column HEARD_AT_REACH_MS = LAYOUT.add(Integer.SIZE);
     private static final int CLOCK = LAYOUT.addCells(ClockSync.CELLS);
 
     static final int CELLS = LAYOUT.cells();
@@ -238,6 +239,15 @@ class SessionRow extends PackedRow {
 
     final void setHeardAtRunningMs(long value) {
         setCell(HEARD_AT_RUNNING_MS, value);
+    }
+
+    /** The low half of the {@link ReachClock}, so only differences mean anything. */
+    final int heardAtReachMs() {
+        return get(HEARD_AT_REACH_MS);
+    }
+
+    final void setHeardAtReachMs(int value) {
+        set(HEARD_AT_REACH_MS, value);
     }
 
     /** On a standby: how long it had been silent at the owner, as of {@link #heardAtRunningMs}. */

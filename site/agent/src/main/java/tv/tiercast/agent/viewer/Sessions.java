@@ -54,8 +54,8 @@ final class Sessions {
     /** Time for which the site has been running. It stands still in an outage, an overload or a pause. */
     private long runningMs;
 
+    private final ReachClock reach = new ReachClock();
     private boolean behind;
-    private boolean heardAny;
     private long forgottenRequestId;
     private long sweepAtMs = SILENCE_MS;
 
@@ -148,8 +148,18 @@ final class Sessions {
         doubted.put(session, Long.MIN_VALUE);
     }
 
-    void heard(Session session) {
+    long reachMs() {
+        return reach.nowMs();
+    }
+
+    /** For a message that has come straight to this agent, and that tells nobody anything else. */
+    void heardAsUsual(SessionRow session) {
+        reach.onHeard();
         restartSilence(session);
+    }
+
+    void heard(Session session) {
+        heardAsUsual(session);
         if (session.contactChanged()) {
             session.setContactChanged(false);
             session.lastAgent = null;
@@ -168,18 +178,20 @@ final class Sessions {
     void restartSilence(SessionRow session) {
         session.setHeardAtRunningMs(runningMs);
         session.setBriefedSilenceMs(0);
-        heardAny = true;
-    }
-
-    /** Whether any viewer's silence has ended since the last call. */
-    boolean takeHeardAny() {
-        boolean heard = heardAny;
-        heardAny = false;
-        return heard;
+        setCountedMs(session, 0);
     }
 
     long silentMs(SessionRow session) {
         return runningMs - session.heardAtRunningMs();
+    }
+
+    /** The part of a member's silence that counts towards its expiry, since other viewers were heard in it. */
+    int countedMs(SessionRow member) {
+        return (int) reach.nowMs() - member.heardAtReachMs();
+    }
+
+    void setCountedMs(SessionRow member, long countedMs) {
+        member.setHeardAtReachMs((int) (reach.nowMs() - countedMs));
     }
 
     /** Tells the standbys of a member's silence, and again when it ends. */
@@ -193,6 +205,7 @@ final class Sessions {
         long carriedMs = silentMs(member) > BRIEF_LASTS_MS ? 0 : Math.min(MAX_CARRIED_MS, member.briefedSilenceMs());
         restartSilence(member);
         member.setHeardAtRunningMs(member.heardAtRunningMs() - carriedMs);
+        setCountedMs(member, carriedMs);
         sweepAtMs = Math.min(sweepAtMs, member.heardAtRunningMs() + SILENCE_MS);
     }
 
@@ -203,7 +216,10 @@ final class Sessions {
 
     /** Counts running time. Silent members go to {@code expire}; other silent sessions are forgotten. */
     void run(long elapsedMs, Consumer<Session> expire) {
-        runningMs += behind ? 0 : elapsedMs;
+        if (!behind) {
+            runningMs += elapsedMs;
+            reach.run(elapsedMs);
+        }
         behind = false;
         if (runningMs < sweepAtMs) {
             return;
@@ -216,18 +232,23 @@ final class Sessions {
             }
             return forgotten;
         });
-        long oldestMs = runningMs;
+        long longestMs = 0;
         for (Session session : all()) {
             if (isSilent(session)) {
                 expire.accept(session);
             }
-            oldestMs = Math.min(oldestMs, session.heardAtRunningMs());
+            longestMs = Math.max(longestMs, towardsEndMs(session));
         }
-        sweepAtMs = Math.max(oldestMs + SILENCE_MS, runningMs + 2_000);
+        sweepAtMs = runningMs + Math.max(SILENCE_MS - longestMs, 2_000);
     }
 
     private boolean isSilent(Session session) {
-        return silentMs(session) >= SILENCE_MS && session.requests.idle();
+        return towardsEndMs(session) >= SILENCE_MS && session.requests.idle();
+    }
+
+    /** To forget a viewer that has no group takes nothing from it, so that needs no witness. */
+    private long towardsEndMs(Session session) {
+        return session.isMember() ? countedMs(session) : silentMs(session);
     }
 
     /** Brings sessions up to the ledger, which these records have changed. Only their net effect is announced. */

@@ -8,18 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts a site's silent and expired viewers for the alarms. It also stops the clock of a <em>stranded</em> viewer: one
- * that may still be writing to a failed agent's address, and has no way to learn of ours. It stops every viewer's clock
- * while the agent seems <em>out of reach</em>: many fell silent together, and nobody has been heard since. Viewers
- * that were switched off together look the same, and are kept too, since an expiry cannot be undone.
+ * that may still be writing to a failed agent's address, and has no way to learn of ours.
  */
 public final class SilenceWatch {
     public static final long SILENT_AFTER_MS = 15_000;
-    /** Fewer may well be switched off together. */
-    public static final int MANY = 5;
 
     private static final long COUNT_EVERY_MS = 5_000;
-    /** The last viewer may be heard just before a count would have shown an outage, and the others a report before it began. */
-    private static final long TOGETHER_MS = SILENT_AFTER_MS + 2 * COUNT_EVERY_MS;
     /** Expiries within this time of the first are counted together. */
     private static final long WAVE_MS = 30_000;
 
@@ -29,19 +23,12 @@ public final class SilenceWatch {
     private final RetiredKeys retiredKeys;
     private final List<Session> stranded = new ArrayList<>();
     private @Nullable String lastOwner;
-    private long gainedAtMs;
-    /** Members that were last heard by then have been silent ever since an outage. */
-    private long absentSinceMs = Long.MIN_VALUE;
-
+    private long lookedAtReachMs;
     private long countInMs;
     private int members;
     private int silent;
     private int expired;
     private long waveEndsMs;
-    /** Time that was counted before the agent proved to be out of reach, and that is left out once it is back. */
-    private long owedMs;
-    /** For how long nobody has been heard. Unlike the sessions' clock, it never stands still. */
-    private long quietMs;
 
     SilenceWatch(Sessions sessions, AgentAddresses agents, Keyring keyring) {
         this.sessions = sessions;
@@ -68,10 +55,8 @@ public final class SilenceWatch {
     /** @param lastAgent the address of the owner before us */
     void onGained(String lastAgent) {
         lastOwner = lastAgent;
-        gainedAtMs = sessions.runningMs();
         countInMs = 0;
         silent = 0;
-        absentSinceMs = Long.MIN_VALUE;
     }
 
     /** As the new owner: goes on from the last owner's brief or, for a member that we know nothing of, from its note. */
@@ -90,11 +75,10 @@ public final class SilenceWatch {
         waveEndsMs = expired++ == 0 ? sessions.runningMs() + WAVE_MS : waveEndsMs;
     }
 
-    /** Call it as the owner. Returns by how much the sessions' clock may run on. */
-    long look(long periodMs) {
-        long nowMs = sessions.runningMs();
-        long elapsedMs = owedMs > 0 ? 0 : periodMs;
-        owedMs = Math.max(0, owedMs - timeInReachMs(periodMs));
+    /** Call it as the owner, before the sessions' clock runs on. */
+    void look(long periodMs) {
+        long inReachMs = sessions.reachMs() - lookedAtReachMs;
+        lookedAtReachMs = sessions.reachMs();
         if (lastOwner != null) {
             findStranded(lastOwner);
             lastOwner = null;
@@ -102,52 +86,20 @@ public final class SilenceWatch {
         stranded.removeIf(session -> session.lastAgent == null || !session.isMember());
         for (Session session : stranded) {
             if (cannotFindUs(session)) {
-                session.setHeardAtRunningMs(Math.min(nowMs, session.heardAtRunningMs()) + elapsedMs);
+                sessions.setCountedMs(session, Math.max(0, sessions.countedMs(session) - inReachMs));
             }
         }
-        expired = nowMs >= waveEndsMs ? 0 : expired;
+        expired = sessions.runningMs() >= waveEndsMs ? 0 : expired;
         countInMs -= periodMs;
         if (countInMs <= 0) {
             countInMs = COUNT_EVERY_MS;
-            count(nowMs);
+            count();
             retiredKeys.count(sessions.all());
-            if (silent >= MANY && isOutOfReach(nowMs)) {
-                owedMs = SILENT_AFTER_MS + COUNT_EVERY_MS;
-                absentSinceMs = nowMs - SILENT_AFTER_MS;
-            }
         }
-        return elapsedMs;
-    }
-
-    /** Only the time between two signs of life that are close together shows that many viewers could have been heard. */
-    private long timeInReachMs(long periodMs) {
-        quietMs += periodMs;
-        long inReachMs = 0;
-        if (sessions.takeHeardAny()) {
-            inReachMs = quietMs < SILENT_AFTER_MS ? quietMs : 0;
-            quietMs = 0;
-        }
-        return members < MANY ? periodMs : inReachMs;
     }
 
     private boolean cannotFindUs(Session session) {
         return session.lastAgent != null && !agents.answersAt(session.lastAgent);
-    }
-
-    /** Whether many members fell silent with the last viewer that was heard, or have been silent since an outage. */
-    private boolean isOutOfReach(long nowMs) {
-        long newestMs = sessions.all().stream().mapToLong(this::heardMs).max().orElse(nowMs);
-        return nowMs - newestMs >= SILENT_AFTER_MS
-                && sessions.all().stream()
-                                .filter(Session::isMember)
-                                .mapToLong(this::heardMs)
-                                .filter(heardMs -> newestMs - heardMs < TOGETHER_MS || heardMs <= absentSinceMs)
-                                .count()
-                        >= MANY;
-    }
-
-    private long heardMs(Session session) {
-        return session.lastAgent == null ? session.heardAtRunningMs() : gainedAtMs;
     }
 
     private void findStranded(String lastAgent) {
@@ -166,7 +118,7 @@ public final class SilenceWatch {
         }
     }
 
-    private void count(long nowMs) {
+    private void count() {
         members = 0;
         silent = 0;
         boolean alone = agents.standby() == null;
@@ -174,11 +126,12 @@ public final class SilenceWatch {
         for (Session session : sessions.all()) {
             if (session.isMember()) {
                 members++;
-                silent += Math.max(quietMs, nowMs - heardMs(session)) >= SILENT_AFTER_MS ? 1 : 0;
                 if (sessions.silentMs(session) >= SILENT_AFTER_MS) {
+                    silent++;
                     sessions.passOnSilence(session);
-                    if (alone || session.endpoint() == null) { // a note costs a write, and briefs do not
-                        toNote.put(session.viewer, (int) (sessions.silentMs(session) / 1_000));
+                    // A note costs a write, and briefs do not.
+                    if ((alone || session.endpoint() == null) && sessions.countedMs(session) >= SILENT_AFTER_MS) {
+                        toNote.put(session.viewer, sessions.countedMs(session) / 1_000);
                     }
                 }
             }

@@ -1,6 +1,5 @@
 package tv.tiercast.agent.viewer;
 
-import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.net.InetAddress;
@@ -153,7 +152,7 @@ public final class ViewerBriefs {
                 .setUnmeasuredMs(session.filter().silentMs())
                 .addAllHolds(Longs.asList(session.filter().saveHolds(nowMs)));
         if (session.contactChanged() && sessions.silentMs(session) >= SilenceWatch.SILENT_AFTER_MS) {
-            brief.setSilentMs(Ints.saturatedCast(sessions.silentMs(session)));
+            brief.setSilentMs(Math.max(1, sessions.countedMs(session))); // 0 would say that it is heard
         }
         if (session.lastAgent != null) {
             brief.setLastAgent(session.lastAgent);

@@ -280,7 +280,7 @@ public final class ViewerMessageHandler {
         row.setHeldNumber(Math.max(row.heldNumber(), message.heldNumber));
         if (isNew) {
             row.setNewestMessageMs(Math.max(row.newestMessageMs(), message.stampMs));
-            sessions.restartSilence(row);
+            sessions.heardAsUsual(row);
         }
     }
 
