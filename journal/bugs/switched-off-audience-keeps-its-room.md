@@ -26,3 +26,5 @@
 **How it ends.** `viewers_silent` stands meanwhile. The absent expire once other viewers have been heard for about 280 s, [not counting gaps of 15 s or more](one-datagram-expires-an-audience.md). Anybody who watches does that, and so does a newcomer that keeps asking. A box that is switched on again frees its own room when it tunes.
 
 **Tests.** `StrandedViewersTest.anAudienceThatWasSwitchedOffTogetherGivesItsRoomToTheNextJoin` is expected to fail. `aJoinTakesNoRoomFromAnAudienceThatMayBeOutOfReach` gives the same input and wants the opposite. `aNewcomerThatKeepsAskingGetsTheRoomOfAnAudienceThatWasSwitchedOff` shows the way out.
+
+**How it ended.** It is a stated limit, now [for any number of viewers](../silence-needs-a-witness.md). The two expected failures are deleted. The tests that give the same input and want the opposite stay.

@@ -16,3 +16,5 @@ A standby tells a viewer of its moves while the owner calls that viewer silent: 
 **What is left.** Up to four viewers of an only agent still expire. A move in the first 20 s of such a fault waits for the viewer's next check-in. A viewer behind a NAT that has written to no living agent cannot be reached by any, and neither can one whose address no living agent has learnt (K44). Only the viewer can end that, by checking in or by resolving its agent's name again, and the library does both.
 
 **Tests.** `StrandedViewersTest.anAudienceThatCannotReachItsOnlyAgentOutlastsThatAndItsRestart`, `viewersThatAreSwitchedOffOneByOneAllExpire` and `aViewerThatReachesOnlyTheStandbyHearsOfItsMoves`.
+
+**How it ended.** The threshold of five is gone, and the promise has its words back. See [silence needs a witness](../silence-needs-a-witness.md).
