@@ -14,6 +14,7 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteRecordOrBuilder;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.site.UnheardCut;
 
 /**
@@ -107,6 +108,9 @@ public final class Ledger {
                             snapshot.getDevice(i)),
                     snapshot.getNumber(i),
                     snapshot.getRequestKey(i));
+            if (snapshot.getTicketIssuedUsCount() > 0) {
+                ledger.members.tickets.set(i, snapshot.getTicketIssuedUs(i), snapshot.getTicketExpiresS(i));
+            }
         }
         RecordCheck.checkLoad(ledger.site, ledger.version, ledger.loadKbps(), ledger.budgetKbps);
         return ledger;
@@ -344,6 +348,14 @@ public final class Ledger {
         return members.longAt(slot, Members.REQUEST_KEY);
     }
 
+    /** The term of the newest ticket that the viewer is known to have shown; all zeros if that has no issue time. */
+    public TicketTerm ticket(int slot) {
+        return TicketTerm.newBuilder()
+                .setIssuedUs(members.tickets.issuedUs(slot))
+                .setExpiresS(members.tickets.expiresS(slot))
+                .build();
+    }
+
     public Priority priority(int slot) {
         return Priorities.ofRank(rank(slot));
     }
@@ -434,6 +446,16 @@ public final class Ledger {
         for (int i = 0; i < record.getNewClaimsCount(); i++) {
             members.setRationed(record.getNewClaims(i), true);
         }
+        for (int i = 0; i < record.getRenewalsCount(); i++) {
+            setTicket(record.getRenewals(i).getViewer(), record.getRenewals(i).getTicket());
+        }
+    }
+
+    private void setTicket(long viewer, TicketTerm term) {
+        int slot = slotOf(viewer);
+        if (slot != NONE) {
+            members.tickets.set(slot, term);
+        }
     }
 
     private void applyChange(Change change, long wallMs) {
@@ -462,6 +484,9 @@ public final class Ledger {
                         device),
                 version,
                 requestKey);
+        if (requested) {
+            setTicket(change.getViewer(), change.getTicket());
+        }
     }
 
     private void setBudget(Budget next) {

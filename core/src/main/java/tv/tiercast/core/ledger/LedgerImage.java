@@ -8,6 +8,7 @@ public final class LedgerImage {
     private final SiteSnapshot header;
     private final long[] longs;
     private final int[] ints;
+    private final TicketTerms tickets;
     private final int[] groupRates;
     private final long[] groupAddresses;
     private final int[] groupSources;
@@ -16,6 +17,7 @@ public final class LedgerImage {
         this.header = header;
         this.longs = members.copyLongs();
         this.ints = members.copyInts();
+        this.tickets = new TicketTerms(members.tickets);
         this.groupRates = groups.copyRates();
         this.groupAddresses = groups.copyAddresses();
         this.groupSources = groups.copySources();
@@ -47,6 +49,7 @@ public final class LedgerImage {
                 snapshot.addSource(groupSources[group]);
             }
         }
+        tickets.addTo(snapshot);
         return snapshot.build();
     }
 }

@@ -19,6 +19,8 @@ final class Members {
     static final int TRAITS = 3;
     static final int INTS = 4;
 
+    final TicketTerms tickets;
+
     private final Groups groups;
     private ViewerIndex slots;
     /** Copies share the index until one of them gains or loses a viewer, which a fallback's never does. */
@@ -31,6 +33,7 @@ final class Members {
 
     Members(Groups groups) {
         this.groups = groups;
+        tickets = new TicketTerms();
         slots = new ViewerIndex();
         slots.defaultReturnValue(NONE);
     }
@@ -38,6 +41,7 @@ final class Members {
     /** A copy, whose {@code groups} are a copy of the original's. */
     Members(Members original, Groups groups) {
         this.groups = groups;
+        tickets = new TicketTerms(original.tickets);
         slots = original.slots;
         sharesSlots = true;
         original.sharesSlots = true;
@@ -150,6 +154,7 @@ final class Members {
         if (slot != last) {
             System.arraycopy(longs, last * LONGS, longs, slot * LONGS, LONGS);
             System.arraycopy(ints, last * INTS, ints, slot * INTS, INTS);
+            tickets.set(slot, tickets.issuedUs(last), tickets.expiresS(last));
             slots.put(longAt(slot, VIEWER), slot);
             connect(intAt(slot, GROUP), intAt(slot, PREVIOUS), slot);
             connect(intAt(slot, GROUP), slot, intAt(slot, NEXT));

@@ -52,7 +52,9 @@ final class RecordCheck {
             snapshot.getPriorityCount(),
             snapshot.getDeviceCount(),
             snapshot.getReasonCount(),
-            snapshot.getRequestKeyCount()
+            snapshot.getRequestKeyCount(),
+            snapshot.getTicketIssuedUsCount() == 0 ? size : snapshot.getTicketIssuedUsCount(),
+            snapshot.getTicketIssuedUsCount() == 0 ? size : snapshot.getTicketExpiresSCount()
         };
         for (int length : lengths) {
             if (length != size) {

@@ -275,6 +275,8 @@ final class ScriptedControllers {
                     .setGone(true)
                     .setRequestKey(request.getRequestKey())
                     .setReason(request.getExpired() ? Reason.EXPIRED : Reason.LEFT));
+        } else if (onlyRenews(request)) {
+            record.addRenewalsBuilder().setViewer(request.getViewer()).setTicket(request.getTicket());
         } else if (opensGroup && ledger.loadKbps() + JOIN_KBPS > ledger.budgetKbps()) {
             record.addRefusals(Refusal.newBuilder()
                     .setViewer(request.getViewer())
@@ -285,9 +287,18 @@ final class ScriptedControllers {
                     .setReason(Reason.REQUESTED)
                     .setRequestKey(request.getRequestKey())
                     .setPriority(request.getPriority())
+                    .setTicket(request.getTicket())
                     .setDevice(request.getDevice()));
         }
         commit(record);
+    }
+
+    private boolean onlyRenews(SiteRequest request) {
+        int slot = ledger.slotOf(request.getViewer());
+        return slot != Ledger.NONE
+                && ledger.requestKey(slot) == request.getRequestKey()
+                && ledger.priority(slot) == request.getPriority()
+                && !ledger.ticket(slot).equals(request.getTicket());
     }
 
     private void mend(Mend mend) {

@@ -14,6 +14,7 @@ import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.vitals.Concern;
@@ -61,7 +62,8 @@ class SiteConcernsTest {
         for (int viewer = 1; viewer <= 4; viewer++) {
             Player screen = new Player(
                     rig,
-                    SiteKey.derive(rig.master, ScriptedControllers.SITE).issue(viewer, Priority.STANDARD, 0, "line1"));
+                    SiteKey.derive(rig.master, ScriptedControllers.SITE)
+                            .issue(viewer, Priority.STANDARD, TicketTerm.getDefaultInstance(), "line1"));
             screen.lossPpm = 10_000;
             assertThat(screen.tune(7).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
         }

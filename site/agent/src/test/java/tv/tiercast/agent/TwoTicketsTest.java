@@ -2,141 +2,159 @@ package tv.tiercast.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.SITE;
+import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
+import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.ticket.SiteKey;
-import tv.tiercast.testing.KnownBug;
+import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.runtime.Address;
 
+/** One viewer runs two players, each with a ticket of its own. The first's is standard. */
 class TwoTicketsTest {
     private final AgentRig rig = new AgentRig();
+    private final SiteKey key = SiteKey.derive(rig.master, SITE);
+    private long issuedUs = 1_000_000;
 
-    @Test
-    void theBetterOfTwoTicketsCountsForAsLongAsItIsInUse() {
-        rig.watching(1, 5);
-        rig.run(500);
-        Player upgraded = new Player(rig, SiteKey.derive(rig.master, SITE).issue(1, Priority.PREMIUM, 0));
-        upgraded.tune(5);
-        rig.run(5_000);
+    @ParameterizedTest
+    @CsvSource({"PREMIUM, 1000", "PREMIUM, 12000", "PREMIUM, 90000", "BASIC, 1000", "BASIC, 25000"})
+    void theNewestTicketCountsHoweverOftenAnOlderIsShown(Priority newest, int everyMs) {
+        Player old = watch(next(STANDARD, 0));
+        watch(next(newest, 0)).reporting = false;
         long changes = rig.controllers.ledger.throughSeq();
-        rig.run(30_000);
+
+        showEvery(old, everyMs);
 
         assertThat(rig.controllers.ledger.throughSeq()).isEqualTo(changes);
-        assertThat(priority()).isEqualTo(Priority.PREMIUM);
-
-        upgraded.reporting = false;
-        rig.run(15_000);
-        assertThat(priority()).isEqualTo(Priority.STANDARD);
-    }
-
-    @Test
-    void aLullInTheOldTicketsUseDoesNotMakeItTheOneThatCounts() {
-        Player old = rig.watching(1, 5);
-        rig.run(500);
-        new Player(rig, SiteKey.derive(rig.master, SITE).issue(1, Priority.PREMIUM, 0)).tune(5);
-        rig.run(5_000);
-        old.reporting = false;
-        rig.run(12_000);
-        old.reporting = true;
-        rig.run(25_000);
-
-        assertThat(priority()).isEqualTo(Priority.PREMIUM);
-    }
-
-    @Test
-    void aTicketThatHasExpiredYieldsToItsRival() {
-        rig.watching(1, 5);
-        rig.run(500);
-        long expiresS = rig.home.wallMs() / 1_000 + 20;
-        new Player(rig, SiteKey.derive(rig.master, SITE).issue(1, Priority.PREMIUM, expiresS)).tune(5);
-        rig.run(10_000);
-        assertThat(priority()).isEqualTo(Priority.PREMIUM);
-
-        rig.run(20_000);
-        assertThat(priority()).isEqualTo(Priority.STANDARD);
+        assertThat(priority()).isEqualTo(newest);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {12_000, 25_000, 90_000})
-    void aLowerTicketThatIsSeldomShownChangesNothing(int everyMs) {
-        Player old = rig.watching(1, 5);
+    @ValueSource(booleans = {false, true})
+    void anOlderPlayersFirstRequestAfterASilenceKeepsThePriority(boolean itsTicketIsDated) {
+        Player old = watch(itsTicketIsDated ? next(STANDARD, 0) : key.issue(1, STANDARD, 0));
         old.reporting = false;
-        upgrade();
-        long changes = rig.controllers.ledger.throughSeq();
-
-        showSeldom(old, everyMs);
-
-        assertThat(rig.controllers.ledger.throughSeq()).isEqualTo(changes);
-        assertThat(priority()).isEqualTo(Priority.PREMIUM);
-    }
-
-    @Test
-    void aHigherTicketThatIsSeldomShownCountsInBetween() {
-        rig.watching(1, 5);
-        Player upgraded = upgrade();
-        upgraded.reporting = false;
-        showSeldom(upgraded, 25_000);
-        long changes = rig.controllers.ledger.throughSeq();
-
-        showSeldom(upgraded, 25_000);
-
-        assertThat(rig.controllers.ledger.throughSeq()).isEqualTo(changes);
-        assertThat(priority()).isEqualTo(Priority.PREMIUM);
-    }
-
-    @Test
-    void aRequestOfThePlayerWithTheLowerTicketKeepsThePriority() {
-        Player old = rig.watching(1, 5);
-        upgrade();
-        int asked = rig.controllers.settled.size();
-
-        old.tune(6);
-
-        assertThat(rig.controllers.settled.get(asked).getPriority()).isEqualTo(Priority.PREMIUM);
-    }
-
-    @Test
-    @KnownBug("the first call of a second player, if it is a request, is the very message of an honest downgrade")
-    void norDoesItsFirstRequestAfterASilenceLowerIt() {
-        Player old = rig.watching(1, 5);
-        old.reporting = false;
-        upgrade();
+        watch(next(PREMIUM, 0));
         rig.run(40_000);
         int asked = rig.controllers.settled.size();
 
         old.tune(6);
 
-        assertThat(rig.controllers.settled.get(asked).getPriority()).isEqualTo(Priority.PREMIUM);
+        assertThat(rig.controllers.settled.get(asked).getPriority()).isEqualTo(PREMIUM);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PREMIUM, false", "PREMIUM, true", "BASIC, false", "BASIC, true"})
+    void aNewOwnerThatHearsOnlyTheOlderTicketKeepsThePriority(Priority newest, boolean standby) {
+        if (standby) {
+            rig.startStandby("standby", Address.loopback(7501));
+        }
+        Player old = watch(next(STANDARD, 0));
+        switchOff(watch(next(newest, 0)));
+
+        rig.agent.restart();
+        rig.run(30_000);
+        assertThat(priority()).isEqualTo(newest);
+        old.tune(6);
+        assertThat(priority()).isEqualTo(newest);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTicketThatHasExpiredYieldsToAnOlderOne(boolean restart) {
+        watch(next(STANDARD, 0));
+        switchOff(watch(next(PREMIUM, 30)));
+        if (restart) {
+            rig.agent.restart();
+        }
+        rig.run(15_000);
+        assertThat(priority()).isEqualTo(PREMIUM);
+        rig.run(15_000);
+        assertThat(priority()).isEqualTo(STANDARD);
     }
 
     @Test
-    void aNewAgentWaitsForTheHigherTicketButNotForEver() {
-        rig.watching(1, 5);
-        upgrade().reporting = false;
+    void aRenewalAtTheSamePriorityMovesNobodyAndOutlastsARestart() {
+        watch(next(STANDARD, 0));
+        Player upgraded = watch(next(PREMIUM, 30));
+        long number = upgraded.assignment.getNumber();
+        upgraded.renew(next(PREMIUM, 3_600));
+        rig.run(3_000);
+        switchOff(upgraded);
+
         rig.agent.restart();
+        rig.run(60_000);
 
-        rig.run(6_000);
-        assertThat(priority()).isEqualTo(Priority.PREMIUM);
-        rig.run(10_000);
-        assertThat(priority()).isEqualTo(Priority.STANDARD);
+        assertThat(priority()).isEqualTo(PREMIUM);
+        assertThat(rig.controllers.ledger.number(0)).isEqualTo(number);
     }
 
-    private Player upgrade() {
-        rig.run(12_500);
-        Player upgraded = new Player(rig, SiteKey.derive(rig.master, SITE).issue(1, Priority.PREMIUM, 0));
-        upgraded.tune(5);
-        rig.run(5_000);
-        return upgraded;
+    @Test
+    void aNewSessionStartsFromItsOwnTicket() {
+        Player old = watch(next(STANDARD, 0));
+        Player upgraded = watch(next(PREMIUM, 0));
+        upgraded.tune(0);
+        switchOff(upgraded);
+        rig.run(2_000);
+
+        old.tune(5);
+
+        assertThat(priority()).isEqualTo(STANDARD);
     }
 
-    private void showSeldom(Player player, int everyMs) {
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 25_000})
+    void ofTwoTicketsWithoutAnIssueTimeTheHigherCountsSteadily(int everyMs) {
+        Player old = watch(key.issue(1, STANDARD, 0));
+        watch(key.issue(1, PREMIUM, 0));
+        long changes = rig.controllers.ledger.throughSeq();
+
+        showEvery(old, everyMs);
+
+        assertThat(rig.controllers.ledger.throughSeq()).isEqualTo(changes);
+        assertThat(priority()).isEqualTo(PREMIUM);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PREMIUM", "BASIC"})
+    void aPlayerCanStillReplaceSuchATicketWithAnother(Priority next) {
+        watch(key.issue(1, STANDARD, 0)).renew(key.issue(1, next, 0));
+        rig.run(1_000);
+        assertThat(priority()).isEqualTo(next);
+    }
+
+    /** @param lastsS 0 for ever */
+    private Ticket next(Priority priority, long lastsS) {
+        TicketTerm.Builder term = TicketTerm.newBuilder().setIssuedUs(++issuedUs);
+        term.setExpiresS(lastsS == 0 ? 0 : rig.home.wallMs() / 1_000 + lastsS);
+        return key.issue(1, priority, term.build(), "");
+    }
+
+    private Player watch(Ticket ticket) {
+        Player player = new Player(rig, ticket);
+        player.tune(5);
+        rig.run(4_500);
+        return player;
+    }
+
+    private static void switchOff(Player player) {
+        player.reporting = false;
+        player.deaf = true;
+        player.checksIn = false;
+    }
+
+    private void showEvery(Player player, int everyMs) {
         for (int i = 0; i < 4; i++) {
-            rig.run(everyMs - 2_000);
+            player.reporting = false;
+            rig.run(everyMs - 1_000);
             player.reporting = true;
             rig.run(2_000);
-            player.reporting = false;
         }
     }
 

@@ -4,6 +4,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import tv.tiercast.api.model.IssuedTicket;
 import tv.tiercast.api.model.TicketKeyId;
 import tv.tiercast.api.model.TicketKeyList;
@@ -16,6 +17,7 @@ import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.ticket.SiteKey;
@@ -33,6 +35,8 @@ public final class TicketCalls {
     private final ShardQueries shards;
     private final AuditLog audit;
     private final SecureRandom random = new SecureRandom();
+    /** Orders the tickets of one millisecond. */
+    private final AtomicLong lastIssuedUs = new AtomicLong();
 
     public TicketCalls(Backend backend, AuditLog audit) {
         this.backend = backend;
@@ -59,9 +63,13 @@ public final class TicketCalls {
             throw ApiException.conflict("the tickets of viewer " + request.getViewer() + " at site " + site
                     + " are revoked; give it a priority first");
         }
-        long expiresS = request.getExpiresInS() == 0 ? 0 : backend.wallMs() / 1000 + request.getExpiresInS();
+        long nowMs = backend.wallMs();
+        TicketTerm term = TicketTerm.newBuilder()
+                .setIssuedUs(lastIssuedUs.updateAndGet(lastUs -> nowMs == lastUs / 1000 ? lastUs + 1 : nowMs * 1000))
+                .setExpiresS(request.getExpiresInS() == 0 ? 0 : nowMs / 1000 + request.getExpiresInS())
+                .build();
         Ticket ticket = SiteKey.derive(MasterKeys.newest(backend.settings().getTicketKeysList()), site)
-                .issue(request.getViewer(), priority, expiresS, request.getPort());
+                .issue(request.getViewer(), priority, term, request.getPort());
         SiteState state = stateOf(site);
         return IssuedTicket.newBuilder()
                 .setTicket(ticket.toText())

@@ -77,6 +77,7 @@ final class Withdrawals {
                 answer.getChangesBuilder(i)
                         .setRequestKey(back.getRequestKey())
                         .setPriority(back.getPriority())
+                        .setTicket(back.getTicket())
                         .setDevice(back.getDevice());
             }
         }
@@ -136,6 +137,7 @@ final class Withdrawals {
         return underLineup(MendAnswer.asPlaced(back, table, held), held)
                 .setRequestKey(table.requestKey(held))
                 .setPriority(table.priority(held))
+                .setTicket(table.ticket(held))
                 .setDevice(table.device(held))
                 .build();
     }

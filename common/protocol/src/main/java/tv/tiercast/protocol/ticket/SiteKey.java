@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.viewer.TicketClaims;
 import tv.tiercast.runtime.BadInputException;
 
@@ -57,13 +58,14 @@ public final class SiteKey {
         return key;
     }
 
-    /** Makes a ticket that lasts until a Unix time, or for 0 as long as its key. */
+    /** Makes a ticket without an issue time, which yields to any that has one. It lasts until a Unix time, or for 0 as long as its key. */
     public Ticket issue(long viewer, Priority priority, long expiresS) {
-        return issue(viewer, priority, expiresS, "");
+        return issue(
+                viewer, priority, TicketTerm.newBuilder().setExpiresS(expiresS).build(), "");
     }
 
-    /** The same for one of the screens that share the line behind a port. */
-    public Ticket issue(long viewer, Priority priority, long expiresS, String port) {
+    /** @param port names the line that the viewer shares with other screens; empty for a line of its own */
+    public Ticket issue(long viewer, Priority priority, TicketTerm term, String port) {
         if (!PORT.matcher(port).matches()) {
             throw new BadInputException("a port's name has at most 32 printable ASCII characters, and no spaces");
         }
@@ -71,7 +73,8 @@ public final class SiteKey {
                 .setViewer(viewer)
                 .setSite(site)
                 .setPriority(priority)
-                .setExpiresS(expiresS)
+                .setIssuedUs(term.getIssuedUs())
+                .setExpiresS(term.getExpiresS())
                 .setKeyId(id())
                 .setPort(port)
                 .build();

@@ -16,6 +16,7 @@ import tv.tiercast.core.plan.solve.MenuCache;
 import tv.tiercast.core.plan.solve.Preference;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.ledger.Renewal;
 import tv.tiercast.protocol.site.SiteRequest;
 
 /** A site as it will be after the record being planned: the ledger, untouched, under a layer of edited seats. */
@@ -24,6 +25,7 @@ public final class Draft {
     public final Lineup lineup;
     public final MenuCache cache;
     public final List<Refusal> refusals = new ArrayList<>();
+    public final List<Renewal> renewals = new ArrayList<>(0);
     final LinkSource links;
 
     private final int[] deviceByLedgerIndex;
@@ -134,6 +136,14 @@ public final class Draft {
         return slot != Ledger.NONE
                 && ledger.requestKey(slot) == request.getRequestKey()
                 && ledger.channel(slot) == request.getChannel();
+    }
+
+    /** Whether it gives such a viewer nothing but a newer ticket. */
+    public boolean onlyRenews(SiteRequest request) {
+        int slot = ledger.slotOf(request.getViewer());
+        return keepsPlace(request)
+                && ledger.priority(slot) == request.getPriority()
+                && !ledger.ticket(slot).equals(request.getTicket());
     }
 
     /** The seat that a request asks for. One on a new channel is on the slate until it is moved. */

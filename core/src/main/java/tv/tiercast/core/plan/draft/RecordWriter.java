@@ -39,7 +39,8 @@ public final class RecordWriter {
         return writer.record
                 .setSite(draft.ledger.site())
                 .setVersion(draft.ledger.version() + 1)
-                .addAllRefusals(draft.refusals);
+                .addAllRefusals(draft.refusals)
+                .addAllRenewals(draft.renewals);
     }
 
     private void addChange(Seat seat) {
@@ -49,7 +50,9 @@ public final class RecordWriter {
                 addMove(seat);
             }
         } else if (!seat.isAbsent()) {
-            record.addChanges(place(Change.newBuilder(), seat, draft.lineup.ladder(seat.channel))
+            Change.Builder change =
+                    request.hasTicket() ? Change.newBuilder().setTicket(request.getTicket()) : Change.newBuilder();
+            record.addChanges(place(change, seat, draft.lineup.ladder(seat.channel))
                     .setReason(Reason.REQUESTED)
                     .setRequestKey(request.getRequestKey())
                     .setPriority(request.getPriority())

@@ -7,14 +7,22 @@ import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.ledger.Renewal;
 import tv.tiercast.protocol.site.SiteRequest;
 
-/** The refusals that have nothing to do with the budget. */
+/** Settles the requests that have nothing to do with the budget. */
 final class RequestScreening {
     private RequestScreening() {}
 
-    /** Whether the request may go on. If not, the draft has its refusal. */
+    /** Whether the request may go on. If not, the draft has its refusal or its renewal. */
     static boolean passes(Draft draft, SiteRequest request, Seat present) {
+        if (draft.onlyRenews(request)) {
+            draft.renewals.add(Renewal.newBuilder()
+                    .setViewer(request.getViewer())
+                    .setTicket(request.getTicket())
+                    .build());
+            return false;
+        }
         if (request.getChannel() == 0 || (draft.keepsPlace(request) && Priorities.isValid(request.getPriority()))) {
             return true;
         }

@@ -150,6 +150,7 @@ public final class Keyring {
                 DatagramKey.of(key.secretFor(claimBytes)),
                 claims.getPriority(),
                 key.id(),
+                claims.getIssuedUs(),
                 claims.getExpiresS(),
                 claims.getPort());
     }
@@ -167,14 +168,11 @@ public final class Keyring {
         return overrides;
     }
 
-    /** The priority that a viewer has a right to; null if neither an override nor a live ticket says. */
+    /** The priority that replaces that of a viewer's tickets; null if there is none. */
     @Nullable
-    Priority priorityOf(long viewer, @Nullable Credential ticket) {
+    Priority overrideOf(long viewer) {
         Priority override = overrides.get(viewer);
-        if (override != null) {
-            return Priorities.isValid(override) ? override : Priority.BASIC;
-        }
-        return ticket == null || lapsed(viewer, ticket) ? null : ticket.priority();
+        return override == null || Priorities.isValid(override) ? override : Priority.BASIC;
     }
 
     /** Whether the ticket has expired, is revoked or its key is retired. Its holder may watch on, but ask for nothing. */
@@ -184,7 +182,11 @@ public final class Keyring {
 
     /** Whether its time is up, or its key is retired. */
     boolean expired(Credential credential) {
-        return find(credential.keyId()) == null || (credential.expiresS() > 0 && nowS() >= credential.expiresS());
+        return find(credential.keyId()) == null || isPast(credential.expiresS());
+    }
+
+    boolean isPast(long expiresS) {
+        return expiresS > 0 && nowS() >= expiresS;
     }
 
     private void set(SiteKeys sent, List<SiteKey> found) {

@@ -4,6 +4,7 @@ import java.util.Objects;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Request;
 
@@ -15,6 +16,7 @@ final class PendingRequest {
     final int channel;
     final String device;
     final Priority priority;
+    final TicketTerm ticket;
     final long arrivedMs;
 
     long seq;
@@ -22,7 +24,13 @@ final class PendingRequest {
     boolean toldPending;
     boolean settled;
 
+    /** One that will put no ticket in the ledger. */
     PendingRequest(Session session, Request request, Priority priority, long arrivedMs) {
+        this(session, request, priority, TicketTerm.getDefaultInstance(), arrivedMs);
+    }
+
+    PendingRequest(Session session, Request request, Priority priority, TicketTerm ticket, long arrivedMs) {
+        this.ticket = ticket;
         this.session = session;
         this.madeUnder = request.getMadeUnder();
         this.id = request.getId();
@@ -37,14 +45,14 @@ final class PendingRequest {
     }
 
     /** It bears the key of the viewer's last request, by which a later agent can tell that that one was admitted. */
-    static PendingRequest newPriority(Session member, Ledger ledger, Priority priority, long nowMs) {
+    static PendingRequest newPriority(Session member, Ledger ledger, Priority priority, TicketTerm ticket, long nowMs) {
         int slot = ledger.slotOf(member.viewer);
         Request request = Request.newBuilder()
                 .setMadeUnder(ledger.requestKey(slot))
                 .setChannel(ledger.channel(slot))
                 .setDevice(ledger.device(slot))
                 .build();
-        return new PendingRequest(member, request, priority, nowMs);
+        return new PendingRequest(member, request, priority, ticket, nowMs);
     }
 
     /** The same request, to be sent under another sequence number. */
@@ -55,7 +63,7 @@ final class PendingRequest {
                 .setChannel(channel)
                 .setDevice(device)
                 .build();
-        PendingRequest repeat = new PendingRequest(session, request, priority, arrivedMs);
+        PendingRequest repeat = new PendingRequest(session, request, priority, ticket, arrivedMs);
         repeat.toldPending = toldPending;
         return repeat;
     }

@@ -23,8 +23,6 @@ final class PriorityKeeper {
     private final Ladders ladders;
     private @Nullable PriorityOverrides applied;
     private long checkAtMs = Long.MIN_VALUE;
-    /** Until this running time, the player whose ticket gave a viewer its priority may still be on its way to us. */
-    private long inheritedUntilMs;
 
     PriorityKeeper(Sessions sessions, AgentRequestQueue queue, Keyring keyring, Ladders ladders) {
         this.ladders = ladders;
@@ -35,8 +33,10 @@ final class PriorityKeeper {
 
     /** Any viewer may have shown the last owner a newer ticket than we have, so the ledger stands until it speaks here. */
     void onGained() {
-        sessions.all().forEach(session -> session.setProven(false));
-        inheritedUntilMs = sessions.runningMs() + TicketRivalry.IN_USE_MS;
+        for (Session session : sessions.all()) {
+            session.setProven(false);
+            session.newestTicket = null;
+        }
     }
 
     /** An earlier agent may have left some of this undone. */
@@ -70,28 +70,30 @@ final class PriorityKeeper {
             keyring.members.noteTicketPriority(session.viewer, null);
             return true;
         }
+        Credential inUse = session.provenTicket();
+        if (inUse != null) {
+            Entitlement.weigh(session, inUse, false, keyring);
+        }
+        Entitlement own = Entitlement.of(session, keyring);
+        if (own == null) {
+            return false;
+        }
         Priority held = ledger.priority(slot);
-        Priority override = keyring.priorityOf(session.viewer, null);
-        Priority noted = keyring.members.ticketPriorityOf(session.viewer);
-        // An inherited ticket counts only if neither the note nor the ledger says what the viewer's own priority is.
-        Credential shown = noted == null && held == override ? session.credential() : session.provenTicket();
-        Credential prevailing = session.prevailingTicket(keyring, sessions.runningMs());
-        Credential ticket = prevailing != null ? prevailing : shown;
-        Priority had = requireNonNullElse(noted, held);
-        Priority given = ticket != null && !keyring.expired(ticket) ? ticket.priority() : had;
-        boolean awaitsBetter =
-                override == null && given.getNumber() > had.getNumber() && sessions.runningMs() < inheritedUntilMs;
-        Priority own = awaitsBetter ? had : given;
-        Priority wanted = requireNonNullElse(override, own);
-        keyring.members.noteTicketPriority(session.viewer, override != null || own != held ? own : null);
-        if (wanted == held && session.strayNumber == 0) {
-            return prevailing == null
-                    && !awaitsBetter; // or it is looked at again, until one of its tickets goes out of use
+        Priority override = keyring.overrideOf(session.viewer);
+        Priority wanted = requireNonNullElse(override, own.priority());
+        keyring.members.noteTicketPriority(
+                session.viewer, override != null || own.priority() != held ? own.priority() : null);
+        // A table from a forwarder that keeps no terms must not make every viewer ask at once.
+        boolean renewed = session.ticketIssuedUs != 0
+                && session.ticketIssuedUs != own.term().getIssuedUs();
+        if (wanted == held && !renewed && session.strayNumber == 0) {
+            // An older ticket that is still in use will count once the newest has expired.
+            return inUse == null || keyring.expired(inUse) || own.equals(Entitlement.of(inUse));
         }
         if (ladders.rulesOut(ledger.channel(slot), ledger.device(slot))) {
             return false;
         }
-        PendingRequest ask = PendingRequest.newPriority(session, ledger, wanted, nowMs);
+        PendingRequest ask = PendingRequest.newPriority(session, ledger, wanted, own.term(), nowMs);
         if (queue.makeRoomFor(ask)) {
             queue.add(ask);
             doubt.setValue(nowMs + RETRY_MS);

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import tv.tiercast.core.ledger.Ledger;
@@ -60,10 +61,10 @@ final class RequestDesk {
     }
 
     void onNew(Session session, Credential ticket, Request request, long nowMs) {
-        Priority priority =
-                keyring.priorityOf(session.viewer, session.ticketForRequest(ticket, keyring, sessions.runningMs()));
-        PendingRequest ask =
-                new PendingRequest(session, request, requireNonNullElse(priority, ticket.priority()), nowMs);
+        Entitlement.weigh(session, ticket, true, keyring);
+        Entitlement own = requireNonNull(Entitlement.of(session, keyring));
+        Priority priority = requireNonNullElse(keyring.overrideOf(session.viewer), own.priority());
+        PendingRequest ask = new PendingRequest(session, request, priority, own.term(), nowMs);
         session.requests.newestId = ask.id;
         sessions.open(session.viewer); // room may have come free since its Hello
         if (ask.isLeave()) {

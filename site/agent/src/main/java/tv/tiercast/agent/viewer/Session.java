@@ -1,7 +1,5 @@
 package tv.tiercast.agent.viewer;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -9,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.viewer.Assignment;
 
 /** All that the agent knows of one viewer: one that has said Hello, or that is in the ledger, or both. */
@@ -19,7 +18,10 @@ public final class Session extends SessionRow {
     // Who it is, and where.
     private @Nullable Credential credential;
     private @Nullable Credential offered;
-    private @Nullable TicketRivalry rivalry;
+    /** The one that counts among those that it has shown to this owner; see {@link Entitlement}. */
+    @Nullable
+    Credential newestTicket;
+
     private final Consumer<Session> onNewTicket;
     private @Nullable ViewerEndpoint endpoint;
     private @Nullable ReportPace undatedPace;
@@ -34,6 +36,9 @@ public final class Session extends SessionRow {
     long raisedMs;
     /** The key of the request that gave it its place. */
     long requestKey;
+    // The term of its ticket in the ledger.
+    long ticketIssuedUs;
+    long ticketExpiresS;
 
     // Where it stands with the site's agents. One that is away talks to another agent, or to one that has failed.
     boolean away;
@@ -101,29 +106,9 @@ public final class Session extends SessionRow {
         return proven() ? credential : null;
     }
 
-    /** A better ticket that counts in place of the one in use, since another of its players may show it; else null. */
-    @Nullable
-    Credential prevailingTicket(Keyring keyring, long runningMs) {
-        Credential shown = provenTicket();
-        return rivalry == null || shown == null ? null : rivalry.winnerOver(shown, keyring, runningMs);
-    }
-
-    /** The ticket whose priority a new request gets. */
-    Credential ticketForRequest(Credential shown, Keyring keyring, long runningMs) {
-        if (rivalry != null) {
-            rivalry.onRequest();
-        }
-        return requireNonNullElse(prevailingTicket(keyring, runningMs), shown);
-    }
-
-    /** Call before {@link #settleAt}, for a message of the viewer's own. */
-    void weigh(Credential ticket, ViewerEndpoint from, Keyring keyring, long runningMs) {
-        Credential shown = provenTicket();
-        if (shown != null && !shown.equals(ticket)) {
-            boolean samePlayer = !from.isLossless() && from.fingerprint() == fingerprint();
-            rivalry = TicketRivalry.after(
-                    rivalry, new TicketRivalry.Step(shown, ticket, heardAtRunningMs(), runningMs, samePlayer), keyring);
-        }
+    void noteTicket(TicketTerm recorded) {
+        ticketIssuedUs = recorded.getIssuedUs();
+        ticketExpiresS = recorded.getExpiresS();
     }
 
     /** Whether a slot keeps it, for the budget's sake, in the group that it has. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.Renewal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /** One site's sessions. They follow the installed ledger, and end after too long a silence. */
@@ -259,10 +260,14 @@ final class Sessions {
                     place(ledger, slot, fromDisk, nowMs);
                 }
             }
+            for (Renewal renewal : record.getRenewalsList()) {
+                noteTicket(ledger, ledger.slotOf(renewal.getViewer()));
+            }
             for (Change change : record.getChangesList()) {
                 int slot = ledger.slotOf(change.getViewer());
                 if (slot != Ledger.NONE) {
                     place(ledger, slot, fromDisk, nowMs);
+                    noteTicket(ledger, change.getPriorityValue() != 0 ? slot : Ledger.NONE);
                 } else if (change.getGone() && !record.getWithdrawnList().contains(change.getViewer())) {
                     // It may have heard a fallback's number, which is above this record's.
                     end(findOrAdd(change.getViewer()), ledger.version(), change.getReason());
@@ -273,6 +278,7 @@ final class Sessions {
             expired.onWhole(ledger);
             for (int slot = 0; slot < ledger.size(); slot++) {
                 place(ledger, slot, fromDisk, nowMs);
+                noteTicket(ledger, slot);
             }
             for (Session session : all()) {
                 if (session.isMember() && !ledger.contains(session.viewer)) {
@@ -280,6 +286,12 @@ final class Sessions {
                     end(session, ledger.version(), asked != null && asked.isExpiry() ? Reason.EXPIRED : Reason.LEFT);
                 }
             }
+        }
+    }
+
+    private void noteTicket(Ledger ledger, int slot) {
+        if (slot != Ledger.NONE) {
+            findOrAdd(ledger.viewer(slot)).noteTicket(ledger.ticket(slot));
         }
     }
 
@@ -330,6 +342,7 @@ final class Sessions {
         int channel = session.channel();
         ended.add(session.viewer);
         session.setTier(0, 0);
+        session.newestTicket = null;
         session.address = 0;
         session.source = 0;
         session.setNumber(number);

@@ -110,6 +110,9 @@ final class Surveyor {
                 .setExpired(ask.isExpiry())
                 .setPriority(ask.priority)
                 .setDevice(ask.device);
+        if (ask.ticket.getIssuedUs() != 0) {
+            request.setTicket(ask.ticket);
+        }
         int[] ladder = ladders.of(ask.channel);
         if (ladder != null) {
             int link = ask.channel == session.channel()

@@ -137,6 +137,7 @@ public final class ViewerBriefs {
                 new DatagramKey(contact.getKey0(), contact.getKey1()),
                 contact.getPriority(),
                 contact.getKeyId(),
+                contact.getIssuedUs(),
                 contact.getExpiresS(),
                 contact.getTicketPort());
         ViewerEndpoint briefed = lane.door().endpoint(address, site, session.viewer, ticket);
@@ -168,6 +169,7 @@ public final class ViewerBriefs {
                     .setKey1(ticket.key().k1())
                     .setPriority(ticket.priority())
                     .setKeyId(ticket.keyId())
+                    .setIssuedUs(ticket.issuedUs())
                     .setExpiresS(ticket.expiresS())
                     .setTicketPort(ticket.port())
                     .setSecondHand(!session.proven());

@@ -405,7 +405,8 @@ public final class ViewerMessageHandler {
     private void settle(Session session, Credential ticket, ViewerEndpoint from) {
         boolean moved = session.proven() && session.fingerprint() != from.fingerprint();
         session.formerFingerprint = moved ? session.fingerprint() : session.formerFingerprint;
-        session.weigh(ticket, from, keyring, sessions.runningMs());
+        boolean replacesOwn = session.proven() && !moved && !from.isLossless() && !ticket.equals(session.credential());
+        Entitlement.weigh(session, ticket, replacesOwn, keyring);
         session.settleAt(ticket, from);
         if (moved && !from.isLossless()) {
             standbyAnnouncer.askForCheckIn(from);

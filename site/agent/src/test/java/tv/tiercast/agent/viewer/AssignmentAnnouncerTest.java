@@ -145,7 +145,7 @@ class AssignmentAnnouncerTest {
     private Session watching(long viewer) {
         Session session = new Session(viewer, 0, ticketed -> {});
         session.setTier(1, 0);
-        session.offer(new Credential(new DatagramKey(1, 2), Priority.STANDARD, 1, 0, ""), new ViewerEndpoint() {
+        session.offer(new Credential(new DatagramKey(1, 2), Priority.STANDARD, 1, 0, 0, ""), new ViewerEndpoint() {
             @Override
             public void send(ToViewer message) {
                 told.add(viewer);

@@ -40,7 +40,7 @@ class ViewerUdpPortTest {
                 Reflection.newProxy(Network.class, (self, bind, arguments) -> wildcard),
                 Address.loopback(0),
                 Reflection.newProxy(Entrance.class, (self, method, arguments) -> null));
-        Credential ticket = new Credential(new DatagramKey(1, 2), Priority.BASIC, 1, 0, "");
+        Credential ticket = new Credential(new DatagramKey(1, 2), Priority.BASIC, 1, 0, 0, "");
 
         door.endpoint(Address.loopback(9).resolve(), 0, 1, ticket).send(ToViewer.getDefaultInstance());
 

@@ -17,6 +17,7 @@ import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
 
@@ -40,6 +41,7 @@ final class SimSite {
     private final List<@Nullable SimViewer> viewers;
 
     private final DeliveryTable.Observer observer = this::onHolding;
+    private long lastIssuedUs = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli() * 1_000;
     private long lastExpiryS = Instant.parse("2100-01-01T00:00:00Z").getEpochSecond();
 
     SimSite(AudienceLane lane, int number, SiteKey key, AgentPort port, ForwarderWatch watch) {
@@ -126,7 +128,11 @@ final class SimSite {
     }
 
     private Ticket ticket(long id, Priority priority, long expiresS) {
-        return key.issue(id, priority, expiresS, lane.population.port(id));
+        TicketTerm term = TicketTerm.newBuilder()
+                .setIssuedUs(++lastIssuedUs)
+                .setExpiresS(expiresS)
+                .build();
+        return key.issue(id, priority, term, lane.population.port(id));
     }
 
     private SimViewer add(ViewerProfile profile) {
