@@ -18,3 +18,5 @@ An honest downgrade must not wait, or a viewer could take room under a priority 
 A second player's *request* still dips the priority until the next report if it is that player's first call in 30 s, since it is the very message of an honest downgrade.
 
 **Tests.** Four new ones in `TwoTicketsTest`, which all failed before. The tester's script passed on a real cluster, also with `--takeover`, and was deleted.
+
+**How it ended.** `TicketRivalry` is deleted, and [the newest ticket counts](../the-newest-ticket.md).
