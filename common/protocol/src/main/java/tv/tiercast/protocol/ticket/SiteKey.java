@@ -64,7 +64,7 @@ public final class SiteKey {
                 viewer, priority, TicketTerm.newBuilder().setExpiresS(expiresS).build(), "");
     }
 
-    /** @param port names the line that the viewer shares with other screens; empty for a line of its own */
+    /** Makes a ticket. The port names the line that its viewer shares with other screens, and is empty for a line of its own. */
     public Ticket issue(long viewer, Priority priority, TicketTerm term, String port) {
         if (!PORT.matcher(port).matches()) {
             throw new BadInputException("a port's name has at most 32 printable ASCII characters, and no spaces");

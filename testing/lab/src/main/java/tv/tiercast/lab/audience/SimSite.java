@@ -41,7 +41,7 @@ final class SimSite {
     private final List<@Nullable SimViewer> viewers;
 
     private final DeliveryTable.Observer observer = this::onHolding;
-    private long lastIssuedUs = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli() * 1_000;
+    private long lastIssuedUs = ViewerProfile.FIRST_TICKET.getIssuedUs();
     private long lastExpiryS = Instant.parse("2100-01-01T00:00:00Z").getEpochSecond();
 
     SimSite(AudienceLane lane, int number, SiteKey key, AgentPort port, ForwarderWatch watch) {
@@ -124,19 +124,22 @@ final class SimSite {
 
     /** Each outlasts the one before it, and the run. */
     Ticket renewedTicket(long id, Priority priority) {
-        return ticket(id, priority, ++lastExpiryS);
+        return ticket(
+                id,
+                priority,
+                TicketTerm.newBuilder()
+                        .setIssuedUs(++lastIssuedUs)
+                        .setExpiresS(++lastExpiryS)
+                        .build());
     }
 
-    private Ticket ticket(long id, Priority priority, long expiresS) {
-        TicketTerm term = TicketTerm.newBuilder()
-                .setIssuedUs(++lastIssuedUs)
-                .setExpiresS(expiresS)
-                .build();
+    private Ticket ticket(long id, Priority priority, TicketTerm term) {
         return key.issue(id, priority, term, lane.population.port(id));
     }
 
     private SimViewer add(ViewerProfile profile) {
-        SimViewer viewer = new SimViewer(this, profile, ticket(profile.id(), profile.priority(), 0));
+        SimViewer viewer =
+                new SimViewer(this, profile, ticket(profile.id(), profile.priority(), ViewerProfile.FIRST_TICKET));
         viewers.add(viewer);
         return viewer;
     }

@@ -1,9 +1,11 @@
 package tv.tiercast.lab.population;
 
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.lab.link.ViewerLink;
 import tv.tiercast.lab.scenario.Action;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.TicketTerm;
 
 /**
  * A simulated viewer as it arrives.
@@ -12,6 +14,11 @@ import tv.tiercast.protocol.ledger.Priority;
  * @param paced whether it reports only the rate that it receives
  */
 public record ViewerProfile(long id, String device, Priority priority, int channel, ViewerLink link, boolean paced) {
+    /** The term of the ticket that every viewer starts with. */
+    public static final TicketTerm FIRST_TICKET = TicketTerm.newBuilder()
+            .setIssuedUs(Instant.parse("2025-01-01T00:00:00Z").toEpochMilli() * 1_000)
+            .build();
+
     private static final long IDS_PER_SITE = 1_000_000_000;
 
     /** Readable in decimal: viewer 12000000007 is the seventh of site 12. */

@@ -56,7 +56,7 @@ record Tampering(Simulation simulation, Population population, List<SimNetwork.T
             long viewer = Datagrams.viewer(bytes);
             ViewerProfile profile = population.viewer(site, ViewerProfile.indexOf(viewer));
             DatagramKey key = SiteKey.derive(simulation.masterKey(), site)
-                    .issue(viewer, profile.priority(), 0)
+                    .issue(viewer, profile.priority(), ViewerProfile.FIRST_TICKET, "")
                     .key();
             if (!Datagrams.verify(key, bytes, bytes.length)) {
                 return bytes;
