@@ -22,6 +22,8 @@ public final class InstallValidator {
     public sealed interface Outcome {}
 
     /**
+     * An install that is taken.
+     *
      * @param table what the records follow, if that is not what is being delivered
      * @param fallback what stands after the install
      * @param result a copy of {@code table} with the records applied, if judging the install took one
