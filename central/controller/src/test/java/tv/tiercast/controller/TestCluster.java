@@ -172,10 +172,19 @@ final class TestCluster {
         return await(send(at, site, declaration)).get(0);
     }
 
+    /** With leave to park viewers. */
     void configure(UnaryOperator<NetworkConfig.Builder> change) {
+        await(operator(0).updateSettings(SettingsEdits.allowingParking(changed(change))));
+    }
+
+    void configureWithoutParking(UnaryOperator<NetworkConfig.Builder> change) {
+        await(operator(0).updateSettings(changed(change)));
+    }
+
+    private Settings changed(UnaryOperator<NetworkConfig.Builder> change) {
         Settings present = operator(0).settings();
-        NetworkConfig next = change.apply(present.getConfig().toBuilder()).build();
-        await(operator(0).updateSettings(SettingsEdits.withConfig(present, next)));
+        return SettingsEdits.withConfig(
+                present, change.apply(present.getConfig().toBuilder()).build());
     }
 
     /** The site as {@code status} would be told of it. */

@@ -8,7 +8,6 @@ import tv.tiercast.api.model.ConfigPreview;
 import tv.tiercast.api.model.ConfigVersion;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.cli.Screen;
-import tv.tiercast.runtime.OperationFailedException;
 
 /** What {@code config diff}, {@code apply} and {@code rollback} share: a preview, and then perhaps the change. */
 abstract class ConfigChangeCommand extends ClientCommand {
@@ -36,7 +35,7 @@ abstract class ConfigChangeCommand extends ClientCommand {
         ImpactReport.print(preview.getImpact(), screen.gap());
     }
 
-    /** Shows the preview and applies the change, unless it would park viewers without leave. */
+    /** Shows the preview and applies the change. */
     abstract static class Applying extends ConfigChangeCommand {
         @Option(
                 names = "--allow-parking",
@@ -58,11 +57,6 @@ abstract class ConfigChangeCommand extends ClientCommand {
             ConfigPreview preview = preview(client, change);
             if (!json) {
                 show(preview, ConfigChangeCommand::print);
-            }
-            long parked = preview.getImpact().getTotal().getParked();
-            if (parked > 0 && !allowParking) {
-                throw new OperationFailedException(
-                        "not applied: it would park " + parked + " viewers. Add --allow-parking to go ahead");
             }
             ConfigVersion version = client.call(
                     Endpoints.CONFIG_APPLY,

@@ -31,7 +31,8 @@ public final class Ladder {
     private final double[] scores;
     private final boolean commonLowestTier;
 
-    Ladder(ChannelConfig config, List<DeviceConfig> devices, double lossEventsConstant) {
+    /** @param lenient a tier that cannot be scored for a device is no error, and counts as one that it cannot play */
+    Ladder(ChannelConfig config, List<DeviceConfig> devices, double lossEventsConstant, boolean lenient) {
         this.config = config;
         this.number = config.getNumber();
         this.shape = number;
@@ -53,7 +54,14 @@ public final class Ladder {
             playableByDevice[device] = CodecRule.tiersFor(devices.get(device), config);
             for (int tier = 0; tier < kbps.length; tier++) {
                 if (Pictures.canPlay(devices.get(device), config.getTiers(tier))) {
-                    scores[device * kbps.length + tier] = rate(devices.get(device), config.getTiers(tier));
+                    try {
+                        scores[device * kbps.length + tier] = rate(devices.get(device), config.getTiers(tier));
+                    } catch (BadInputException e) {
+                        if (!lenient) {
+                            throw e;
+                        }
+                        playableByDevice[device] &= ~(1 << tier);
+                    }
                 }
             }
         }
@@ -81,7 +89,7 @@ public final class Ladder {
     /** Throws the {@link BadInputException} that a lineup of this network would for this channel. */
     public static void check(ChannelConfig channel, NetworkConfig network) {
         Ladder unused = new Ladder(
-                channel, network.getDevicesList(), network.getPolicy().getLossEventsConstant());
+                channel, network.getDevicesList(), network.getPolicy().getLossEventsConstant(), false);
     }
 
     public ChannelConfig config() {

@@ -1,6 +1,9 @@
 package tv.tiercast.core.lineup;
 
 import com.google.common.base.Suppliers;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +17,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
+import tv.tiercast.protocol.config.Holdover;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.Policy;
 import tv.tiercast.protocol.ledger.Budget;
@@ -23,6 +27,8 @@ import tv.tiercast.runtime.BadInputException;
 public final class Lineup {
     public static final int MAX_DEVICES = 64;
 
+    private static final int KNOWN_HOLDOVERS = 64;
+
     private final NetworkConfig config;
     private final List<Ladder> ladders;
     private final @Nullable Ladder[] byNumber;
@@ -30,19 +36,29 @@ public final class Lineup {
     private final Map<String, Integer> deviceByName = new HashMap<>();
     private final Map<Class<?>, Object> caches = new ConcurrentHashMap<>();
 
-    /** The lineup that this one is a part of, if it lacks the tiers with invented addresses. */
-    private final @Nullable Lineup whole;
+    /** The operator's own lineup. A site's may lack the tiers with invented addresses, and may have a holdover. */
+    private final Lineup catalog;
 
+    private final boolean realOnly;
+    private final Holdover holdover;
     private final Supplier<Lineup> realPart;
+    private final LoadingCache<Holdover, Lineup> byHoldover;
     private final boolean hasInventedAddresses;
 
-    private Lineup(NetworkConfig config, @Nullable Lineup whole) {
+    private Lineup(NetworkConfig config, @Nullable Lineup whole, boolean realOnly, Holdover holdover) {
         this.config = config;
-        this.whole = whole;
-        realPart = Suppliers.memoize(() -> new Lineup(InventedAddresses.leftOutOf(config), this));
+        this.catalog = whole == null ? this : whole;
+        this.realOnly = realOnly;
+        this.holdover = holdover;
+        realPart = Suppliers.memoize(() -> new Lineup(InventedAddresses.leftOutOf(config), catalog, true, holdover));
+        byHoldover = CacheBuilder.newBuilder()
+                .maximumSize(KNOWN_HOLDOVERS)
+                .build(CacheLoader.from(held -> new Lineup(Holdovers.addedTo(config, held), catalog, false, held)));
+        // Items of two versions were never checked together. They may share a name, or lack a score for each other.
+        boolean mixed = !holdover.equals(Holdover.getDefaultInstance());
         hasInventedAddresses = !InventedAddresses.of(config).namesByChannel().isEmpty();
         checkPolicy(config.getPolicy());
-        require(config.getDevicesCount() <= MAX_DEVICES, "there can be at most " + MAX_DEVICES + " devices");
+        require(mixed || config.getDevicesCount() <= MAX_DEVICES, "there can be at most " + MAX_DEVICES + " devices");
         for (DeviceConfig device : config.getDevicesList()) {
             require(
                     device.getDistanceHeights() > 0 && device.getScreenLines() > 0,
@@ -58,7 +74,7 @@ public final class Lineup {
                     channel.getNumber() >= 1 && channel.getNumber() <= Ledger.MAX_CHANNEL,
                     "channel " + channel.getName() + " needs a number from 1 to " + Ledger.MAX_CHANNEL);
             Ladder ladder = new Ladder(
-                    channel, config.getDevicesList(), config.getPolicy().getLossEventsConstant());
+                    channel, config.getDevicesList(), config.getPolicy().getLossEventsConstant(), mixed);
             compiled.add(new Ladder(ladder, byContents.computeIfAbsent(ladder.contents(), contents -> ladder)));
         }
         this.ladders = List.copyOf(compiled);
@@ -66,14 +82,16 @@ public final class Lineup {
                 new Ladder[1 + ladders.stream().mapToInt(Ladder::number).max().orElse(0)];
         for (Ladder ladder : ladders) {
             require(byNumber[ladder.number()] == null, "channel number " + ladder.number() + " is used twice");
-            require(byName.put(ladder.name(), ladder) == null, "channel " + ladder.name() + " is defined twice");
+            require(
+                    byName.putIfAbsent(ladder.name(), ladder) == null || mixed,
+                    "channel " + ladder.name() + " is defined twice");
             byNumber[ladder.number()] = ladder;
         }
     }
 
     /** Compiles a configuration, whose sites play no part. Throws {@link BadInputException} for a wrong one. */
     public static Lineup of(NetworkConfig config) {
-        return new Lineup(config, null);
+        return new Lineup(config, null, false, Holdover.getDefaultInstance());
     }
 
     /** The built-in catalog of 400 channels. */
@@ -81,19 +99,31 @@ public final class Lineup {
         return of(BuiltIn.network(BuiltIn.CHANNELS));
     }
 
-    /** What a site with this budget is planned with. See {@code Budget.real_addresses_only}. */
+    /** What a site with this budget is planned with. See {@code Budget.real_addresses_only} and {@link SiteTerms}. */
     public Lineup under(Budget budget) {
-        if (whole != null) {
-            return budget.getRealAddressesOnly() ? this : whole;
-        }
-        return budget.getRealAddressesOnly() ? realPart.get() : this;
+        return variant(budget.getRealAddressesOnly(), budget.getHoldover());
+    }
+
+    /** What viewers may ask for: this lineup without its holdover. */
+    public Lineup offered() {
+        return with(Holdover.getDefaultInstance());
+    }
+
+    Lineup with(Holdover held) {
+        return variant(realOnly, held);
+    }
+
+    private Lineup variant(boolean real, Holdover held) {
+        Lineup whole = held.equals(Holdover.getDefaultInstance()) ? catalog : catalog.byHoldover.getUnchecked(held);
+        return real ? whole.realPart.get() : whole;
     }
 
     /** Whether the ledger was last planned with this lineup. A leader of 0.4.0 keeps the budget's mark and ignores it. */
     public boolean isThatOf(Ledger ledger) {
         return ledger.configVersion() == version()
-                && ledger.budget().getRealAddressesOnly() == (whole != null)
-                && (whole == null || hasAllTiersOf(ledger));
+                && ledger.budget().getRealAddressesOnly() == realOnly
+                && ledger.budget().getHoldover().equals(holdover)
+                && (!realOnly || hasAllTiersOf(ledger));
     }
 
     public boolean hasAllTiersOf(Ledger ledger) {

@@ -120,6 +120,11 @@ final class Alarms {
                 "yet to report since a restore or a recovery: the viewers there are unknown, and nobody can join or move",
                 unreported);
         sites(
+                "change_put_off",
+                false,
+                SiteState::getPutsOff,
+                "putting off a part of a change of the network, which would park viewers");
+        sites(
                 "no_agent",
                 false,
                 "never claimed by an agent",

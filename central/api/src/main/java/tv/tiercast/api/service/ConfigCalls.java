@@ -5,11 +5,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import tv.tiercast.api.model.ConfigChange;
 import tv.tiercast.api.model.ConfigHistory;
 import tv.tiercast.api.model.ConfigPreview;
 import tv.tiercast.api.model.ConfigRequest;
 import tv.tiercast.api.model.ConfigVersion;
+import tv.tiercast.api.model.Impact;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.config.network.AddressPlan;
 import tv.tiercast.config.network.NetworkCheck;
@@ -27,6 +30,7 @@ import tv.tiercast.core.lineup.InventedAddresses;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.SiteSet;
 
@@ -62,10 +66,20 @@ public final class ConfigCalls {
 
     public ConfigPreview preview(ConfigChange change) {
         Settings settings = backend.settings();
+        NetworkConfig next = target(change, settings);
+        return ConfigPreview.newBuilder()
+                .setBaseVersion(settings.getConfig().getVersion())
+                .addAllChanges(changes(change, settings, next))
+                .setImpact(impact(change, settings, next))
+                .build();
+    }
+
+    private Impact impact(ConfigChange change, Settings settings, NetworkConfig target) {
         SiteIndex present = new SiteIndex(settings.getConfig());
         SiteIndex next = new SiteIndex(
-                SettingsEdits.withConfig(settings, target(change, settings)).getConfig());
-        boolean sameLineup = withoutSites(present.config()).equals(withoutSites(next.config()));
+                target.toBuilder().setVersion(present.config().getVersion() + 1).build());
+        boolean sameLineup = withoutSites(present.config()).equals(withoutSites(next.config()))
+                && released(change).size() == 0;
         Set<Integer> affected = new HashSet<>();
         for (SiteConfig site : present.all()) {
             SiteConfig kept = next.find(site.getId());
@@ -76,19 +90,38 @@ public final class ConfigCalls {
                 affected.add(site.getId());
             }
         }
-        Replanner.NextBudget budget = (site, now) -> Budgets.effectiveKbps(Budgets.withUplink(
-                Budgets.withTvShare(
-                        Budgets.withBase(now, Budgets.baseKbps(next.site(site))),
-                        next.site(site).getTvShare()),
-                next.site(site).getUplinkKbps()));
-        return ConfigPreview.newBuilder()
-                .setBaseVersion(present.config().getVersion())
-                .addAllChanges(changes(change, settings, next.config()))
-                .setImpact(replanner.impact(present, affected, sameLineup ? present.lineup() : next.lineup(), budget))
-                .build();
+        return replanner.impact(
+                present,
+                affected,
+                sameLineup ? present.lineup() : next.lineup(),
+                new BudgetUnder(next, !change.getAllowParking()));
     }
 
-    /** A change that alters nothing makes no version, so applying a file twice is harmless. */
+    private record BudgetUnder(SiteIndex network, boolean keepsHoldover) implements Replanner.NextBudget {
+        @Override
+        public long kbps(int site, Budget present) {
+            SiteConfig entry = network.site(site);
+            return Budgets.effectiveKbps(Budgets.withUplink(
+                    Budgets.withTvShare(Budgets.withBase(present, Budgets.baseKbps(entry)), entry.getTvShare()),
+                    entry.getUplinkKbps()));
+        }
+    }
+
+    /** The sites that must now carry out what they have put off. */
+    private SiteSet released(ConfigChange change) {
+        return change.getAllowParking()
+                ? sitesThat(fleet.sweep(), SiteState::getPutsOff)
+                : SiteSet.of(IntStream.empty());
+    }
+
+    private static SiteSet sitesThat(FleetQueries.View view, Predicate<SiteState> test) {
+        return SiteSet.of(view.states().stream().filter(test).mapToInt(SiteState::getSite));
+    }
+
+    /**
+     * A change that alters nothing makes no version, so applying a file twice is harmless. The refusal to park spares the
+     * operator a change that sites would put off. It goes by the audience of a moment, so the guarantee is theirs.
+     */
     public ConfigVersion apply(ConfigChange change, String who) {
         Settings before = backend.settings();
         NetworkConfig next = target(change, before);
@@ -96,11 +129,19 @@ public final class ConfigCalls {
         if (changes.isEmpty()) {
             return describe(before.getConfig(), before);
         }
+        long parked = change.getAllowParking()
+                ? 0
+                : impact(change, before, next).getTotal().getParked();
+        if (parked > 0) {
+            throw ApiException.conflict("not applied: it would park " + parked
+                    + " viewers. To go ahead, give --allow-parking, which is 'allow_parking' in the API");
+        }
         String action = change.hasRollBackTo() ? "config rollback to " + change.getRollBackTo() : "config apply";
         String detail = change.getComment().isEmpty() ? String.join("; ", changes) : change.getComment();
         Settings after = audit.change(who, action, detail, settings -> {
             requireVersion(before.getConfig().getVersion(), settings);
-            return SettingsEdits.trimmed(edited(change, settings, next));
+            Settings edited = SettingsEdits.trimmed(edited(change, settings, next));
+            return change.getAllowParking() ? SettingsEdits.allowingParking(edited) : edited;
         });
         return describe(after.getConfig(), after);
     }
@@ -123,7 +164,7 @@ public final class ConfigCalls {
     }
 
     /** An entry that equals the restored one is a change too, while its site may hold a later one. */
-    private static List<String> changes(ConfigChange change, Settings settings, NetworkConfig next) {
+    private List<String> changes(ConfigChange change, Settings settings, NetworkConfig next) {
         List<String> changes = new ArrayList<>();
         SiteSet inDoubt = SiteOrigins.inDoubt(settings);
         if (change.hasRollBackTo() && UnruledNetworks.standsFor(settings, change.getRollBackTo())) {
@@ -138,6 +179,10 @@ public final class ConfigCalls {
             changes.add(
                     "sites " + inDoubt + " have not reported since the controllers lost history: this network replaces"
                             + " any later uplinks, policy and versions of its channels and devices that they hold");
+        }
+        SiteSet released = released(change);
+        if (released.size() > 0) {
+            changes.add("sites " + released + " carry out what they have put off, even if it parks viewers");
         }
         changes.addAll(NetworkDiff.between(settings.getConfig(), next));
         return changes;
@@ -185,7 +230,7 @@ public final class ConfigCalls {
         if (backend.index().all().stream().allMatch(site -> next.find(site.getId()) != null)) {
             return;
         }
-        FleetQueries.View view = fleet.view();
+        FleetQueries.View view = fleet.sweep();
         SiteSet unreported = SiteSet.of(view.states().stream()
                 .filter(site -> next.find(site.getSite()) == null && site.getUnreported())
                 .mapToInt(SiteState::getSite));

@@ -62,7 +62,8 @@ public final class FleetQueries {
         return last;
     }
 
-    private View sweep() {
+    /** A view that is taken after this call has begun. */
+    View sweep() {
         SiteIndex index = backend.index();
         Map<Integer, SiteSummary> summaries = new HashMap<>();
         Map<Integer, Integer> servedBy = new HashMap<>();

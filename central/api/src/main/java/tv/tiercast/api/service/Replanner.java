@@ -38,6 +38,11 @@ public final class Replanner {
     /** A site's budget under the change, given the one that it has. */
     interface NextBudget {
         long kbps(int site, Budget present);
+
+        /** Whether the site goes on with the earlier channels and devices that it has kept for its viewers. */
+        default boolean keepsHoldover() {
+            return true;
+        }
     }
 
     private final Backend backend;

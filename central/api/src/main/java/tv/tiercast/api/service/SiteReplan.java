@@ -37,7 +37,8 @@ final class SiteReplan {
         // A cut is planned at once with what is fresh. A rise waits until the viewers are measured again.
         SiteCopy planned = rise ? likely : copy;
         Ledger without = WhatIfPlanner.of(planned, present, ledger.budgetKbps(), rise);
-        Ledger after = WhatIfPlanner.of(planned, next, budgetKbps, rise);
+        Ledger after = WhatIfPlanner.of(
+                nextBudget.keepsHoldover() ? planned : withoutHoldover(planned), next, budgetKbps, rise);
         int[] links = SiteCalls.linksBySlot(likely, ledger);
         List<Move> moves = new ArrayList<>();
         int raised = 0;
@@ -46,7 +47,8 @@ final class SiteReplan {
             int afterSlot = after.slotOf(ledger.viewer(slot));
             int kbps = after.kbps(afterSlot);
             int anywayKbps = without.kbps(without.slotOf(ledger.viewer(slot)));
-            if (isOffAir(next, ledger, slot) || (kbps != ledger.kbps(slot) && kbps != anywayKbps)) {
+            if (isOffAir(next.under(after.budget()), ledger, slot)
+                    || (kbps != ledger.kbps(slot) && kbps != anywayKbps)) {
                 moves.add(move(ledger, slot, kbps));
                 raised += kbps > Math.max(ledger.kbps(slot), anywayKbps) ? 1 : 0;
                 // Giving up a better tier than its goal needs, to save uplink, is no harm.
@@ -73,7 +75,7 @@ final class SiteReplan {
                 .setCommittedNowKbps(ledger.loadKbps())
                 .setCommittedKbps(moves.isEmpty() ? ledger.loadKbps() : after.loadKbps())
                 .setNeedKbps(
-                        Offline.of(next.under(ledger.budget()), ledger, links).needKbps())
+                        Offline.of(next.under(after.budget()), ledger, links).needKbps())
                 .addAllMoves(moves.stream()
                         .sorted(Comparator.comparingInt(Move::getPriorityValue))
                         .limit(LISTED_MOVES)
@@ -95,6 +97,12 @@ final class SiteReplan {
 
     int parked(int rank) {
         return parked[rank];
+    }
+
+    private static SiteCopy withoutHoldover(SiteCopy copy) {
+        SiteCopy.Builder released = copy.toBuilder();
+        released.getLedgerBuilder().getBudgetBuilder().clearHoldover();
+        return released.build();
     }
 
     /** Whether the viewer's group is withdrawn, or has a new address. */

@@ -40,6 +40,7 @@ final class WhatIfPlanner {
                 ? Work.NONE
                 : Work.of(Budgets.of(budgetKbps).toBuilder()
                         .setRealAddressesOnly(ledger.budget().getRealAddressesOnly())
+                        .setHoldover(ledger.budget().getHoldover())
                         .build());
         long nowMs = copy.getSiteNowMs();
         for (int plans = 0; plans < MOST_PLANS; plans++) {

@@ -20,8 +20,8 @@ import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.operator.SiteOverrides;
 import tv.tiercast.controller.restore.Seals;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -120,17 +120,12 @@ public final class ClusterView {
         return sites.keySet().intStream().filter(site -> shardOf(site) == shard).sorted();
     }
 
-    /** Nothing for a site that has been taken out of the configuration. */
-    public long baseKbps(int site) {
-        return Budgets.baseKbps(sites.get(site));
-    }
-
-    public long uplinkKbps(int site) {
-        return sites.get(site).getUplinkKbps();
-    }
-
-    public double tvShare(int site) {
-        return sites.get(site).getTvShare();
+    public SiteTerms.Wanted wantedAt(int site) {
+        return new SiteTerms.Wanted(
+                lineup,
+                hasSite(site) ? sites.get(site) : null,
+                settings.getParkingAllowedIn(),
+                settings.getEarlierConfigsList());
     }
 
     public List<Declaration> restoredDeclarations(int site) {

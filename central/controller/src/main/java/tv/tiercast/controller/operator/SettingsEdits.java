@@ -53,6 +53,13 @@ public final class SettingsEdits {
                 .build();
     }
 
+    /** Lets the present version park viewers. Otherwise each site puts off whatever of it would. */
+    public static Settings allowingParking(Settings settings) {
+        return settings.toBuilder()
+                .setParkingAllowedIn(settings.getConfig().getVersion())
+                .build();
+    }
+
     /** As {@link #withConfig}, with what a rollback to that version gives. */
     public static Settings rolledBack(Settings settings, long version, NetworkConfig config) {
         Settings.Builder next = withConfig(settings, config).toBuilder();

@@ -15,6 +15,7 @@ import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -247,6 +248,7 @@ public final class Queries implements QueryHandler {
                 .setInstalledVersion(contact.installedVersion())
                 .addAllVitals(site.vitals())
                 .setUnreported(site.isUnreported())
+                .setPutsOff(SiteTerms.putsOff(ledger.budget()))
                 .build();
     }
 

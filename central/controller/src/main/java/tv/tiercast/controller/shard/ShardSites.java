@@ -19,7 +19,7 @@ import tv.tiercast.core.lineup.Lineup;
 
 /**
  * The sites of one shard: those in the configuration, and any other that has a ledger. A site taken out of the
- * configuration keeps its ledger and its viewers, with no budget, so that putting it back loses nothing.
+ * configuration keeps its ledger and its viewers, so that putting it back loses nothing.
  */
 final class ShardSites implements ShardView {
     private static final int MAX_COPIED_VIEWERS = 10_000;

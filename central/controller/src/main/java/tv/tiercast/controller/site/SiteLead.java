@@ -13,6 +13,7 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
@@ -60,6 +61,9 @@ public final class SiteLead {
     private boolean behind;
 
     private long retryAtMs = Long.MIN_VALUE;
+    private @Nullable KnownTerms known;
+
+    private record KnownTerms(long version, long configVersion, SiteTerms terms) {}
 
     public SiteLead(ReplicatedSite site) {
         this.site = site;
@@ -259,7 +263,7 @@ public final class SiteLead {
         Budget budget = wantedBudget(fleet, wallMs);
         Mend question = openMend();
         if (question == null) {
-            return plan(inFlight.ledger(), requests, budget, null, commitMs);
+            return plan(inFlight.ledger(), fleet.lineup(), new Work(requests, ifNew(budget), null), commitMs);
         }
         if (inFlight.version() < skipsThrough()) {
             return emptyRecord();
@@ -267,18 +271,25 @@ public final class SiteLead {
         host.node().counters().add(Counter.FALLBACKS_TAKEN_IN, question.getFallen() ? 1 : 0);
         host.node().counters().count(Counter.MENDS_PLANNED);
         MendAnswer answer = new MendAnswer(question, site, inFlight, fleet.lineup(), budget);
-        SiteRecord.Builder record = plan(answer.ledger(), requests, answer.budget(), answer.forPlanner(), commitMs);
+        SiteRecord.Builder record = plan(
+                answer.ledger(),
+                fleet.lineup(),
+                new Work(requests, ifNew(answer.budget()), answer.forPlanner()),
+                commitMs);
         if (record != null) {
             answer.complete(record);
         }
         return record;
     }
 
-    private SiteRecord.@Nullable Builder plan(
-            Ledger ledger, List<SiteRequest> requests, Budget budget, @Nullable Mend mend, long commitMs) {
-        Work work = new Work(requests, budget.equals(inFlight.budget()) ? null : budget, mend);
+    private @Nullable Budget ifNew(Budget budget) {
+        return budget.equals(inFlight.budget()) ? null : budget;
+    }
+
+    /** @param lineup of the very settings that the work's budget was made for */
+    private SiteRecord.@Nullable Builder plan(Ledger ledger, Lineup lineup, Work work, long commitMs) {
         long siteNowMs = site.session.contact.isHeard() ? site.siteNowMs() : SitePlanner.NO_SITE_TIME;
-        return planner.plan(ledger, host.node().fleet().lineup(), measurements(commitMs), work, siteNowMs);
+        return planner.plan(ledger, lineup, measurements(commitMs), work, siteNowMs);
     }
 
     private long unreportedIn(ClusterView fleet) {
@@ -291,12 +302,13 @@ public final class SiteLead {
 
     private Budget wantedBudget(ClusterView fleet, long wallMs) {
         Ledger ledger = site.ledger();
+        SiteTerms terms = terms(fleet);
         Budget budget = inFlight.budget();
         if (ledger.configVersion() == 0) {
             budget = AdoptedBudget.of(budget, fleet.restoredDeclarations(site.id()));
         }
         if (fleet.lineup().version() >= ledger.configVersion()) {
-            budget = withRealAddresses(Budgets.withBase(budget, fleet.baseKbps(site.id())), fleet.lineup());
+            budget = withRealAddresses(terms.applyTo(budget), fleet.lineup());
         }
         budget = withSitesReading(site.claims.withLostStandby(budget));
         budget = Budgets.expire(
@@ -306,11 +318,20 @@ public final class SiteLead {
                 && (Budgets.hasReading(budget) || !budget.equals(inFlight.budget()))) {
             // A site that knows its link applies the share itself, and would take a lower figure for a cut that is
             // over.
-            budget = withSitesReading(Budgets.withTvShare(budget, fleet.tvShare(site.id())));
+            budget = withSitesReading(Budgets.withTvShare(budget, terms.tvShare()));
         }
         // Settings that trail the ledger's may name the wrong uplink, but a new declaration must not go without one.
         boolean mayCap = fleet.lineup().version() >= ledger.configVersion() || !budget.equals(ledger.budget());
-        return mayCap ? Budgets.withUplink(budget, fleet.uplinkKbps(site.id())) : budget;
+        return mayCap ? Budgets.withUplink(budget, terms.uplinkKbps()) : budget;
+    }
+
+    private SiteTerms terms(ClusterView fleet) {
+        long configVersion = fleet.lineup().version();
+        if (known == null || known.version() != inFlight.version() || known.configVersion() != configVersion) {
+            known = new KnownTerms(
+                    inFlight.version(), configVersion, SiteTerms.of(inFlight.ledger(), fleet.wantedAt(site.id())));
+        }
+        return known.terms();
     }
 
     /** Until the site has said what its forwarder does, as after a restart, the ledger's word stands. */
@@ -346,9 +367,11 @@ public final class SiteLead {
         Ledger adopted = Ledger.fromSnapshot(snapshot);
         Budget budget =
                 AdoptedBudget.of(adopted.budget(), wantedBudget(fleet, 0).getDeclarationsList(), unreportedIn(fleet));
-        budget = Budgets.withBase(Budgets.expire(budget, wallMs), fleet.baseKbps(site.id()));
-        budget = Budgets.withUplink(budget, fleet.uplinkKbps(site.id()));
+        SiteTerms terms = SiteTerms.of(adopted, fleet.wantedAt(site.id()));
+        budget = terms.applyTo(Budgets.expire(budget, wallMs));
+        budget = Budgets.withUplink(budget, terms.uplinkKbps());
         planner = new SitePlanner();
+        known = null;
         noteClockSteps();
         SiteRecord.Builder record =
                 planner.plan(adopted, fleet.lineup(), unmeasured, Work.of(budget), SitePlanner.NO_SITE_TIME);

@@ -3,6 +3,7 @@ package tv.tiercast.core.plan.ration;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.protocol.ledger.Reason;
@@ -26,13 +27,16 @@ final class RequestScreening {
         if (request.getChannel() == 0 || (draft.keepsPlace(request) && Priorities.isValid(request.getPriority()))) {
             return true;
         }
-        Ladder ladder = draft.lineup.ladder(request.getChannel());
-        int device = draft.lineup.device(request.getDevice());
+        Lineup offered = draft.lineup.offered();
         Reason reason;
-        if (ladder == null) {
+        if (offered.ladder(request.getChannel()) == null) {
             reason = Reason.UNKNOWN_CHANNEL;
-        } else if (device < 0 || ladder.playable(device) == 0 || !Priorities.isValid(request.getPriority())) {
+        } else if (!plays(offered, request)
+                || !plays(draft.lineup, request)
+                || !Priorities.isValid(request.getPriority())) {
             reason = Reason.UNPLAYABLE;
+        } else if (draft.ledger.budget().getDraining()) {
+            reason = Reason.BUDGET;
         } else if (present.isAbsent() && draft.size() >= Ledger.MAX_VIEWERS) {
             reason = Reason.SITE_FULL;
         } else {
@@ -40,6 +44,11 @@ final class RequestScreening {
         }
         draft.refusals.add(refusal(request, reason).build());
         return false;
+    }
+
+    private static boolean plays(Lineup lineup, SiteRequest request) {
+        Ladder ladder = lineup.ladder(request.getChannel());
+        return ladder != null && ladder.playable(lineup.device(request.getDevice())) != 0;
     }
 
     static Refusal.Builder refusal(SiteRequest request, Reason reason) {

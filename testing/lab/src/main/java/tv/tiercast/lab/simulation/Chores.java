@@ -116,7 +116,9 @@ final class Chores {
                                                                     .getVersion())
                                                             .build()))
                             ? CompletableFuture.completedFuture(now.getRevision() != 0)
-                            : node.operator().updateSettings(logged(SettingsEdits.withConfig(now, next)));
+                            : node.operator()
+                                    .updateSettings(
+                                            logged(SettingsEdits.allowingParking(SettingsEdits.withConfig(now, next))));
                 },
                 () -> {});
     }

@@ -65,7 +65,8 @@ final class KeptChanges {
         Settings next = withKey(ruled(ruled(settings, REVOKED_EARLY, false), REVOKED_LATER, true), LATER_KEY);
         List<TicketKey> keys = new ArrayList<>(next.getTicketKeysList());
         keys.removeIf(key -> key.getId() == RETIRED_KEY);
-        return SettingsEdits.withConfig(SettingsEdits.withTicketKeys(next, keys), withAdditionsIn(additions(), later));
+        return SettingsEdits.allowingParking(SettingsEdits.withConfig(
+                SettingsEdits.withTicketKeys(next, keys), withAdditionsIn(additions(), later)));
     }
 
     Settings afterLoss(Settings settings) {

@@ -1,0 +1,90 @@
+package tv.tiercast.core.lineup;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.config.Holdover;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.ledger.Budget;
+
+/**
+ * What a site's next record is planned under. That is what the settings say, unless it would take a picture away and the
+ * operator has not allowed that. The site then puts off just that part of the change, for as long as its viewers need it.
+ * The ledger decides this with each record, so no join can slip in between a check and the change.
+ *
+ * @param aboveEntry the figures are higher than those of the site's entry in the network
+ * @param draining the site has been removed from the network, and admits nobody
+ */
+public record SiteTerms(
+        long baseKbps, long uplinkKbps, double tvShare, Holdover holdover, boolean aboveEntry, boolean draining) {
+    private static final SiteConfig NO_ENTRY =
+            SiteConfig.newBuilder().setTvShare(1).build();
+
+    /**
+     * The newest settings, as far as they bear on one site.
+     *
+     * @param entry null if the site has been removed
+     * @param parkingAllowedIn the last version that was applied with leave to park
+     * @param earlier configurations that the ledger may have been planned under
+     */
+    public record Wanted(
+            Lineup catalog, @Nullable SiteConfig entry, long parkingAllowedIn, List<NetworkConfig> earlier) {}
+
+    /** Takes constant time, unless the settings have changed or the site is putting something off. */
+    public static SiteTerms of(Ledger ledger, Wanted wanted) {
+        SiteConfig entry = wanted.entry() == null ? NO_ENTRY : wanted.entry();
+        long baseKbps = Budgets.baseKbps(entry);
+        Budget now = ledger.budget();
+        if ((ledger.configVersion() == wanted.catalog().version() && !putsOff(now))
+                || ledger.configVersion() < wanted.parkingAllowedIn()) {
+            return new SiteTerms(
+                    baseKbps, entry.getUplinkKbps(), entry.getTvShare(), Holdover.getDefaultInstance(), false, false);
+        }
+        WatchedTiers watched = new WatchedTiers(ledger);
+        Lineup next = wanted.catalog().under(now).offered();
+        Holdover held = Holdovers.needed(watched, next, () -> plannedUnder(ledger, wanted), ledger.budgetKbps());
+        long leastKbps = Math.min(watched.leastKbps(next.with(held)), ledger.budgetKbps());
+
+        long neededBaseKbps = Math.min(leastKbps, now.getBaseKbps());
+        boolean needsShare = Budgets.effectiveKbps(Budgets.withTvShare(now, entry.getTvShare())) < leastKbps;
+        return new SiteTerms(
+                Math.max(baseKbps, neededBaseKbps),
+                Math.max(entry.getUplinkKbps(), leastKbps),
+                needsShare ? Budgets.tvShare(now) : entry.getTvShare(),
+                held,
+                neededBaseKbps > baseKbps || leastKbps > entry.getUplinkKbps() || needsShare,
+                wanted.entry() == null && leastKbps > 0);
+    }
+
+    /** Whether a site with this budget has yet to carry out a part of a change. */
+    public static boolean putsOff(Budget budget) {
+        return budget.hasHoldover() || budget.getAboveEntry();
+    }
+
+    /** The budget with this base, and with what is put off. The share and the uplink bear on its readings, and are left to the caller. */
+    public Budget applyTo(Budget budget) {
+        if (budget.getHoldover().equals(holdover)
+                && budget.getAboveEntry() == aboveEntry
+                && budget.getDraining() == draining) {
+            return Budgets.withBase(budget, baseKbps);
+        }
+        Budget.Builder next = budget.toBuilder()
+                .setBaseKbps(baseKbps)
+                .setAboveEntry(aboveEntry)
+                .setDraining(draining);
+        return (holdover.equals(Holdover.getDefaultInstance()) ? next.clearHoldover() : next.setHoldover(holdover))
+                .build();
+    }
+
+    /** Without the ledger's own version, the site can still keep what it has kept so far. */
+    private static Lineup plannedUnder(Ledger ledger, Wanted wanted) {
+        return wanted.earlier().stream()
+                .filter(config -> config.getVersion() == ledger.configVersion())
+                .findFirst()
+                .map(Lineup::of)
+                .orElse(wanted.catalog())
+                .under(ledger.budget());
+    }
+}

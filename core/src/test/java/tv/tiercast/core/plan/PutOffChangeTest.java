@@ -1,0 +1,181 @@
+package tv.tiercast.core.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.ledger.Priority.STANDARD;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.config.ChannelConfig;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Reason;
+
+/** Changes that come without leave to park. Viewer 1 is a TV on channel 1, and viewer 2 a phone on channel 4. */
+class PutOffChangeTest {
+    private static final int TV = 2;
+    private static final long UPLINK_KBPS = 100_000;
+
+    private final List<NetworkConfig> earlier = new ArrayList<>();
+    private TestSite site = new TestSite(Lineup.of(BuiltIn.network(4)), UPLINK_KBPS);
+    private SiteConfig entry = entry(UPLINK_KBPS);
+
+    @BeforeEach
+    void tuneIn() {
+        site.tune(1, 1, "tv", STANDARD);
+        site.tune(2, 4, "phone", STANDARD);
+    }
+
+    @Test
+    void aClosedChannelStillFollowsItsViewersLinkAndACut() {
+        change(network -> network.removeChannels(0));
+        earlier.clear();
+        change(network -> network.getChannelsBuilder(0)
+                .setName(BuiltIn.network(1).getChannels(0).getName()));
+        assertThat(site.kbps(1)).isEqualTo(4500);
+
+        site.report(1, LinkState.of(2_600, 0));
+        site.run(1_000);
+        assertThat(site.kbps(1)).isEqualTo(2500);
+
+        assertThat(FallbackPlanner.knows(site.ledger, site.lineup)).isTrue();
+        Budget cut = Budgets.withBase(site.ledger.budget(), 800);
+        assertThat(new FallbackOverlay(site.ledger, FallbackPlanner.plan(site.ledger, site.lineup, cut))
+                        .delivered()
+                        .parked())
+                .isZero();
+    }
+
+    @Test
+    void theRestOfTheChangeIsNotHeldUp() {
+        change(network -> network.removeChannels(3).getChannelsBuilder(0).removeTiers(4));
+
+        assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(9000, 2500);
+    }
+
+    @Test
+    void aRemovedDeviceWatchesOnButGetsNoOtherChannel() {
+        change(network -> {
+            network.removeDevices(TV);
+            network.getChannelsBuilder(1)
+                    .getTiersBuilder(0)
+                    .setCodec("av1")
+                    .putScores("phone", 3)
+                    .putScores("tablet", 3);
+        });
+
+        assertThat(site.kbps(1)).isEqualTo(4500);
+        assertThat(site.tune(1, 2, "tv", STANDARD).getRefusals(0).getReason()).isEqualTo(Reason.UNPLAYABLE);
+    }
+
+    @Test
+    void aLowestTierStaysWhileTheNextWouldNotFit() {
+        entry = entry(1_000);
+        change(network -> network.getChannelsBuilder(0).removeTiers(0));
+        change(network -> network.getChannelsBuilder(3).removeTiers(0).removeTiers(0));
+        assertThat(site.ledger.parked()).isZero();
+
+        site.leave(1);
+        followSettings();
+        assertThat(site.ledger.parked()).isZero();
+        assertThat(SiteTerms.putsOff(site.ledger.budget())).isTrue();
+
+        entry = entry(UPLINK_KBPS);
+        change(network -> {});
+        followSettings();
+        assertThat(site.kbps(2)).isGreaterThanOrEqualTo(1500);
+        assertThat(SiteTerms.putsOff(site.ledger.budget())).isFalse();
+    }
+
+    @Test
+    void aShareOfAReadingStaysWhileTheNewOneWouldPark() {
+        site.commit(Work.of(site.ledger.budget().toBuilder()
+                .setLinkKbps(2_000)
+                .setLinkShare(1)
+                .build()));
+        entry = entry.toBuilder().setTvShare(0.1).build();
+        change(network -> {});
+        assertThat(site.ledger.parked()).isZero();
+
+        site.leave(1);
+        site.leave(2);
+        followSettings();
+        assertThat(site.ledger.budgetKbps()).isEqualTo(200);
+    }
+
+    @Test
+    void noRunOfChangesParksAnyoneAndAnEmptySiteKeepsNothing() {
+        int putOff = 0;
+        for (int seed = 0; seed < 300; seed++) {
+            Random random = new Random(seed);
+            site = new TestSite(Lineup.of(BuiltIn.network(4)), UPLINK_KBPS);
+            earlier.clear();
+            for (int round = 0; round < 8; round++) {
+                for (int requests = 0; requests < 4; requests++) {
+                    String device =
+                            BuiltIn.network(1).getDevices(random.nextInt(3)).getName();
+                    site.tune(random.nextInt(8), random.nextInt(5), device, STANDARD);
+                    followSettings();
+                }
+                entry = entry(random.nextBoolean() ? UPLINK_KBPS : 500 + random.nextInt(6_000));
+                change(network -> spoil(network, random));
+                assertThat(site.ledger.parked())
+                        .as("parked, with seed %d", seed)
+                        .isZero();
+                putOff += SiteTerms.putsOff(site.ledger.budget()) ? 1 : 0;
+            }
+            while (site.ledger.size() > 0) {
+                site.leave(site.ledger.viewer(0));
+            }
+            followSettings();
+            assertThat(site.ledger.budget()).isEqualTo(Budgets.of(entry.getUplinkKbps()));
+        }
+        assertThat(putOff).isGreaterThan(500);
+    }
+
+    private static void spoil(NetworkConfig.Builder network, Random random) {
+        network.clearChannels()
+                .clearDevices()
+                .mergeFrom(BuiltIn.network(4).toBuilder()
+                        .clearVersion()
+                        .clearPolicy()
+                        .build());
+        network.getPolicyBuilder().setMaxGroups(1 + random.nextInt(4));
+        network.getDevicesBuilder(random.nextInt(3)).addCodecs(random.nextBoolean() ? "h264" : "hevc");
+        for (ChannelConfig.Builder channel : network.getChannelsBuilderList()) {
+            channel.removeTiers(random.nextInt(3));
+            channel.getTiersBuilder(random.nextInt(3)).setCodec("h264");
+        }
+        if (random.nextInt(3) == 0) {
+            network.removeChannels(random.nextInt(4)).removeDevices(random.nextInt(3));
+        }
+    }
+
+    private void change(Consumer<NetworkConfig.Builder> edit) {
+        earlier.add(0, site.lineup.config());
+        NetworkConfig.Builder network = site.lineup.config().toBuilder().setVersion(site.lineup.version() + 1);
+        edit.accept(network);
+        site.lineup = Lineup.of(network.build());
+        followSettings();
+        assertThat(site.ledger.configVersion()).isEqualTo(site.lineup.version());
+    }
+
+    private void followSettings() {
+        SiteTerms terms = SiteTerms.of(site.ledger, new SiteTerms.Wanted(site.lineup, entry, 0, earlier));
+        site.commit(Work.of(Budgets.withTvShare(terms.applyTo(site.ledger.budget()), terms.tvShare())));
+    }
+
+    private static SiteConfig entry(long uplinkKbps) {
+        return SiteConfig.newBuilder().setUplinkKbps(uplinkKbps).setTvShare(1).build();
+    }
+}
