@@ -12,8 +12,8 @@ ROOT = Path(__file__).resolve().parents[2]
 
 # The first pattern that is found in a test's name gives its cores. journal/quick-ci.md has the measurements.
 TEST_CORES = {
-    # On more than four cores nodes start as they ship, with the optimising compiler and their rehearsals, and then five
-    # are too few. The outside check also judges no times if it had to wait for cores.
+    # On more than four cores, nodes start as they ship, with the optimising compiler and their rehearsals. These tests
+    # keep four of five cores busy, and the outside check judges no times if it had to wait for one.
     r"^cli/(outside\.|lab\.|install\.\w+Guide)\w*IT": 8,
     r"^cli/.*IT\b": 4,
     r"": 2,
@@ -27,7 +27,7 @@ TEST_PREFIX = re.compile(r"Test|IT")
 TEST_MARK = re.compile(r"@(\w*Test\w*|Property|Example)\b")
 
 LINTERS = {
-    "alerts": "promtool test rules cli/src/test/alerts-test.yaml",
+    "alerts": "PATH=$PATH:target/prometheus/usr/bin promtool test rules cli/src/test/alerts-test.yaml",
     "eslint": "npm run lint",
     "pyflakes": "pyflakes3 tools",
     "mypy-lanes": "mypy --cache-dir=/dev/null --strict tools/lanes",
