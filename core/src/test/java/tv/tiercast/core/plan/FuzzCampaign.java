@@ -2,10 +2,8 @@ package tv.tiercast.core.plan;
 
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
+import tv.tiercast.core.Seeds;
 
 /** Plays a range of the fuzzer's seeds on all cores. It needs no test framework, so a long campaign can run anywhere. */
 final class FuzzCampaign {
@@ -17,7 +15,7 @@ final class FuzzCampaign {
         FuzzMix mix = args.length > 2 ? FuzzMix.valueOf(args[2].toUpperCase(Locale.ROOT)) : FuzzMix.DEFAULT;
         StringBuilder story = seeds == 1 ? new StringBuilder() : null;
         LongAdder records = new LongAdder();
-        Map<Long, String> findings = findings(
+        Map<Long, String> findings = Seeds.findings(
                 Long.parseLong(args[0]),
                 seeds,
                 seed -> records.add(
@@ -26,17 +24,5 @@ final class FuzzCampaign {
         findings.forEach((seed, finding) -> System.out.println(seed + " " + finding));
         System.out.printf("%,d records judged, %d findings%n", records.sum(), findings.size());
         System.exit(findings.isEmpty() ? 0 : 1);
-    }
-
-    static Map<Long, String> findings(long first, long seeds, LongConsumer play) {
-        Map<Long, String> findings = new ConcurrentSkipListMap<>();
-        LongStream.range(first, first + seeds).parallel().forEach(seed -> {
-            try {
-                play.accept(seed);
-            } catch (AssertionError | RuntimeException e) {
-                findings.put(seed, e instanceof AssertionError ? e.getMessage() : e + " at " + e.getStackTrace()[0]);
-            }
-        });
-        return findings;
     }
 }

@@ -14,7 +14,9 @@ enum FuzzMix {
     /** Everyone is measured, and the budget keeps dipping, so that many are raised and ride up in one record. */
     RIDES,
     /** Devices play different tiers, budgets are near the lowest ones and wobble, and viewers change priority. */
-    WOBBLE;
+    WOBBLE,
+    /** The last few records keep being voided, often by a cut, and their requests are planned again. */
+    VOIDS;
 
     /** Built-in or odd ladders, and at times devices that share no codec. */
     Lineup lineup(long seed) {

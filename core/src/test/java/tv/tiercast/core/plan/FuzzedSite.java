@@ -102,6 +102,10 @@ final class FuzzedSite {
             wobbleOrRenew();
             return;
         }
+        if (mix == FuzzMix.VOIDS && random.nextInt(6) == 0) {
+            voidTail();
+            return;
+        }
         if (random.nextInt(budgetOdds) == 0) {
             long kbps = budgetKbps();
             noteBudget(kbps);
@@ -133,6 +137,31 @@ final class FuzzedSite {
         } else {
             takeOver();
         }
+    }
+
+    /** Plans on for up to half a second, takes that back, and plans its requests again. */
+    private void voidTail() {
+        Ledger delivered = new Ledger(site.ledger);
+        Runnable forgetTail = oracle.checkpoint();
+        List<List<SiteRequest>> voided = new ArrayList<>();
+        for (int count = random.nextInt(4); count > 0; count--) {
+            voided.add(requests());
+            settle(Work.of(voided.get(voided.size() - 1)));
+        }
+        if (random.nextBoolean()) {
+            pass(500);
+        }
+        tell("a void");
+        site.voidTo(delivered);
+        forgetTail.run();
+        if (delivered.loadKbps() > 0 && random.nextInt(3) == 0) {
+            long kbps = random.nextLong(delivered.loadKbps());
+            noteBudget(kbps);
+            SiteRecord cut = site.cut(kbps);
+            judgeFallback(oracle, delivered, site.ledger, cut);
+            watch();
+        }
+        voided.forEach(requests -> settle(Work.of(requests)));
     }
 
     private void wobbleOrRenew() {
@@ -194,7 +223,7 @@ final class FuzzedSite {
                         FallbackPlanner.plan(delivered, lineup, Budgets.of(random.nextLong(delivered.loadKbps())));
                 fallback = new FallbackOverlay(table, message.addRecords(record).build());
                 SiteRecord rows = fallback.inRows().getRecords(message.getRecordsCount() - 1);
-                judgeFallback(delivered, fallback.delivered(), rows);
+                judgeFallback(new PriorityOracle(), delivered, fallback.delivered(), rows);
                 if (!new FallbackOverlay(delivered, rows)
                         .delivered()
                         .snapshot()
@@ -244,11 +273,11 @@ final class FuzzedSite {
     }
 
     /** A fallback knows no link and no claim. */
-    private void judgeFallback(Ledger before, Ledger after, SiteRecord record) {
+    private void judgeFallback(PriorityOracle judge, Ledger before, Ledger after, SiteRecord record) {
         SiteState held = SiteState.of(lineup, before, viewer -> LinkState.NONE);
         SiteState fallen = SiteState.of(lineup, after, viewer -> LinkState.NONE);
         tell("a fallback to " + after.budgetKbps() + ": " + fallen.viewers());
-        new PriorityOracle().judge(held, held, fallen, record, List.of());
+        judge.judge(held, held, fallen, record, List.of());
     }
 
     /** Records that a mend plans again count for nothing, but for lowerings that a link needed. */

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.core.Seeds;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
@@ -24,7 +25,7 @@ class PriorityFuzzTest {
         LongAdder records = new LongAdder();
         StringBuilder story = SEEDS == 1 ? new StringBuilder() : null;
 
-        Map<Long, String> findings = FuzzCampaign.findings(
+        Map<Long, String> findings = Seeds.findings(
                 FIRST,
                 SEEDS,
                 seed -> records.add(new FuzzedSite(FuzzMix.DEFAULT, seed, false, story)
@@ -38,10 +39,9 @@ class PriorityFuzzTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"SILENCE", "RIDES", "WOBBLE"})
+    @EnumSource(names = {"SILENCE", "RIDES", "WOBBLE", "VOIDS"})
     void noRecordOfABusierSiteDoesEither(FuzzMix mix) {
-        assertThat(FuzzCampaign.findings(
-                        FIRST, (SEEDS + 19) / 20, seed -> new FuzzedSite(mix, seed, false, null).play()))
+        assertThat(Seeds.findings(FIRST, (SEEDS + 19) / 20, seed -> new FuzzedSite(mix, seed, false, null).play()))
                 .isEmpty();
     }
 
@@ -59,7 +59,7 @@ class PriorityFuzzTest {
     /** The other planner keeps no survey, and runs the full solve on every record. */
     @Test
     void theShortCutsChangeNoDecision() {
-        assertThat(FuzzCampaign.findings(FIRST, (SEEDS + 9) / 10, seed -> {
+        assertThat(Seeds.findings(FIRST, (SEEDS + 9) / 10, seed -> {
                     List<SiteRecord> quick = new FuzzedSite(FuzzMix.DEFAULT, seed, false, null).play();
                     List<SiteRecord> full = new FuzzedSite(FuzzMix.DEFAULT, seed, true, null).play();
                     for (int i = 0; i < quick.size(); i++) {

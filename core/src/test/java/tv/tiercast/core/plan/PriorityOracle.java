@@ -59,6 +59,28 @@ final class PriorityOracle {
         lacking.clear();
     }
 
+    /** Returns what forgets all records and links that are judged from now on, as a void does. Time goes on. */
+    Runnable checkpoint() {
+        List<Runnable> undo =
+                List.of(checkpoint(refused), checkpoint(waits), checkpoint(lostKbps), checkpoint(lastMeasured));
+        Set<Long> wereLacking = Set.copyOf(lacking);
+        Map<Long, Long> silences = Map.copyOf(silentSinceMs);
+        return () -> {
+            silences.forEach(silentSinceMs::putIfAbsent); // a voided leave has ended none
+            undo.forEach(Runnable::run);
+            lacking.clear();
+            lacking.addAll(wereLacking);
+        };
+    }
+
+    private static <T> Runnable checkpoint(Map<Long, T> state) {
+        Map<Long, T> saved = Map.copyOf(state);
+        return () -> {
+            state.clear();
+            state.putAll(saved);
+        };
+    }
+
     void tick(long timeMs) {
         nowMs = timeMs;
         refused.values()

@@ -7,7 +7,7 @@ import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 
 /** Lineups whose plans can be worked out by hand. */
-final class SmallLineups {
+public final class SmallLineups {
     private SmallLineups() {}
 
     /** A tablet plays only the upper tier, and a TV both. */
@@ -22,7 +22,7 @@ final class SmallLineups {
     }
 
     /** Each ladder's scores rise with its rates, from 2 to 4.3. */
-    static Lineup lineup(int maxGroups, int[]... ladders) {
+    public static Lineup lineup(int maxGroups, int[]... ladders) {
         NetworkConfig.Builder network = BuiltIn.network(0).toBuilder();
         network.getPolicyBuilder().setMaxGroups(maxGroups);
         for (int[] rates : ladders) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.CutRecord;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
@@ -155,6 +156,29 @@ final class TestSite {
             unsentLinks.putAll(links);
             sendDigest();
         }
+    }
+
+    /** Goes back to an earlier ledger, with an empty record for each version that has been used since. */
+    void voidTo(Ledger delivered) {
+        long usedVersion = ledger.version();
+        ledger = new Ledger(delivered);
+        while (ledger.version() < usedVersion) {
+            ledger.apply(SiteRecord.newBuilder()
+                    .setSite(ledger.site())
+                    .setVersion(ledger.version() + 1)
+                    .build());
+        }
+    }
+
+    /** An owner's cut, by rules for cohorts. Returns it in rows. */
+    SiteRecord cut(long kbps) {
+        SiteRecord record = planner.cut(ledger, lineup, Budgets.of(kbps), nowMs)
+                .setWallMs(wallMs())
+                .build();
+        SiteRecord rows = CutRecord.applyTo(ledger, record).inRows(ledger);
+        records.add(rows);
+        afterRecord.accept(rows);
+        return rows;
     }
 
     SiteRecord.Builder plan(Work work) {

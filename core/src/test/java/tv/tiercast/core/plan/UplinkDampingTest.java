@@ -54,6 +54,35 @@ class UplinkDampingTest {
                 .isGreaterThanOrEqualTo(before);
     }
 
+    /** Neither can rise alone, and viewers are moved up together only once the last wave has come. */
+    @Test
+    void viewersWhoShareAChannelsOnlyGroupRiseWhenTheHoldHasEnded() {
+        TestSite site = new TestSite(SmallLineups.lineup(1, new int[] {400, 4_000}), AMPLE_KBPS);
+        site.tune(1, 1, "tv", Priority.CRITICAL);
+        site.tune(2, 1, "tv", Priority.PREMIUM);
+        site.budget(500);
+        site.run(10_000);
+        site.budget(AMPLE_KBPS);
+        site.run(15_000);
+
+        assertThat(List.of(site.kbps(1), site.kbps(2))).containsOnly(4_000);
+    }
+
+    @Test
+    void anOwnersCutStartsTheHold() {
+        TestSite site = new TestSite(LINEUP, AMPLE_KBPS);
+        site.tune(1, 1, "tv", Priority.CRITICAL);
+        int uncutKbps = site.kbps(1);
+        site.cut(uncutKbps / 2);
+        site.takeOver(false);
+        site.budget(AMPLE_KBPS);
+
+        site.run(1_500);
+        assertThat(site.kbps(1)).isLessThan(uncutKbps);
+        site.run(6_000);
+        assertThat(site.kbps(1)).isEqualTo(uncutKbps);
+    }
+
     @Test
     void theFirstCutAfterAnUpgradeOfAScarceUplinkHasTheShortHold() {
         TestSite site = new TestSite(LINEUP, 2_000);

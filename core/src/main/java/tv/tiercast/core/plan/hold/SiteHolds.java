@@ -243,8 +243,8 @@ public final class SiteHolds {
         boolean roomIsKept =
                 SilentViewerClaims.anyKeepsClaim(draft) || !reservations(ledger).isEmpty();
         scarce = denied || roomIsKept;
-        if (roomIsKept) {
-            reviews.noteLinkChanges(); // room will come free by the mere passing of time
+        if (roomIsKept || raisingCapKbps(Priorities.COUNT - 1) < budgetKbps()) {
+            reviews.noteLinkChanges(); // room will come free, or a hold will end, by the mere passing of time
         }
     }
 
