@@ -1,0 +1,144 @@
+package tv.tiercast.core.chain;
+
+import java.util.ArrayList;
+import java.util.List;
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.chain.SiteAppend;
+import tv.tiercast.protocol.chain.SiteReceipt;
+import tv.tiercast.protocol.ledger.Owner;
+
+/** Numbers one owner's steps, and sends them to the controllers until they are stored or voided. */
+final class Appender {
+    /** The longest that an idle owner waits to say what it has delivered. */
+    static final long REPORT_MS = 200;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final SiteWorld world;
+    private final SiteLimits limits;
+    private final Owner owner;
+    private final long firstVersion;
+    private final List<ChainStep> unstored = new ArrayList<>();
+    private long lastVersion;
+    private long sentVersion;
+    private long storedVersion;
+    private boolean answered = true;
+
+    private long deliveredVersion;
+    private long savedRevision;
+    private long baseVersion;
+    private long confirmedRevision;
+    private long reportMs = NEVER;
+    private long repeatMs = NEVER;
+
+    Appender(SiteWorld world, SiteLimits limits, Owner owner, long firstVersion) {
+        this.world = world;
+        this.limits = limits;
+        this.owner = owner;
+        this.firstVersion = firstVersion;
+        this.lastVersion = firstVersion - 1;
+        this.sentVersion = lastVersion;
+    }
+
+    Owner owner() {
+        return owner;
+    }
+
+    /** No version is used twice, so a late receipt can never stand for another step. */
+    long nextVersion() {
+        return lastVersion + 1;
+    }
+
+    /** A step that is not voided is stored if its version is at most this, since every later one descends from it. */
+    long storedVersion() {
+        return storedVersion;
+    }
+
+    /** Whether the next version is within so many of the newest that is both stored and delivered. */
+    boolean isWithin(int span) {
+        return nextVersion() - Math.max(firstVersion, Math.min(storedVersion, deliveredVersion)) <= span;
+    }
+
+    /** Takes the step of the {@link #nextVersion}, which voids all that follow its parent. */
+    void add(ChainStep step) {
+        long parent = step.getRecord().getParent();
+        while (!unstored.isEmpty() && Steps.versionOf(unstored.get(unstored.size() - 1)) > parent) {
+            unstored.remove(unstored.size() - 1);
+        }
+        unstored.add(step);
+        lastVersion = Steps.versionOf(step);
+    }
+
+    /** Makes {@link #wasAnswered} false until the next receipt. */
+    void awaitAnswer() {
+        answered = false;
+    }
+
+    boolean wasAnswered() {
+        return answered;
+    }
+
+    void onDelivered(long version) {
+        deliveredVersion = version;
+        reportMs = Math.min(reportMs, world.nowMs() + REPORT_MS);
+    }
+
+    /** An operator may be waiting for this. */
+    void onSaved(long revision) {
+        if (revision > savedRevision) {
+            savedRevision = revision;
+            reportMs = world.nowMs();
+        }
+    }
+
+    void onReceipt(SiteReceipt receipt) {
+        answered = true;
+        if (receipt.getStoredVersion() > storedVersion) {
+            storedVersion = receipt.getStoredVersion();
+            unstored.removeIf(step -> Steps.versionOf(step) <= storedVersion);
+            repeatMs = world.nowMs() + patienceMs();
+        }
+        baseVersion = Math.max(baseVersion, receipt.getBaseVersion());
+        confirmedRevision = Math.max(confirmedRevision, receipt.getSavedRevision());
+        if (unstored.isEmpty() && baseVersion >= deliveredVersion && confirmedRevision >= savedRevision) {
+            repeatMs = NEVER;
+        }
+    }
+
+    /** What the last leader had may be lost. */
+    void repeatNow() {
+        repeatMs = repeatMs == NEVER ? NEVER : world.nowMs();
+    }
+
+    long dueAtMs() {
+        return Math.min(reportMs, repeatMs);
+    }
+
+    /** Sends the new steps. Once a repeat is due it sends all that are unstored, in order, since one lost step fails the rest. */
+    void flush() {
+        long nowMs = world.nowMs();
+        boolean repeats = nowMs >= repeatMs;
+        if (lastVersion <= sentVersion && nowMs < reportMs && !repeats) {
+            return;
+        }
+        SiteAppend.Builder append = SiteAppend.newBuilder()
+                .setEpoch(owner.getEpoch())
+                .setClockId(owner.getClockId())
+                .setDeliveredVersion(deliveredVersion)
+                .setSavedRevision(savedRevision)
+                .setStoredVersion(storedVersion)
+                .setKnownRevision(limits.revision());
+        unstored.stream()
+                .filter(step -> repeats || Steps.versionOf(step) > sentVersion)
+                .forEach(append::addSteps);
+        sentVersion = lastVersion;
+        reportMs = NEVER;
+        repeatMs = repeats || repeatMs == NEVER ? nowMs + patienceMs() : repeatMs;
+        world.send(append.build());
+    }
+
+    private long patienceMs() {
+        return world.patienceMs(
+                unstored.stream().mapToInt(ChainStep::getSerializedSize).sum());
+    }
+}

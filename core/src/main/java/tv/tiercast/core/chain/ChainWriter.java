@@ -1,0 +1,187 @@
+package tv.tiercast.core.chain;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.core.plan.FallbackPlanner;
+import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.core.plan.SitePlanner;
+import tv.tiercast.core.plan.Work;
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.SiteRequest;
+
+/**
+ * The owner of an open site. It plans on the end of its chain without waiting for commits. Its only repair is to void the
+ * tail, with a record whose parent is the delivered one.
+ */
+final class ChainWriter implements Tenure {
+    /** A request that is planned stays pending, so none is while the site may be about to find itself cut off. */
+    static final long SILENCE_MS = 250;
+
+    /** After so many voids in a row for old measurements, the waiting requests are planned without any. */
+    private static final int MAX_AGED_VOIDS = 2;
+
+    private final SiteParts parts;
+    private final SiteWorld world;
+    private final Appender appender;
+    private final Chain chain;
+    private final TailInstaller installer;
+    private final SitePlanner planner = new SitePlanner();
+    private boolean owesRecord;
+    private boolean plansBlind;
+    private long plannedSeq;
+
+    ChainWriter(SiteParts parts, Appender appender, Ledger opened) {
+        this.parts = parts;
+        this.world = parts.world();
+        this.appender = appender;
+        this.chain = new Chain(opened);
+        this.installer = new TailInstaller(parts, appender, chain);
+        this.owesRecord = parts.copy().staysDoubted();
+        appender.onDelivered(opened.version());
+    }
+
+    @Override
+    public Appender appender() {
+        return appender;
+    }
+
+    Chain chain() {
+        return chain;
+    }
+
+    long sentVersion() {
+        return installer.sentVersion();
+    }
+
+    /** The highest {@code seq} that has been in a record, voided or not. */
+    long plannedSeq() {
+        return plannedSeq;
+    }
+
+    @Override
+    public Outcome advance() {
+        if (installer.outcome() != Outcome.GOES_ON) {
+            return installer.outcome();
+        }
+        if (parts.calls().isSaved()) {
+            appender.onSaved(chain.base().budget().getRevision());
+        }
+        installer.installStored();
+        if (installer.isIdle()) {
+            SiteLimits.EarlyCut cut = parts.calls().isSaved() ? parts.limits().earlyCutOf(chain.base()) : null;
+            if (cut != null || (installer.mustVoid() && appender.wasAnswered())) {
+                if (!appender.isWithin(VersionSpans.REPAIRING)) {
+                    return Outcome.OPEN_AGAIN;
+                }
+                voidTail(cut);
+            }
+        }
+        planAhead();
+        return Outcome.GOES_ON;
+    }
+
+    /** The site time at which the planner may have something to say by itself. */
+    long dueAtMs() {
+        if (!mayPlan()) {
+            return Long.MAX_VALUE;
+        }
+        boolean waiting = owesRecord || newBudget() != null || !unplanned().isEmpty();
+        return waiting ? 0 : planner.dueAtMs(chain.end(), settings().catalog(), world.measurements());
+    }
+
+    private void voidTail(SiteLimits.@Nullable EarlyCut early) {
+        Ledger delivered = chain.base();
+        long uncutLoadKbps = delivered.loadKbps();
+        SiteRecord.Builder record = early != null
+                ? planner.cut(delivered, early.catalog(), early.budget(), world.nowMs())
+                        .setEarly(true)
+                : refit(delivered);
+        plansBlind |= installer.agedVoids() >= MAX_AGED_VOIDS;
+        write(record, delivered.version());
+        installer.onVoided(uncutLoadKbps);
+        if (early == null) {
+            // The next waits for its receipt, so a site that is cut off does not use its versions up.
+            appender.awaitAnswer();
+        }
+    }
+
+    /** A cut that cannot be early, or an empty record if the delivered table fits. */
+    private SiteRecord.Builder refit(Ledger delivered) {
+        Budget budget = parts.limits().binding(delivered.budget());
+        if (Budgets.effectiveKbps(budget) >= delivered.loadKbps()) {
+            return SiteRecord.newBuilder();
+        }
+        Lineup catalog = settings().catalog();
+        if (FallbackPlanner.knows(delivered, catalog)) {
+            return planner.cut(delivered, catalog, budget, world.nowMs());
+        }
+        Ledger start = chain.baseBefore(appender.nextVersion());
+        Work work = Work.of(parts.limits().wanted(start, settings()));
+        return requireNonNull(planner.plan(start, catalog, new Measurements(), work, world.nowMs()));
+    }
+
+    private void planAhead() {
+        Lineup catalog = settings().catalog();
+        while (dueAtMs() <= world.nowMs() && world.hasTimeToPlan()) {
+            List<SiteRequest> requests = unplanned();
+            plansBlind &= !requests.isEmpty();
+            Work work = new Work(plansBlind ? unmeasured(requests) : requests, newBudget(), null);
+            Measurements measurements = plansBlind ? new Measurements() : world.measurements();
+            SiteRecord.Builder record = planner.plan(chain.end(), catalog, measurements, work, world.nowMs());
+            if (record == null && !owesRecord) {
+                return;
+            }
+            write(record == null ? SiteRecord.newBuilder() : record, chain.end().version());
+        }
+    }
+
+    private boolean mayPlan() {
+        SiteWorld.Surroundings now = world.surroundings();
+        return now.silentMs() < SILENCE_MS
+                && !now.cutOff()
+                && appender.isWithin(VersionSpans.PLANNING)
+                && !installer.mustVoid();
+    }
+
+    private SiteTerms.Wanted settings() {
+        return requireNonNull(world.settings(), "no site is opened without them");
+    }
+
+    private List<SiteRequest> unplanned() {
+        return world.requestsAfter(chain.end().throughSeq());
+    }
+
+    private @Nullable Budget newBudget() {
+        Budget budget = parts.limits().wanted(chain.end(), settings());
+        return budget.equals(chain.end().budget()) ? null : budget;
+    }
+
+    private void write(SiteRecord.Builder record, long parent) {
+        ChainStep step = Steps.of(record.setSite(chain.base().site())
+                .setVersion(appender.nextVersion())
+                .setParent(parent)
+                .setWallMs(world.wallMs())
+                .build());
+        chain.add(step, null);
+        appender.add(step);
+        owesRecord = false;
+        plannedSeq = Math.max(plannedSeq, record.getThroughSeq());
+    }
+
+    private static List<SiteRequest> unmeasured(List<SiteRequest> requests) {
+        return requests.stream()
+                .map(request -> request.toBuilder()
+                        .clearLink()
+                        .clearOldestMeasurementMs()
+                        .build())
+                .toList();
+    }
+}

@@ -1,0 +1,77 @@
+package tv.tiercast.core.chain;
+
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.protocol.chain.DeclaredBudget;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Declaration;
+
+/**
+ * The declarations and pushed readings of a site. The controllers own them, and each change makes a higher revision. A method
+ * that changes nothing returns this very object. The site's uplink and share are not here, since only the site can tell how
+ * much of a change of those it must put off.
+ */
+public record Declared(DeclaredBudget message) {
+    /** Before anything is known. It is older than every budget. */
+    static final Declared NOTHING = new Declared(DeclaredBudget.getDefaultInstance());
+
+    /** The first revision, from a ledger's budget. That is empty for a new site, and has the declarations of 0.5.0. */
+    static Declared first(Budget ledgers) {
+        return numbered(Budgets.withUplink(ledgers, Long.MAX_VALUE), ledgers.getRevision() + 1);
+    }
+
+    public long revision() {
+        return message.getRevision();
+    }
+
+    /** See {@link Budgets#takeOrRefuse}. */
+    public Declared declare(Declaration declaration) {
+        return revised(Budgets.takeOrRefuse(joinedWith(Budget.getDefaultInstance()), declaration));
+    }
+
+    public Declared expire(long wallMs) {
+        return revised(Budgets.expire(joinedWith(Budget.getDefaultInstance()), wallMs));
+    }
+
+    /** What a budget would allow with these declarations in place of its own. No step but an early cut is stored above it. */
+    public long limitKbps(Budget ledgers) {
+        return Budgets.effectiveKbps(underShareOf(ledgers));
+    }
+
+    /** The same declarations under a revision that a site will take, though it has had this one from a lost history. */
+    Declared above(long revision) {
+        return revision <= revision()
+                ? this
+                : new Declared(message.toBuilder().setRevision(revision + 1).build());
+    }
+
+    /** A ledger's budget with these declarations, unless it has these or later ones. */
+    Budget into(Budget ledgers) {
+        return ledgers.getRevision() >= revision() ? ledgers : underShareOf(ledgers);
+    }
+
+    private Budget underShareOf(Budget ledgers) {
+        return Budgets.withTvShare(joinedWith(ledgers), Budgets.tvShare(ledgers));
+    }
+
+    private Budget joinedWith(Budget sites) {
+        return sites.toBuilder()
+                .setRevision(revision())
+                .clearDeclarations()
+                .addAllDeclarations(message.getDeclarationsList())
+                .clearRefused()
+                .addAllRefused(message.getRefusedList())
+                .build();
+    }
+
+    private Declared revised(Budget next) {
+        return numbered(next, revision()).equals(this) ? this : numbered(next, revision() + 1);
+    }
+
+    private static Declared numbered(Budget budget, long revision) {
+        return new Declared(DeclaredBudget.newBuilder()
+                .setRevision(revision)
+                .addAllDeclarations(budget.getDeclarationsList())
+                .addAllRefused(budget.getRefusedList())
+                .build());
+    }
+}

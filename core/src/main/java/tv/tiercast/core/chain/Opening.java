@@ -1,0 +1,117 @@
+package tv.tiercast.core.chain;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.core.plan.SitePlanner;
+import tv.tiercast.core.plan.Work;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.site.UnheardCut;
+
+/**
+ * The ledger with which a new owner starts. It keeps every request that a viewer may have been answered for, and raises
+ * nobody above a tier that it surely had.
+ */
+final class Opening {
+    /** Has the members, their requests and the holds. */
+    private final Ledger newest;
+
+    /** The newest that was surely delivered. */
+    private final Ledger sure;
+
+    /** The table beneath a standby's fallback, if that fallback is the sure ledger. */
+    private final @Nullable Ledger beforeFallback;
+
+    /**
+     * @param table as the forwarder has it after the fence, or a newer copy
+     * @param delivered the same under its fallback, if one stands
+     * @param log null if the {@link #tableAloneCounts table alone counts}
+     */
+    Opening(Ledger table, Ledger delivered, @Nullable Chain log) {
+        newest = log != null && log.end().version() > table.version() ? log.end() : delivered;
+        // Release 0.5.0 named no revision, and its log does not say what was delivered.
+        boolean logIsSurer = log != null
+                && log.base().version() > table.version()
+                && log.base().budget().getRevision() > 0;
+        sure = log != null && logIsSurer ? log.base() : delivered;
+        beforeFallback = !logIsSurer && delivered.version() > table.version() ? table : null;
+    }
+
+    /** Whether the log can add nothing to a table: what it has beyond it was never delivered, so nobody has heard of it. */
+    static boolean tableAloneCounts(long wholeTableEpoch, long endEpoch) {
+        return wholeTableEpoch != 0 && wholeTableEpoch == endEpoch;
+    }
+
+    /** An older catalog would take away channels and tiers that viewers have. */
+    boolean canBeFittedUnder(Lineup catalog) {
+        return catalog.version() >= newest.configVersion();
+    }
+
+    /** Before it is fitted. */
+    long loadKbps() {
+        return newest.amendedBy(lowerings()).loadKbps();
+    }
+
+    /** Fits it without measurements, and gives every viewer this version as its number. */
+    SiteSnapshot fit(
+            Owner owner,
+            long version,
+            Lineup catalog,
+            Function<Ledger, Budget> budgetFor,
+            long siteNowMs,
+            long wallMs) {
+        Ledger owned = new Ledger(newest);
+        owned.apply(Steps.skipping(owned.site(), owned.version() + 1).toBuilder()
+                .setOwner(owner)
+                .setWallMs(wallMs)
+                .build());
+        Ledger opened = owned.amendedBy(lowerings());
+        UnheardCut standbysCut = beforeFallback == null
+                ? UnheardCut.getDefaultInstance()
+                : beforeFallback.uplink().setCutKbps(sure.budgetKbps()).build();
+        SiteRecord.Builder fitted = new SitePlanner()
+                .plan(
+                        opened,
+                        catalog,
+                        new Measurements(),
+                        Work.opening(budgetFor.apply(opened), standbysCut),
+                        siteNowMs);
+        opened.apply(requireNonNull(fitted).setWallMs(wallMs).build());
+        return opened.snapshot().toBuilder()
+                .setVersion(version)
+                .clearNumber()
+                .addAllNumber(Collections.nCopies(opened.size(), version))
+                .build();
+    }
+
+    /** Puts each viewer that has the same channel in both ledgers on the lower of its tiers. */
+    private List<Change> lowerings() {
+        List<Change> changes = new ArrayList<>();
+        for (int slot = 0; slot < newest.size(); slot++) {
+            int was = sure.slotOf(newest, slot);
+            if (was != Ledger.NONE && sure.channel(was) == newest.channel(slot) && sure.kbps(was) < newest.kbps(slot)) {
+                changes.add(Change.newBuilder()
+                        .setViewer(sure.viewer(was))
+                        .setChannel(sure.channel(was))
+                        .setKbps(sure.kbps(was))
+                        .setAddress(sure.address(was))
+                        .setSource(sure.source(was))
+                        .setReason(sure.reason(was))
+                        .setRationed(sure.isRationed(was))
+                        .build());
+            }
+        }
+        return changes;
+    }
+}

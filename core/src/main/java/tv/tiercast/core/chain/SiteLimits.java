@@ -1,0 +1,101 @@
+package tv.tiercast.core.chain;
+
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.core.plan.FallbackPlanner;
+import tv.tiercast.protocol.chain.DeclaredBudget;
+import tv.tiercast.protocol.ledger.Budget;
+
+/** The budget that a site should have, from the newest revision and its own reading, and when it may cut to it unheard. */
+final class SiteLimits {
+    /** A site that has been out of touch for this long keeps its assignments. */
+    static final long LEASE_MS = 500;
+
+    /** A fall that is smaller than one part in this many is a reading's wobble. */
+    private static final long WOBBLE_DIVISOR = 10;
+
+    /** A cut that may be delivered before it is stored, and the catalog to plan it with. */
+    record EarlyCut(Budget budget, Lineup catalog) {}
+
+    /** Working the terms out looks at every viewer while a change is put off. */
+    private record KnownTerms(Ledger ledger, long planVersion, long configVersion, SiteTerms terms) {}
+
+    private final SiteWorld world;
+    private @Nullable KnownTerms known;
+    private Declared declared = Declared.NOTHING;
+    private long vouchedMs;
+
+    SiteLimits(SiteWorld world) {
+        this.world = world;
+    }
+
+    /** @param echoMs a site time at which the sender still took it for the newest */
+    void onDeclared(DeclaredBudget message, long echoMs) {
+        long revision = message.getRevision();
+        if (revision >= declared.revision()) {
+            vouchedMs = revision > declared.revision() ? echoMs : Math.max(vouchedMs, echoMs);
+            declared = new Declared(message);
+        }
+    }
+
+    long revision() {
+        return declared.revision();
+    }
+
+    /** What the next record on this ledger should have as its budget. */
+    Budget wanted(Ledger ledger, SiteTerms.Wanted settings) {
+        long configVersion = settings.catalog().version();
+        if (known == null
+                || known.ledger != ledger
+                || known.planVersion != ledger.planVersion()
+                || known.configVersion != configVersion) {
+            known = new KnownTerms(ledger, ledger.planVersion(), configVersion, SiteTerms.of(ledger, settings));
+        }
+        SiteTerms terms = known.terms;
+        Budget budget = Budgets.withTvShare(terms.applyTo(declared.into(ledger.budget())), terms.tvShare());
+        return world.withOwnFacts(Budgets.withUplink(budget, terms.uplinkKbps()), false);
+    }
+
+    /** A budget under the newest revision and reading. These bind at once, whereas settings wait their turn in the tail. */
+    Budget binding(Budget ledgers) {
+        return world.withOwnFacts(declared.into(ledgers), false);
+    }
+
+    /** A step that leaves this budget may not be installed with a higher load. */
+    long maxLoadKbps(Budget ledgers) {
+        return Budgets.effectiveKbps(binding(ledgers));
+    }
+
+    /** Whether the operator is known to have declared less than this table carries. */
+    boolean isOverDeclared(Ledger table) {
+        return table.loadKbps() > Budgets.effectiveKbps(declared.into(table.budget()));
+    }
+
+    /** Whether a cut of so much load to that budget would lower viewers for nothing under the present limit. */
+    boolean hasEnded(long uncutLoadKbps, Budget cut) {
+        long cutKbps = Budgets.effectiveKbps(cut);
+        long limitKbps = maxLoadKbps(cut);
+        return uncutLoadKbps > cutKbps
+                && (limitKbps >= uncutLoadKbps || limitKbps - cutKbps > limitKbps / WOBBLE_DIVISOR);
+    }
+
+    /** Null if the table fits all that is surely current, or if it must wait for the controllers. */
+    @Nullable
+    EarlyCut earlyCutOf(Ledger delivered) {
+        // A revision that has waited out a pause may have ended, so only a receipt can show that it still binds.
+        boolean vouched = world.nowMs() - vouchedMs < LEASE_MS;
+        Budget budget = world.withOwnFacts(vouched ? declared.into(delivered.budget()) : delivered.budget(), true);
+        if (Budgets.effectiveKbps(budget) >= delivered.loadKbps()) {
+            return null;
+        }
+        SiteTerms.Wanted settings = world.settings();
+        SiteWorld.Surroundings now = world.surroundings();
+        boolean clear = now.leaseAgeMs() < LEASE_MS && !now.slowDisk();
+        return clear && settings != null && FallbackPlanner.knows(delivered, settings.catalog())
+                ? new EarlyCut(budget, settings.catalog())
+                : null;
+    }
+}

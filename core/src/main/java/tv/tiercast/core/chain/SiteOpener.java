@@ -1,0 +1,115 @@
+package tv.tiercast.core.chain;
+
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.protocol.chain.SiteGrant;
+import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+
+/** Opens a site under a grant: it fences the forwarder, reads its table, stores an {@link Opening}, and installs that. */
+final class SiteOpener implements Tenure {
+    /** An opening that has been sent to the controllers, and the table that it was made from. */
+    private record Proposal(SiteSnapshot snapshot, Ledger ledger, long uncutLoadKbps, long tableNumber) {}
+
+    private final SiteParts parts;
+    private final Appender appender;
+    private final long endEpoch;
+    private final @Nullable Chain log;
+    private @Nullable Proposal proposal;
+    private boolean installing;
+    private @Nullable ChainWriter writer;
+    private Outcome outcome = Outcome.GOES_ON;
+
+    SiteOpener(SiteParts parts, SiteGrant grant) {
+        this.parts = parts;
+        this.appender = new Appender(parts.world(), parts.limits(), grant.getOwner(), grant.getFirstVersion());
+        this.endEpoch = grant.getEndEpoch();
+        this.log = grant.hasChain() ? Chain.of(grant.getChain()) : null;
+        parts.copy().fence(grant.getOwner().getEpoch());
+    }
+
+    @Override
+    public Appender appender() {
+        return appender;
+    }
+
+    /** Whether the opening is on its way to the forwarder, so that nothing else may be sent there. */
+    boolean isInstalling() {
+        return installing;
+    }
+
+    /** The owner that follows; null until the forwarder has confirmed the opening. */
+    @Nullable
+    ChainWriter writer() {
+        return writer;
+    }
+
+    @Override
+    public Outcome advance() {
+        TableCopy copy = parts.copy();
+        if (outcome != Outcome.GOES_ON || installing || !copy.isRead()) {
+            return outcome;
+        }
+        if (copy.isShutOut()) {
+            return Outcome.REPLACED;
+        }
+        boolean alone = Opening.tableAloneCounts(copy.wholeEpoch(), endEpoch);
+        if ((!alone && log == null) || !appender.isWithin(VersionSpans.REPAIRING)) {
+            return Outcome.OPEN_AGAIN;
+        }
+        if (proposal == null || isOutdated(proposal)) {
+            // One opening is under way at a time, so that a reading which wobbles cannot flood a shrunken link.
+            if (appender.wasAnswered()) {
+                propose(new Opening(copy.table(), copy.delivered(), alone ? null : log));
+            }
+        } else if (appender.storedVersion() >= proposal.ledger.version()
+                && !parts.world().surroundings().cutOff()) {
+            install(proposal);
+        }
+        return outcome;
+    }
+
+    private boolean isOutdated(Proposal proposed) {
+        Budget budget = proposed.ledger.budget();
+        return proposed.tableNumber != parts.copy().delivered().version()
+                || proposed.ledger.loadKbps() > parts.limits().maxLoadKbps(budget)
+                || parts.limits().hasEnded(proposed.uncutLoadKbps, budget);
+    }
+
+    private void propose(Opening opening) {
+        SiteWorld world = parts.world();
+        SiteTerms.Wanted settings = world.settings();
+        if (settings == null || !opening.canBeFittedUnder(settings.catalog())) {
+            return;
+        }
+        SiteSnapshot snapshot = opening.fit(
+                appender.owner(),
+                appender.nextVersion(),
+                settings.catalog(),
+                ledger -> parts.limits().wanted(ledger, settings),
+                world.nowMs(),
+                world.wallMs());
+        long tableNumber = parts.copy().delivered().version();
+        proposal = new Proposal(snapshot, Ledger.fromSnapshot(snapshot), opening.loadKbps(), tableNumber);
+        appender.add(Steps.of(snapshot));
+        appender.awaitAnswer();
+    }
+
+    private void install(Proposal stored) {
+        installing = true;
+        parts.copy().onSent(stored.ledger.version());
+        Install.Builder install = Install.newBuilder()
+                .setEpoch(appender.owner().getEpoch())
+                .setSnapshot(stored.snapshot)
+                .setWitnessed(true);
+        parts.calls().install(install, answer -> {
+            if (answer.hasInstalled()) {
+                writer = new ChainWriter(parts, appender, stored.ledger);
+            } else {
+                outcome = Outcome.after(answer);
+            }
+        });
+    }
+}

@@ -1,0 +1,253 @@
+package tv.tiercast.core.chain;
+
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.chain.Tenure.Outcome;
+import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.plan.FallbackPlanner;
+import tv.tiercast.protocol.chain.DeclaredBudget;
+import tv.tiercast.protocol.chain.SiteClaim;
+import tv.tiercast.protocol.chain.SiteGrant;
+import tv.tiercast.protocol.chain.SiteReceipt;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.ledger.Fallback;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.standby.Applied;
+
+/**
+ * One agent's part at one site: it stands by, claims, opens and owns. It has no clock, socket or thread. The agent passes on
+ * what happens, and calls {@link #advance} after each batch of that, when the {@link SiteWorld} changes, and at
+ * {@link #dueAtMs}.
+ */
+public final class SiteSteward {
+    /** How far the agent has come. */
+    public enum Role {
+        STANDING_BY,
+        CLAIMING,
+        OPENING,
+        OWNING
+    }
+
+    private final SiteParts parts;
+    private final SiteWorld world;
+    private final TableCopy copy;
+    private @Nullable Owner claimant;
+    private @Nullable Tenure tenure;
+    private long replacesEpoch;
+    private long claimAgainMs;
+
+    // The highest that this agent has had, since controllers that lose their history could give them out again.
+    private long knownEpoch;
+    private long knownVersion;
+
+    private long plannedSeq;
+
+    public SiteSteward(int site, SiteWorld world) {
+        this.parts = SiteParts.of(site, world);
+        this.world = world;
+        this.copy = parts.copy();
+    }
+
+    public Role role() {
+        if (tenure == null) {
+            return claimant == null ? Role.STANDING_BY : Role.CLAIMING;
+        }
+        return tenure instanceof ChainWriter ? Role.OWNING : Role.OPENING;
+    }
+
+    /** The highest epoch that the agent has heard of. */
+    public long knownEpoch() {
+        return Math.max(knownEpoch, copy.knownEpoch());
+    }
+
+    /** What viewers may be told that they hold; null while that is in doubt, or is on no disk. */
+    public @Nullable Ledger tellable() {
+        boolean saved = parts.calls().isSaved();
+        if (tenure instanceof ChainWriter writer) {
+            Ledger delivered = writer.chain().base();
+            return saved || delivered.version() <= writer.appender().storedVersion() ? delivered : null;
+        }
+        return saved && isTrusted() ? copy.delivered() : null;
+    }
+
+    /** The owner's delivered and planned ledgers; null unless it owns the site. */
+    public @Nullable Chain chain() {
+        return tenure instanceof ChainWriter writer ? writer.chain() : null;
+    }
+
+    /** A request up to this one has been in a record, which a successor may carry out. The agent must not refuse it. */
+    public long plannedSeq() {
+        return tenure instanceof ChainWriter writer ? Math.max(plannedSeq, writer.plannedSeq()) : plannedSeq;
+    }
+
+    /** Has an agent that stands by claim the site, unless an epoch later than this one has been granted. */
+    public void claim(long failedEpoch) {
+        if (role() == Role.STANDING_BY) {
+            claimant = world.newOwner();
+            replacesEpoch = failedEpoch;
+            claimAgainMs = 0;
+        }
+    }
+
+    /** Takes a committed revision. Here and below, {@code echoMs} is the site time that its frame echoes. */
+    public void onDeclared(DeclaredBudget declared, long echoMs) {
+        parts.limits().onDeclared(declared, echoMs);
+    }
+
+    public void onGrant(SiteGrant grant, long echoMs) {
+        if (claimant == null || grant.getAsker() != claimant.getClockId()) {
+            return;
+        }
+        claimant = null;
+        knownEpoch = Math.max(knownEpoch, grant.getOwner().getEpoch());
+        if (grant.getOwner().getClockId() == grant.getAsker()) {
+            onDeclared(grant.getDeclared(), echoMs);
+            tenure = new SiteOpener(parts, grant);
+            if (!parts.calls().isConnected()) {
+                end(Outcome.OPEN_AGAIN);
+            }
+        }
+    }
+
+    public void onReceipt(SiteReceipt receipt, long echoMs) {
+        if (receipt.hasDeclared()) {
+            onDeclared(receipt.getDeclared(), echoMs);
+        }
+        if (tenure == null || receipt.getAsker() != tenure.appender().owner().getClockId()) {
+            return;
+        }
+        switch (receipt.getBroken()) {
+            // A repeat mends the first of these. With the second comes a revision that the tail does not fit.
+            case NO_RULE_BROKEN, UNKNOWN_PARENT, OVER_THE_DECLARED ->
+                tenure.appender().onReceipt(receipt);
+            case NOT_THE_OWNER -> {
+                knownEpoch = Math.max(knownEpoch, receipt.getOwner().getEpoch());
+                end(Outcome.REPLACED);
+            }
+            default -> end(Outcome.OPEN_AGAIN);
+        }
+    }
+
+    public void onNewLeader() {
+        claimAgainMs = 0;
+        if (tenure != null) {
+            tenure.appender().repeatNow();
+        }
+    }
+
+    /** A forwarder that restarts may forget its fence, and what a closed link had carried is unknown. So a tenure ends with its link. */
+    public void onForwarderLink(boolean open) {
+        parts.calls().onLink(false);
+        end(Outcome.OPEN_AGAIN);
+        parts.calls().onLink(open);
+        copy.restart();
+    }
+
+    public void onForwarderEvent(ForwarderEvent event) {
+        parts.calls().onEvent(event);
+        ChainWriter opened = tenure instanceof SiteOpener opener ? opener.writer() : null;
+        if (opened != null) {
+            tenure = opened;
+            world.onOpened(opened.chain().base());
+        } else if (event.hasApplied()) {
+            onApplied(event.getApplied());
+        }
+    }
+
+    /** Does all that is due. */
+    public void advance() {
+        if (!(tenure instanceof ChainWriter)) {
+            fallBackIfDue();
+        }
+        if (tenure != null) {
+            end(tenure.advance());
+        }
+        if (tenure != null) {
+            tenure.appender().flush();
+        } else if (claimant != null && claimDueMs() <= world.nowMs()) {
+            sendClaim(claimant);
+        }
+    }
+
+    /** In site time; {@link Long#MAX_VALUE} if only news can give it work. */
+    public long dueAtMs() {
+        if (tenure == null) {
+            return claimant == null ? Long.MAX_VALUE : claimDueMs();
+        }
+        long dueMs = tenure.appender().dueAtMs();
+        return tenure instanceof ChainWriter writer ? Math.min(dueMs, writer.dueAtMs()) : dueMs;
+    }
+
+    /** Another agent's install. If it has changed an owner's table, the owner no longer knows what viewers hold. */
+    private void onApplied(Applied applied) {
+        if (!(tenure instanceof ChainWriter writer)) {
+            copy.onApplied(applied);
+        } else if (applied.hasFallback()
+                || applied.getVersion() != writer.chain().base().version()) {
+            end(Outcome.OPEN_AGAIN);
+        }
+    }
+
+    private void end(Outcome outcome) {
+        Tenure ended = tenure;
+        if (ended == null || outcome == Outcome.GOES_ON) {
+            return;
+        }
+        if (ended instanceof ChainWriter writer) {
+            plannedSeq = plannedSeq();
+            copy.resume(writer.chain().base(), writer.sentVersion());
+        }
+        knownVersion = ended.appender().nextVersion();
+        tenure = null;
+        copy.restart();
+        if (outcome == Outcome.OPEN_AGAIN) {
+            claim(ended.appender().owner().getEpoch());
+        }
+    }
+
+    private long claimDueMs() {
+        return copy.isRead() ? claimAgainMs : Long.MAX_VALUE;
+    }
+
+    private void sendClaim(Owner owner) {
+        Ledger delivered = copy.delivered();
+        claimAgainMs = world.nowMs() + world.patienceMs(0);
+        world.send(SiteClaim.newBuilder()
+                .setOwner(owner)
+                .setReplacesEpoch(replacesEpoch)
+                .setKnownEpoch(knownEpoch())
+                .setKnownVersion(Math.max(knownVersion, delivered.version()))
+                .setKnownRevision(
+                        Math.max(parts.limits().revision(), delivered.budget().getRevision()))
+                .setWholeTableEpoch(copy.wholeEpoch())
+                .build());
+    }
+
+    /** Fits a cut without owning the site, so with no round trip and no quorum. */
+    private void fallBackIfDue() {
+        boolean onDuty = copy.holdsFence() || world.surroundings().ownerAbsent();
+        if (onDuty && parts.calls().isDiskUnknown() && copy.isRead()) {
+            copy.read();
+        }
+        if (!onDuty
+                || copy.isShutOut()
+                || !isTrusted()
+                || !parts.calls().isSaved()
+                || (tenure instanceof SiteOpener opener && opener.isInstalling())) {
+            return;
+        }
+        FallbackOverlay standing = copy.fallback();
+        Fallback.Builder next = standing == null
+                ? Fallback.newBuilder().setTableVersion(copy.table().version())
+                : standing.message().toBuilder();
+        SiteLimits.EarlyCut cut = parts.limits().earlyCutOf(copy.delivered());
+        if (cut != null && next.getRecordsCount() < FallbackOverlay.MAX_RECORDS) {
+            next.addRecords(FallbackPlanner.plan(copy.delivered(), cut.catalog(), cut.budget()));
+            copy.fallBack(new FallbackOverlay(copy.table(), next.build()));
+        }
+    }
+
+    private boolean isTrusted() {
+        return copy.isTrusted(world.surroundings().standbyPossible());
+    }
+}

@@ -1,0 +1,109 @@
+package tv.tiercast.core.chain;
+
+import java.util.HashSet;
+import java.util.Set;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.protocol.chain.BrokenRule;
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+
+/** What a replica demands of a step beyond a ledger's own check, so that a bad site can misplace only its own viewers. */
+final class StepLimits {
+    /** Twice what an opening of the largest site takes. */
+    static final int MAX_STEP_BYTES = 12 << 20;
+
+    /** A budget with as many sources as a site remembers, all with the longest names, takes a third of this. */
+    static final int MAX_BUDGET_BYTES = 1 << 20;
+
+    /** A change that a ledger keeps, such as a refusal, has no text but its device. */
+    private static final int MAX_KEPT_BYTES = 512;
+
+    private static final int MAX_DEVICE_CHARS = 64;
+
+    /** A ledger keeps the names of devices that have gone, until it is opened again. */
+    private static final int MAX_DEVICES = 1_024;
+
+    private StepLimits() {}
+
+    /**
+     * Throws {@link BrokenRuleException} if the step is past a limit, or claims what is not the owner's to say.
+     *
+     * @param revision the newest that was committed
+     */
+    static void check(ChainStep step, Chain chain, Owner owner, long revision) {
+        require(step.hasOpening() || step.hasRecord(), "it is of an unknown kind");
+        require(step.getSerializedSize() <= MAX_STEP_BYTES, "it has over " + MAX_STEP_BYTES + " bytes");
+        Budget budget = step.hasOpening()
+                ? step.getOpening().getBudget()
+                : step.getRecord().getBudget();
+        require(budget.getSerializedSize() <= MAX_BUDGET_BYTES, "its budget has over " + MAX_BUDGET_BYTES + " bytes");
+        require(
+                Long.compareUnsigned(budget.getRevision(), revision) <= 0,
+                "its budget has a revision that was never committed");
+        if (step.hasOpening()) {
+            checkOpening(step.getOpening(), chain.base().site(), owner);
+        } else {
+            checkRecord(step.getRecord(), chain, owner);
+        }
+    }
+
+    private static void checkOpening(SiteSnapshot opening, int site, Owner owner) {
+        require(opening.getSite() == site, "it is for another site");
+        require(opening.getOwner().equals(owner), "it names another owner");
+        requireRoom(opening.getViewerCount(), opening.getDeviceNamesCount());
+        opening.getDeviceNamesList().forEach(StepLimits::checkDevice);
+        opening.getRefusalsList().forEach(kept -> checkRefusal(kept.getRefusal()));
+    }
+
+    private static void checkRecord(SiteRecord record, Chain chain, Owner owner) {
+        // A void goes back to a delivered version, so the base is what it adds to, unless it is the end.
+        Ledger parent = record.getParent() == chain.base().version() ? chain.base() : chain.end();
+        require(parent.owner().equals(owner) && !record.hasOwner(), "only an opening changes the owner");
+        require(chain.entries().size() < VersionSpans.ACCEPTED, "too many steps are not delivered");
+        int viewers = parent.size();
+        Set<String> newDevices = new HashSet<>();
+        for (Change change : record.getChangesList()) {
+            viewers += (change.getGone() ? 0 : 1) - (parent.contains(change.getViewer()) ? 1 : 0);
+            if (Priorities.isValid(change.getPriority()) && !hasDevice(parent, change.getDevice())) {
+                checkDevice(change.getDevice());
+                newDevices.add(change.getDevice());
+            }
+        }
+        requireRoom(viewers, parent.deviceCount() + newDevices.size());
+        record.getRefusalsList().forEach(StepLimits::checkRefusal);
+    }
+
+    private static boolean hasDevice(Ledger ledger, String name) {
+        for (int index = 0; index < ledger.deviceCount(); index++) {
+            if (ledger.deviceName(index).equals(name)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static void checkRefusal(Refusal refusal) {
+        require(refusal.getSerializedSize() <= MAX_KEPT_BYTES, "a refusal is too large");
+    }
+
+    private static void checkDevice(String name) {
+        require(name.length() <= MAX_DEVICE_CHARS, "a device's name is too long");
+    }
+
+    private static void requireRoom(int viewers, int devices) {
+        require(viewers <= Ledger.MAX_VIEWERS, "the site would have too many viewers");
+        require(devices <= MAX_DEVICES, "the site would have too many devices");
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new BrokenRuleException(BrokenRule.UNFIT_STEP, otherwise);
+        }
+    }
+}

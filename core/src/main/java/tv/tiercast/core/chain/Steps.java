@@ -1,0 +1,29 @@
+package tv.tiercast.core.chain;
+
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+
+/** Makes and reads the steps of a chain. */
+public final class Steps {
+    private Steps() {}
+
+    public static ChainStep of(SiteRecord record) {
+        return ChainStep.newBuilder().setRecord(record).build();
+    }
+
+    public static ChainStep of(SiteSnapshot opening) {
+        return ChainStep.newBuilder().setOpening(opening).build();
+    }
+
+    public static long versionOf(ChainStep step) {
+        return step.hasOpening()
+                ? step.getOpening().getVersion()
+                : step.getRecord().getVersion();
+    }
+
+    /** What stands for a version that was voided. It changes nothing but a ledger's version. */
+    static SiteRecord skipping(int site, long version) {
+        return SiteRecord.newBuilder().setSite(site).setVersion(version).build();
+    }
+}

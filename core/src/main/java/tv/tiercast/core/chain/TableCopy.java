@@ -1,0 +1,250 @@
+package tv.tiercast.core.chain;
+
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.RejectedRecordException;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.forwarder.Open;
+import tv.tiercast.protocol.forwarder.Table;
+import tv.tiercast.protocol.ledger.Fallback;
+import tv.tiercast.protocol.standby.Applied;
+
+/**
+ * The newest table that an agent has seen delivered, while it has not opened the site. It follows the forwarder, and refills
+ * one that has come back with less.
+ */
+final class TableCopy {
+    /** How the copy stands to the forwarder's table. */
+    private enum Match {
+        UNKNOWN,
+        SAME,
+        /** The forwarder has an older one, and has not taken this. */
+        NEWER
+    }
+
+    private final ForwarderCalls calls;
+    private final SiteLimits limits;
+    private Ledger table;
+    private @Nullable FallbackOverlay fallback;
+    private Match match = Match.UNKNOWN;
+    private int reads;
+    private boolean refilled;
+    private boolean readsCohorts;
+    private boolean mayLackFallback;
+
+    /** The forwarder has not restarted since an owner last installed a record or an opening. */
+    private boolean unbroken;
+
+    private long forwardersEpoch;
+    private long ownEpoch;
+
+    /** Of the last step that this agent sent to the forwarder as the owner, unless that was rejected. */
+    private long ownVersion = -1;
+
+    TableCopy(int site, ForwarderCalls calls, SiteLimits limits) {
+        this.calls = calls;
+        this.limits = limits;
+        this.table = new Ledger(site);
+    }
+
+    /** Without the fallback. */
+    Ledger table() {
+        return table;
+    }
+
+    @Nullable
+    FallbackOverlay fallback() {
+        return fallback;
+    }
+
+    Ledger delivered() {
+        return fallback == null ? table : fallback.delivered();
+    }
+
+    /** Whether the forwarder has answered all that this agent has asked of it. */
+    boolean isRead() {
+        return match != Match.UNKNOWN;
+    }
+
+    /** Whether this is what the forwarder has, and viewers can have heard nothing later from it. */
+    boolean isTrusted(boolean standbyPossible) {
+        return match == Match.SAME && (unbroken || (isOwn() && !standbyPossible));
+    }
+
+    /** The epoch of the table's owner if no later step can have been delivered under it, or else 0. */
+    long wholeEpoch() {
+        // Release 0.5.0 named no revision. Its log may hold what its table lacks.
+        boolean whole = (unbroken || isOwn()) && table.budget().getRevision() > 0;
+        return whole ? table.owner().getEpoch() : 0;
+    }
+
+    /** Whether the forwarder goes on doubting its table until it has taken a record. */
+    boolean staysDoubted() {
+        return mayLackFallback;
+    }
+
+    long knownEpoch() {
+        return Math.max(forwardersEpoch, writingEpoch());
+    }
+
+    /** Whether this agent made the forwarder's last fence. */
+    boolean holdsFence() {
+        return ownEpoch > 0 && ownEpoch >= forwardersEpoch;
+    }
+
+    /** Whether an agent that is opening the site has shut this one out. */
+    boolean isShutOut() {
+        return forwardersEpoch > writingEpoch();
+    }
+
+    /** The agent has sent this step to the forwarder as the owner. */
+    void onSent(long version) {
+        ownVersion = version;
+    }
+
+    /** Takes the ledger back from an owner that has ended. */
+    void resume(Ledger delivered, long sentVersion) {
+        table = delivered;
+        fallback = null;
+        ownVersion = sentVersion;
+    }
+
+    /** Starts again on a new link, or after the agent has ended a role. */
+    void restart() {
+        calls.abandon();
+        reads = 0;
+        refilled = false;
+        unbroken = false;
+        read();
+    }
+
+    /** Shuts earlier epochs out, and only then reads, so that none of them can change what was read. */
+    void fence(long epoch) {
+        ownEpoch = epoch;
+        calls.install(Install.newBuilder().setEpoch(epoch), ForwarderCalls.IGNORED);
+        refilled = false;
+        read();
+    }
+
+    /** Asks the forwarder to deliver this fallback, which has one more record than any that stands. */
+    void fallBack(FallbackOverlay next) {
+        match = Match.UNKNOWN;
+        reads++;
+        calls.install(install().setFallback(next.messageFor(readsCohorts)), answer -> {
+            reads--;
+            if (answer.hasInstalled()) {
+                fallback = next;
+                match = reads == 0 ? Match.SAME : match;
+            } else {
+                read();
+            }
+        });
+    }
+
+    /** Another agent's install. */
+    void onApplied(Applied applied) {
+        if (match == Match.UNKNOWN) {
+            // A read under way will show it. A fallback under way was planned without it, and so is rejected.
+            return;
+        }
+        try {
+            if (match == Match.SAME && follow(applied)) {
+                return;
+            }
+        } catch (RejectedRecordException e) {
+            // It followed a snapshot, which is not passed on.
+        }
+        read();
+    }
+
+    private boolean follow(Applied applied) {
+        table.applyAll(applied.getRecordsList());
+        if (applied.getRecordsCount() > 0) {
+            fallback = null;
+            unbroken = true;
+            mayLackFallback = false;
+        }
+        if (applied.hasFallback()) {
+            fallback = new FallbackOverlay(table, applied.getFallback());
+        }
+        return table.version() == applied.getVersion();
+    }
+
+    void read() {
+        match = Match.UNKNOWN;
+        reads++;
+        calls.read(
+                Open.newBuilder().setFollow(true).setReadsCohorts(true).setHaveVersion(table.version()), this::onTable);
+    }
+
+    private void onTable(ForwarderEvent answer) {
+        if (--reads > 0 || !answer.hasTable()) {
+            return;
+        }
+        Table theirs = answer.getTable();
+        forwardersEpoch = theirs.getEpoch();
+        readsCohorts = theirs.getReadsCohorts();
+        mayLackFallback = theirs.getMayLackFallback();
+        boolean lacking = isNewerThan(theirs);
+        if (!lacking) {
+            take(theirs);
+        }
+        unbroken = !lacking && !theirs.getReloaded() && !mayLackFallback;
+        match = lacking ? Match.NEWER : Match.SAME;
+        if (!refilled && !isShutOut() && (lacking ? mayRefill() : theirs.getReloaded() && isOwn())) {
+            refill(lacking);
+        }
+    }
+
+    private boolean isNewerThan(Table theirs) {
+        long version = theirs.getSnapshot().getVersion();
+        return version == table.version()
+                ? delivered().version() > version + theirs.getFallback().getRecordsCount()
+                : table.version() > version;
+    }
+
+    private void take(Table theirs) {
+        if (theirs.getSnapshot().getVersion() != table.version()) {
+            table = Ledger.fromSnapshot(theirs.getSnapshot());
+        }
+        Fallback standing = theirs.getFallback();
+        fallback = theirs.hasFallback() ? new FallbackOverlay(table, standing) : null;
+    }
+
+    /** A standby may have missed the very cut that put a declaration in force. */
+    private boolean mayRefill() {
+        return isOwn() || !limits.isOverDeclared(delivered());
+    }
+
+    /**
+     * A replaced owner cannot know that it has been replaced. So the table stays marked, and no other agent takes it for
+     * whole, until an owner has opened the site again.
+     */
+    private void refill(boolean lacking) {
+        Install.Builder install = install().setWitnessed(isOwn()).setMayLackFallback(true);
+        if (lacking) {
+            install.setSnapshot(table.snapshot()).setRestores(true);
+            if (fallback != null) {
+                install.setFallback(fallback.messageFor(readsCohorts));
+            }
+        }
+        calls.install(install, ForwarderCalls.IGNORED);
+        refilled = true;
+        read();
+    }
+
+    private boolean isOwn() {
+        return table.version() == ownVersion;
+    }
+
+    private Install.Builder install() {
+        return Install.newBuilder().setEpoch(writingEpoch());
+    }
+
+    /** Never above the last fence that this agent has made or seen opened, so any other agent's fence shuts it out. */
+    private long writingEpoch() {
+        return Math.max(ownEpoch, table.owner().getEpoch());
+    }
+}

@@ -1,0 +1,163 @@
+package tv.tiercast.core.chain;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.chain.Tenure.Outcome;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/** Sends an owner's records to the forwarder once they are stored and still right, and says when the rest must be voided. */
+final class TailInstaller {
+    private final SiteParts parts;
+    private final Appender appender;
+    private final Chain chain;
+    private long sentVersion;
+    private int underWay;
+    private Outcome outcome = Outcome.GOES_ON;
+
+    /** A record has expired, or was rejected, so nothing behind it can be installed. */
+    private boolean broken;
+
+    private boolean aged;
+    private int agedVoids;
+
+    // A void is a cut if its budget is below the load that it found.
+    private Chain.@Nullable Entry lastVoid;
+    private long uncutLoadKbps;
+
+    TailInstaller(SiteParts parts, Appender appender, Chain chain) {
+        this.parts = parts;
+        this.appender = appender;
+        this.chain = chain;
+        this.sentVersion = chain.base().version();
+    }
+
+    /** The forwarder has applied nothing later. */
+    long sentVersion() {
+        return sentVersion;
+    }
+
+    /** Whether the forwarder has answered every install. Only then is it known what a void may drop. */
+    boolean isIdle() {
+        return underWay == 0;
+    }
+
+    Outcome outcome() {
+        return outcome;
+    }
+
+    /** How many voids in a row, counting one that is due, are for measurements that grew too old. */
+    int agedVoids() {
+        return agedVoids + (aged ? 1 : 0);
+    }
+
+    /** Whether the tail holds something that will never be installed, or ends above the site's limit. */
+    boolean mustVoid() {
+        boolean overloaded =
+                chain.end().loadKbps() > parts.limits().maxLoadKbps(chain.end().budget());
+        for (Chain.Entry entry : chain.entries()) {
+            overloaded |= entry.version() > sentVersion && isOverloaded(entry);
+        }
+        return broken || overloaded || holdsEndedCut();
+    }
+
+    /** The tail is now the one record that voided it. An early cut goes to the forwarder at once. */
+    void onVoided(long loadBeforeKbps) {
+        agedVoids = agedVoids();
+        aged = false;
+        broken = false;
+        uncutLoadKbps = loadBeforeKbps;
+        lastVoid = chain.entries().get(0);
+        if (lastVoid.step().getRecord().getEarly()) {
+            send(chain.entries());
+        }
+    }
+
+    /** Installs the stored records, up to the first that has ceased to be right. */
+    void installStored() {
+        List<Chain.Entry> tail = chain.entries();
+        int first = 0;
+        while (first < tail.size() && tail.get(first).version() <= sentVersion) {
+            first++;
+        }
+        if (first == tail.size() || broken || parts.world().surroundings().cutOff() || holdsEndedCut()) {
+            return;
+        }
+        int end = first;
+        for (; end < tail.size() && tail.get(end).version() <= appender.storedVersion(); end++) {
+            aged = expiryMs(tail.get(end).step().getRecord()) <= parts.world().nowMs();
+            if (aged || isOverloaded(tail.get(end))) {
+                break;
+            }
+        }
+        broken = aged;
+        if (end > first) {
+            send(tail.subList(first, end));
+        }
+    }
+
+    private boolean holdsEndedCut() {
+        return lastVoid != null
+                && lastVoid.version() > sentVersion
+                && parts.limits().hasEnded(uncutLoadKbps, lastVoid.budget());
+    }
+
+    private boolean isOverloaded(Chain.Entry entry) {
+        return entry.loadKbps() > parts.limits().maxLoadKbps(entry.budget());
+    }
+
+    private void send(List<Chain.Entry> entries) {
+        Ledger delivered = chain.base();
+        Install.Builder install =
+                Install.newBuilder().setEpoch(appender.owner().getEpoch()).setChained(true);
+        long expiryMs = Long.MAX_VALUE;
+        for (Chain.Entry entry : entries) {
+            while (++sentVersion < entry.version()) {
+                install.addRecords(Steps.skipping(delivered.site(), sentVersion));
+            }
+            SiteRecord record = entry.step().getRecord();
+            // A cut is planned on the delivered ledger, which therefore supplies its viewers.
+            install.addRecords(entry.cut() == null ? record : entry.cut().inRows(delivered));
+            expiryMs = Math.min(expiryMs, expiryMs(record));
+        }
+        if (expiryMs != Long.MAX_VALUE) {
+            install.setDeadlineUs(parts.world().forwarderUs(expiryMs));
+        }
+        long version = sentVersion;
+        underWay++;
+        parts.calls().install(install, answer -> onAnswer(answer, version));
+    }
+
+    private void onAnswer(ForwarderEvent answer, long version) {
+        underWay--;
+        if (answer.hasInstalled()) {
+            List<SiteRecord> records =
+                    chain.advanceTo(version).stream().map(ChainStep::getRecord).toList();
+            agedVoids = records.stream().anyMatch(SiteRecord::hasOldestMeasurementMs) ? 0 : agedVoids;
+            appender.onDelivered(version);
+            parts.world().onDelivered(records);
+            return;
+        }
+        Rejected.Cause cause = answer.getRejected().getCause();
+        // The installs behind a rejected one no longer follow the table.
+        boolean consequent = cause == Rejected.Cause.WRONG_VERSION
+                && sentVersion == chain.base().version();
+        if (cause != Rejected.Cause.EXPIRED && cause != Rejected.Cause.BUSY && !consequent) {
+            outcome = outcome == Outcome.REPLACED ? outcome : Outcome.after(answer);
+        }
+        aged |= cause == Rejected.Cause.EXPIRED;
+        broken = true;
+        sentVersion = chain.base().version();
+    }
+
+    private static long expiryMs(SiteRecord record) {
+        return record.hasOldestMeasurementMs()
+                ? record.getOldestMeasurementMs() + Measurements.MAX_AGE_MS
+                : Long.MAX_VALUE;
+    }
+}

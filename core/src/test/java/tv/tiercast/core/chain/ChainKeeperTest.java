@@ -1,0 +1,178 @@
+package tv.tiercast.core.chain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.chain.BrokenRule;
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.chain.KeptSite;
+import tv.tiercast.protocol.chain.SiteAppend;
+import tv.tiercast.protocol.chain.SiteClaim;
+import tv.tiercast.protocol.chain.SiteGrant;
+import tv.tiercast.protocol.chain.SiteReceipt;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/** What a replica grants and stores, also for a site that breaks the rules. */
+class ChainKeeperTest extends ScriptedChain {
+    @Test
+    void aRepeatedClaimGetsTheSameGrantAndALateOneFencesNobody() {
+        SiteGrant granted = claim(100, 1, 0);
+        assertThat(claim(100, 1, 0)).isEqualTo(granted);
+        claim(101, 2, 0);
+
+        SiteGrant late = claim(100, 1, 0);
+
+        assertThat(late.getOwner().getClockId()).isEqualTo(101);
+        assertThat(shard.keeper.granted().getEpoch()).isEqualTo(3);
+        assertThat(append(next()).getBroken()).isEqualTo(BrokenRule.NOT_THE_OWNER);
+    }
+
+    @Test
+    void aGrantLeavesTheLedgerOutIfTheTableAloneCounts() {
+        assertThat(claim(100, 1, 1).hasChain()).isFalse();
+        assertThat(claim(100, 1, 0).getChain().getBase().getViewerList()).containsExactly(tv.id);
+    }
+
+    @Test
+    void aClaimCannotUseUpTheNumbers() {
+        SiteClaim.Builder greedy = SiteClaim.newBuilder()
+                .setOwner(Owner.newBuilder().setClockId(100))
+                .setReplacesEpoch(1);
+        KeptSite before = shard.keeper.toMessage();
+
+        shard.keeper.claim(greedy.clone().setKnownEpoch(Long.MAX_VALUE).build(), site.wallMs());
+        shard.keeper.claim(greedy.clone().setKnownVersion(-1).build(), site.wallMs());
+        shard.keeper.claim(greedy.clone().setKnownRevision(Long.MAX_VALUE).build(), site.wallMs());
+
+        assertThat(shard.keeper.toMessage()).isEqualTo(before);
+    }
+
+    @Test
+    void aSnapshotKeepsTheTailAndAPendingDeclaration() {
+        storeUnheard(newcomer, 2);
+        long revision = shard.declare(1_000);
+
+        shard.restart();
+
+        assertThat(shard.end().contains(newcomer.id)).isTrue();
+        assertThat(shard.base().contains(newcomer.id)).isFalse();
+        assertThat(shard.keeper.declared().limitKbps(shard.end().budget())).isEqualTo(1_000);
+        assertThat(shard.keeper.isInForce(revision)).isFalse();
+        assertThat(shard.keeper.isInForce(revision - 1)).isTrue();
+    }
+
+    @Test
+    void noRecordChangesWhatTheOperatorHasDeclared() {
+        long revision = shard.declare(GOAL_KBPS);
+        Declaration forged = Declaration.newBuilder()
+                .setSource("noc")
+                .setSequence(99)
+                .setKbps(100_000)
+                .build();
+        var budget = Budgets.declare(shard.keeper.declared().into(shard.end().budget()), forged);
+
+        assertThat(append(next().setBudget(budget)).getBroken()).isEqualTo(BrokenRule.NO_RULE_BROKEN);
+        assertThat(append(next().addChanges(joining(50))).getBroken()).isEqualTo(BrokenRule.OVER_THE_DECLARED);
+        assertThat(shard.keeper.declared().revision()).isEqualTo(revision);
+    }
+
+    @Test
+    void aTailThatIsNeverDeliveredIsBounded() {
+        while (append(next()).getBroken() == BrokenRule.NO_RULE_BROKEN) {
+            assertThat(shard.keeper.chain().tail()).hasSizeLessThanOrEqualTo(VersionSpans.ACCEPTED);
+        }
+
+        assertThat(shard.keeper.chain().tail()).hasSize(VersionSpans.ACCEPTED);
+    }
+
+    @Test
+    void aVersionCannotCostManyEmptyRecords() {
+        SiteRecord.Builder leaping = next().setVersion(shard.end().version() + VersionSpans.ACCEPTED + 1);
+
+        assertThat(append(leaping).getBroken()).isEqualTo(BrokenRule.TOO_FAR_AHEAD);
+    }
+
+    @ParameterizedTest
+    @MethodSource
+    void anUnfitRecordChangesNothing(SiteRecord.Builder unfit) {
+        KeptSite before = shard.keeper.toMessage();
+
+        SiteReceipt receipt = append(next().mergeFrom(unfit.build()));
+
+        assertThat(receipt.getBroken()).isEqualTo(BrokenRule.UNFIT_STEP);
+        assertThat(receipt.getDetail()).isNotEmpty();
+        assertThat(shard.keeper.toMessage()).isEqualTo(before);
+    }
+
+    static Stream<SiteRecord.Builder> anUnfitRecordChangesNothing() {
+        SiteRecord.Builder crowd = SiteRecord.newBuilder();
+        LongStream.rangeClosed(1, Ledger.MAX_VIEWERS).forEach(n -> crowd.addChanges(joining(100 + n)));
+        SiteRecord.Builder devices = SiteRecord.newBuilder();
+        LongStream.range(0, 2_000)
+                .forEach(n -> devices.addChanges(joining(100 + n).setDevice("box " + n)));
+        return Stream.of(
+                crowd,
+                devices,
+                SiteRecord.newBuilder().setSite(ModelSite.ID + 1),
+                SiteRecord.newBuilder().setBudget(Budgets.of(1)),
+                SiteRecord.newBuilder()
+                        .setBudget(Budgets.of(100_000).toBuilder().setRevision(1_000)),
+                SiteRecord.newBuilder().setOwner(Owner.newBuilder().setEpoch(9)),
+                SiteRecord.newBuilder().addChanges(joining(50).setDevice("x".repeat(65))),
+                SiteRecord.newBuilder().addRefusals(Refusal.newBuilder().setDevice("x".repeat(1_000))),
+                // An early cut is exempt from the declared figure, so it may only lower.
+                SiteRecord.newBuilder().setEarly(true).setBudget(Budgets.of(100_000)),
+                SiteRecord.newBuilder()
+                        .setEarly(true)
+                        .setBudget(Budgets.of(2 * LOWEST_KBPS))
+                        .addChanges(joining(50))
+                        .addChanges(
+                                Change.newBuilder().setViewer(1).setChannel(1).setKbps(LOWEST_KBPS)));
+    }
+
+    private SiteGrant claim(long clockId, long replacesEpoch, long wholeTableEpoch) {
+        SiteClaim claim = SiteClaim.newBuilder()
+                .setOwner(Owner.newBuilder().setClockId(clockId))
+                .setReplacesEpoch(replacesEpoch)
+                .setWholeTableEpoch(wholeTableEpoch)
+                .build();
+        return shard.keeper.claim(claim, site.wallMs());
+    }
+
+    private SiteRecord.Builder next() {
+        long end = shard.end().version();
+        return SiteRecord.newBuilder().setSite(ModelSite.ID).setVersion(end + 1).setParent(end);
+    }
+
+    private SiteReceipt append(SiteRecord.Builder record) {
+        Owner writer = shard.base().owner();
+        ChainStep step = Steps.of(record.build());
+        return shard.keeper.append(
+                SiteAppend.newBuilder()
+                        .setEpoch(writer.getEpoch())
+                        .setClockId(writer.getClockId())
+                        .addSteps(step)
+                        .build(),
+                shard.history::addAll);
+    }
+
+    private static Change.Builder joining(long viewer) {
+        return Change.newBuilder()
+                .setViewer(viewer)
+                .setChannel(2)
+                .setKbps(LOWEST_KBPS)
+                .setPriority(Priority.BASIC)
+                .setDevice("tv");
+    }
+}

@@ -1,0 +1,289 @@
+package tv.tiercast.core.chain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.chain.ChainJudge.Case;
+import tv.tiercast.core.chain.ModelViewer.Request;
+import tv.tiercast.protocol.chain.BrokenRule;
+import tv.tiercast.protocol.chain.DeclaredBudget;
+import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.ledger.Priority;
+
+/** Cuts by a link and by an operator, made by an owner and by a standby. */
+class CuttingTest extends ScriptedChain {
+    @Test
+    void aLinksCutNeedsNoQuorumAndReachesTheLogAsRules() {
+        shard.hasQuorum = false;
+        site.readLink(5_000);
+        run(10);
+        assertThat(tv.kbps).isEqualTo(4_500);
+
+        shard.hasQuorum = true;
+        await(() -> kbpsIn(shard.base(), tv) == 4_500);
+
+        assertThat(shard.history.get(shard.history.size() - 1).getRecord())
+                .matches(cut -> cut.getEarly() && cut.hasCohorts() && cut.getChangesCount() == 0);
+    }
+
+    @Test
+    void anEarlyCutResumesNobodyAtAnothersCost() {
+        ModelViewer critical = site.addViewer("tv", Priority.CRITICAL);
+        watch(critical, 2);
+        site.readLink(0);
+        await(() -> critical.kbps == 0);
+        site.readLink(2 * LOWEST_KBPS);
+        await(() -> tv.kbps == LOWEST_KBPS && critical.kbps == LOWEST_KBPS);
+
+        shard.hasQuorum = false;
+        site.readLink(LOWEST_KBPS);
+        run(10);
+
+        assertThat(tv.kbps).isZero();
+        assertThat(critical.kbps).isEqualTo(LOWEST_KBPS);
+    }
+
+    @Test
+    void viewersWaitOutTheHoldAfterAnEarlyCut() {
+        site.readLink(5_000);
+        await(() -> tv.kbps < GOAL_KBPS);
+
+        site.readLink(ModelShard.UPLINK_KBPS);
+        run(1_900);
+
+        assertThat(tv.kbps).isLessThan(GOAL_KBPS);
+        await(() -> tv.kbps == GOAL_KBPS);
+    }
+
+    @Test
+    void aSiteThatIsOutOfTouchKeepsItsAssignmentsAndACutThatHasEndedMovesNobody() {
+        owner.reachControllers(false);
+        run(600);
+        for (int reading = 0; reading < 1_000; reading++) {
+            site.readLink(5_000 - reading);
+            run(5);
+        }
+        site.readLink(ModelShard.UPLINK_KBPS);
+
+        owner.reachControllers(true);
+        run(1_000);
+
+        assertThat(site.judge.cases).doesNotContainKeys(Case.EARLY_CUT, Case.STORED_CUT);
+        assertThat(owner.openings).isEqualTo(1);
+        assertThat(forwarder.table.holds().saved().getUplink().getLastCutMs()).isZero();
+    }
+
+    @Test
+    void aCutThatCannotBeEarlyIsDeliveredOnceItIsStored() {
+        site.tripMs = 400;
+        run(2_000);
+
+        site.readLink(5_000);
+        await(() -> tv.kbps < GOAL_KBPS);
+
+        assertThat(site.judge.cases).containsKey(Case.STORED_CUT).doesNotContainKey(Case.EARLY_CUT);
+    }
+
+    @Test
+    void withoutTheTablesCatalogTheWholePlannerCuts() {
+        shard.hasQuorum = false;
+        site.configure(network -> {});
+        await(() -> planned().configVersion() == 2);
+        site.readLink(5_000);
+        run(100);
+        assertThat(tv.kbps).isEqualTo(GOAL_KBPS);
+
+        shard.hasQuorum = true;
+
+        await(() -> tv.kbps == 4_500 && forwarder.table.configVersion() == 2);
+    }
+
+    @Test
+    void aSmallerUplinkInTheSettingsLowersViewersButParksNobody() {
+        watch(newcomer, 2);
+        site.uplinkKbps = 1;
+        site.configure(network -> {});
+        await(() -> tv.kbps == LOWEST_KBPS && newcomer.kbps == LOWEST_KBPS);
+
+        watch(newcomer, 0);
+        run(1_000);
+
+        assertThat(shard.base().budgetKbps()).isEqualTo(LOWEST_KBPS);
+        assertThat(shard.brokenRules).isEmpty();
+    }
+
+    @Test
+    void aSiteThatHasNotHeardOfADeclarationStoresNothingAboveIt() {
+        owner.hearsControllers = false;
+        shard.declare(GOAL_KBPS + LOWEST_KBPS);
+        run(10);
+        Request join = site.ask(newcomer, 2);
+        await(() -> shard.brokenRules.contains(BrokenRule.OVER_THE_DECLARED));
+        assertThat(holds(shard.end(), join)).isFalse();
+
+        owner.hearsControllers = true;
+        await(() -> newcomer.admitted == join);
+
+        assertThat(forwarder.table.loadKbps()).isLessThanOrEqualTo(GOAL_KBPS + LOWEST_KBPS);
+    }
+
+    @Test
+    void anEarlyCutIsStoredThoughItIsAboveANewerDeclaration() {
+        owner.hearsControllers = false;
+        shard.declare(1_000);
+        site.readLink(5_000);
+
+        await(() -> kbpsIn(shard.end(), tv) == 4_500);
+
+        assertThat(shard.brokenRules).isEmpty();
+    }
+
+    @Test
+    void aPausedAgentDoesNotActOnACutThatHasEndedMeanwhile() {
+        owner.pause(true);
+        shard.declare(1_000);
+        run(1_000);
+        shard.declare(ModelShard.UPLINK_KBPS);
+        run(SiteLimits.LEASE_MS);
+
+        owner.pause(false);
+        run(1_000);
+
+        assertThat(site.judge.cases).doesNotContainKeys(Case.EARLY_CUT, Case.STORED_CUT);
+    }
+
+    @Test
+    void aRevisionInAnOldFrameIsCutForOnlyIfTheLogStillHasIt() {
+        owner.hearsControllers = false;
+        shard.declare(1_000);
+        DeclaredBudget ended = shard.keeper.declared().message();
+        shard.declare(ModelShard.UPLINK_KBPS);
+        run(10);
+        owner.hearsControllers = true;
+
+        owner.handle(() -> owner.steward.onDeclared(ended, owner.nowMs() - SiteLimits.LEASE_MS));
+        run(1_000);
+
+        assertThat(site.judge.cases).doesNotContainKeys(Case.EARLY_CUT, Case.STORED_CUT);
+    }
+
+    @Test
+    void aDeclarationIsInForceOnlyOnceItIsDeliveredAndSaved() {
+        forwarder.writes.hold(true);
+        long revision = shard.declare(5_000);
+        run(1_000);
+        assertThat(shard.end().budgetKbps()).isEqualTo(5_000);
+        assertThat(shard.keeper.isInForce(revision)).isFalse();
+
+        forwarder.failDisk(true);
+        forwarder.writes.hold(false);
+        run(1_000);
+        assertThat(shard.base().budgetKbps()).isEqualTo(5_000);
+        assertThat(shard.keeper.isInForce(revision)).isFalse();
+
+        forwarder.failDisk(false);
+        run(2 * site.tripMs);
+        assertThat(shard.keeper.isInForce(revision)).isTrue();
+    }
+
+    @Test
+    void nobodyTellsOfACutThatIsNeitherSavedNorStored() {
+        ModelAgent standby = standby();
+        shard.hasQuorum = false;
+        forwarder.failDisk(true);
+        site.readLink(5_000);
+        run(100);
+        assertThat(deliveredKbps(tv)).isEqualTo(4_500);
+        assertThat(standby.steward.tellable()).isNull();
+        assertThat(tv.kbps).isEqualTo(GOAL_KBPS);
+
+        shard.hasQuorum = true;
+
+        await(() -> tv.kbps == 4_500);
+    }
+
+    @Test
+    void aStandbyTellsOfACutThatTheOwnerSavedBeforeItDied() {
+        standby();
+        shard.hasQuorum = false;
+        site.readLink(5_000);
+        await(() -> deliveredKbps(tv) == 4_500);
+
+        owner.kill();
+        run(10);
+
+        assertThat(tv.kbps).isEqualTo(4_500);
+    }
+
+    @Test
+    void aStandbyCutsWithoutAQuorumAndTheNextOpeningStartsTheHold() {
+        ModelAgent standby = standby();
+        shard.hasQuorum = false;
+        owner.kill();
+        site.readLink(5_000);
+        run(10);
+        assertThat(tv.kbps).isEqualTo(4_500);
+
+        site.readLink(ModelShard.UPLINK_KBPS);
+        shard.hasQuorum = true;
+        replaceOwnerBy(standby);
+        run(1_900);
+
+        assertThat(tv.kbps).isEqualTo(4_500);
+        await(() -> tv.kbps == GOAL_KBPS);
+    }
+
+    @Test
+    void aStandbysCutIsShutOutByASuccessorsFence() {
+        ModelAgent late = standby();
+        ModelAgent successor = standby();
+        owner.kill();
+        late.toForwarder.hold(true);
+        successor.forwarderEvents.hold(true);
+        site.readLink(5_000);
+        await(() -> !late.toForwarder.isEmpty());
+        ModelSite.claim(successor);
+        run(50);
+
+        late.toForwarder.hold(false);
+        run(10);
+
+        assertThat(forwarder.rejections).containsExactly(Rejected.Cause.OLD_EPOCH);
+        assertThat(forwarder.fallback).isNull();
+    }
+
+    @Test
+    void anOwnerThatWakesRaisesNobodyAboveAStandbysCut() {
+        standby();
+        shard.hasQuorum = false;
+        Request join = site.ask(newcomer, 2);
+        await(() -> holds(planned(), join));
+        owner.toForwarder.hold(true);
+        site.readLink(5_000);
+        await(() -> !owner.toForwarder.isEmpty());
+        owner.pause(true);
+        site.readLink(1_000);
+        await(() -> tv.kbps == 800);
+
+        owner.toForwarder.hold(false);
+        owner.pause(false);
+        run(10);
+
+        assertThat(forwarder.rejections).containsExactly(Rejected.Cause.FALLEN_BACK);
+        assertThat(deliveredKbps(tv)).isEqualTo(800);
+        shard.hasQuorum = true;
+        await(() -> owner.openings == 2);
+    }
+
+    @Test
+    void aLoneOwnerCutsAfterItsForwardersRestartWithoutAQuorum() {
+        shard.hasQuorum = false;
+        forwarder.restart(0);
+        await(() -> forwarder.table.contains(tv.id));
+
+        site.readLink(5_000);
+        run(20);
+
+        assertThat(tv.kbps).isEqualTo(4_500);
+    }
+}

@@ -1,0 +1,89 @@
+package tv.tiercast.core.chain;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.chain.BrokenRule;
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.chain.DeclaredBudget;
+import tv.tiercast.protocol.chain.SiteAppend;
+import tv.tiercast.protocol.chain.SiteClaim;
+import tv.tiercast.protocol.chain.SiteGrant;
+import tv.tiercast.protocol.chain.SiteReceipt;
+import tv.tiercast.protocol.ledger.Declaration;
+
+/** A site's three replicas as one real {@link ChainKeeper}. That they agree, and forget nothing, is Raft's part. */
+final class ModelShard {
+    static final long UPLINK_KBPS = 200_000;
+
+    private final ModelSite site;
+    final List<ChainStep> history = new ArrayList<>();
+    final List<BrokenRule> brokenRules = new ArrayList<>();
+    ChainKeeper keeper = new ChainKeeper(new Ledger(ModelSite.ID));
+    Consumer<SiteAppend> beforeAppend = append -> {};
+    boolean hasQuorum = true;
+    long declaredKbps = Long.MAX_VALUE;
+    private long sequence;
+
+    ModelShard(ModelSite site) {
+        this.site = site;
+    }
+
+    Ledger base() {
+        return keeper.chain().base();
+    }
+
+    Ledger end() {
+        return keeper.chain().end();
+    }
+
+    /** Returns the revision. */
+    long declare(long kbps) {
+        Declaration declaration = Declaration.newBuilder()
+                .setSource("noc")
+                .setSequence(++sequence)
+                .setKbps(kbps)
+                .build();
+        Declared declared = keeper.revise(last -> last.declare(declaration));
+        declaredKbps = kbps;
+        site.time.tell("declared", kbps, "as revision", declared.revision());
+        announce();
+        return declared.revision();
+    }
+
+    void announce() {
+        DeclaredBudget declared = keeper.declared().message();
+        site.agents.forEach(agent -> agent.fromControllers(echoMs -> agent.steward.onDeclared(declared, echoMs)));
+    }
+
+    /** Every replica starts again from a snapshot. */
+    void restart() {
+        keeper = new ChainKeeper(keeper.toMessage());
+    }
+
+    void onClaim(ModelAgent from, SiteClaim claim) {
+        if (hasQuorum) {
+            SiteGrant grant = keeper.claim(claim, site.wallMs());
+            site.time.tell("the claim of", from, "finds epoch", grant.getOwner().getEpoch(), grant.getFirstVersion());
+            from.fromControllers(echoMs -> from.steward.onGrant(grant, echoMs));
+        }
+    }
+
+    void onAppend(ModelAgent from, SiteAppend append) {
+        if (!hasQuorum) {
+            return;
+        }
+        beforeAppend.accept(append);
+        long beforeVersion = end().version();
+        List<ChainStep> passed = new ArrayList<>();
+        SiteReceipt receipt = keeper.append(append, passed::addAll);
+        history.addAll(passed);
+        if (receipt.getBroken() != BrokenRule.NO_RULE_BROKEN) {
+            brokenRules.add(receipt.getBroken());
+            site.time.tell("an append of", from, "breaks", receipt.getBroken(), receipt.getDetail());
+        }
+        site.judge.onAppended(append, receipt, beforeVersion, passed);
+        from.fromControllers(echoMs -> from.steward.onReceipt(receipt, echoMs));
+    }
+}

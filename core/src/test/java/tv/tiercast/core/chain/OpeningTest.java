@@ -1,0 +1,287 @@
+package tv.tiercast.core.chain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.chain.ModelViewer.Request;
+import tv.tiercast.core.chain.SiteSteward.Role;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.protocol.chain.BrokenRule;
+import tv.tiercast.protocol.chain.KeptSite;
+import tv.tiercast.protocol.ledger.Priority;
+
+/** Takeovers and restarts, with every kind of disk. */
+class OpeningTest extends ScriptedChain {
+    @Test
+    void viewersWhoHeardALostCutFollowTheSuccessor() {
+        int oldDisk = forwarder.ownDisk();
+        shard.hasQuorum = false;
+        for (int reading = 0; reading < 300; reading++) {
+            site.readLink(50_000 + reading);
+            run(2);
+        }
+        site.readLink(5_000);
+        await(() -> tv.kbps == 4_500);
+        site.readLink(ModelShard.UPLINK_KBPS);
+        owner.kill();
+        run(100);
+
+        shard.hasQuorum = true;
+        await(startAllAgain(oldDisk)::owns);
+
+        assertThat(tv.kbps).isEqualTo(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
+    }
+
+    @Test
+    void anOldTableLosesNoAdmission() {
+        int oldDisk = forwarder.ownDisk();
+        watch(newcomer, 2);
+
+        await(startAllAgain(oldDisk)::owns);
+
+        assertThat(holds(forwarder.table, newcomer.admitted)).isTrue();
+    }
+
+    @Test
+    void theLogDoesNotUndoAnEarlyCut() {
+        shard.hasQuorum = false;
+        site.readLink(5_000);
+        await(() -> tv.kbps == 4_500);
+        owner.kill();
+        run(100);
+        site.readLink(ModelShard.UPLINK_KBPS);
+
+        shard.hasQuorum = true;
+        await(startAllAgain(forwarder.ownDisk())::owns);
+
+        assertThat(deliveredKbps(tv)).isEqualTo(4_500);
+    }
+
+    @Test
+    void aRaiseInTheLogIsNotDeliveredUnmeasured() {
+        lowerLink(tv, 800);
+        tv.link = ModelSite.FAST;
+        await(() -> kbpsIn(shard.end(), tv) == GOAL_KBPS);
+
+        await(startAllAgain(0)::owns);
+
+        assertThat(deliveredKbps(tv)).isEqualTo(800);
+    }
+
+    @Test
+    void theLowerTiersOfTwoLedgersAreFittedToTheGroupsAllowed() {
+        site.configure(network -> network.getPolicyBuilder().setMaxGroups(1));
+        lowerLink(tv, 800);
+        owner.toForwarder.hold(true);
+        tv.link = ModelSite.FAST;
+        await(() -> kbpsIn(shard.end(), tv) == GOAL_KBPS);
+        Request join = site.ask(newcomer, 1);
+        await(() -> holds(shard.end(), join));
+
+        await(startAllAgain(forwarder.ownDisk())::owns);
+
+        assertThat(deliveredKbps(newcomer)).isEqualTo(deliveredKbps(tv)).isEqualTo(800);
+    }
+
+    @Test
+    void aSuccessorAnswersNothingBeforeItsOpeningIsStored() {
+        ModelAgent successor = standby();
+        site.refusesEarlierRequests = true;
+        Request join = storeUnheard(newcomer, 2);
+        owner.kill();
+        ModelSite.claim(successor);
+        await(() -> successor.steward.role() == Role.OPENING);
+        successor.sendsToControllers = false;
+        run(1_000);
+        assertThat(newcomer.pending).isSameAs(join);
+
+        successor.kill();
+        startAllAgain(forwarder.ownDisk());
+
+        await(() -> newcomer.admitted == join);
+    }
+
+    @Test
+    void aCutThatAReplacedOwnerMadeBeforeTheFenceIsKept() {
+        ModelAgent successor = standby();
+        successor.toForwarder.hold(true);
+        successor.forwarderEvents.hold(true);
+        ModelSite.claim(successor);
+        await(() -> successor.steward.role() == Role.OPENING);
+        site.readLink(5_000);
+        await(() -> tv.kbps == 4_500);
+        site.readLink(ModelShard.UPLINK_KBPS);
+
+        successor.toForwarder.hold(false);
+        successor.forwarderEvents.hold(false);
+        await(successor::owns);
+
+        assertThat(deliveredKbps(tv)).isEqualTo(4_500);
+    }
+
+    @Test
+    void aReplacedOwnerCannotCutAfterTheFence() {
+        ModelAgent successor = standby();
+        owner.reachControllers(false);
+        ModelSite.claim(successor);
+        await(() -> shard.end().owner().getEpoch() == 2);
+        successor.pause(true);
+
+        site.readLink(5_000);
+        run(20);
+
+        assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
+        assertThat(owner.steward.role()).isEqualTo(Role.STANDING_BY);
+    }
+
+    @Test
+    void anOpeningBeginsAgainIfTheForwardersLinkCloses() {
+        ModelAgent successor = standby();
+        owner.kill();
+        ModelSite.claim(successor);
+        await(() -> shard.end().owner().getEpoch() == 2);
+
+        forwarder.restart(0);
+        await(successor::owns);
+
+        assertThat(forwarder.table.owner().getEpoch()).isEqualTo(3);
+    }
+
+    @Test
+    void aJoinThatWasNeverDeliveredParksNobodyAfterATakeover() {
+        ModelAgent successor = standby();
+        site.refusesEarlierRequests = true;
+        ModelViewer critical = site.addViewer("tv", Priority.CRITICAL);
+        Request join = storeUnheard(critical, 2);
+        owner.kill();
+        site.readLink(LOWEST_KBPS);
+
+        replaceOwnerBy(successor);
+
+        assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS);
+        await(() -> critical.refused == join);
+    }
+
+    @Test
+    void aSuccessorThatHasHeardOfNoDeclarationOpensUnderTheNewest() {
+        ModelAgent successor = standby();
+        owner.kill();
+        successor.hearsControllers = false;
+        shard.declare(1_000);
+        run(2 * site.tripMs);
+        successor.hearsControllers = true;
+
+        replaceOwnerBy(successor);
+
+        assertThat(forwarder.table.budgetKbps()).isEqualTo(1_000);
+        assertThat(shard.brokenRules).isEmpty();
+    }
+
+    @Test
+    void aReplacedOwnersRefillBringsBackNothingThatItsSuccessorDropped() {
+        ModelAgent successor = standby();
+        site.refusesEarlierRequests = true;
+        Request join = storeUnheard(newcomer, 2);
+        owner.pause(true);
+        ModelSite.claim(successor);
+        await(() -> newcomer.refused == join);
+        Request change = site.ask(tv, 3);
+        await(() -> tv.admitted == change);
+        successor.kill();
+
+        forwarder.restart(0);
+        owner.forwarderEvents.clear();
+        owner.inbox.clear();
+        owner.handle(() -> owner.steward.onForwarderLink(false));
+        owner.pause(false);
+        await(() -> forwarder.table.contains(tv.id));
+        assertThat(forwarder.table.contains(newcomer.id)).isFalse();
+
+        owner.hearsControllers = true;
+        site.takesOver = true;
+        await(owner::owns);
+        assertThat(holds(forwarder.table, change)).isTrue();
+        assertThat(forwarder.table.contains(newcomer.id)).isFalse();
+    }
+
+    @Test
+    void aStandbyRefillsAnEmptyForwarderButDoesNotVouchForIt() {
+        standby();
+        shard.hasQuorum = false;
+        owner.kill();
+
+        forwarder.restart(0);
+        await(() -> forwarder.table.contains(tv.id));
+        site.readLink(5_000);
+        run(100);
+
+        assertThat(forwarder.fallback).isNull();
+    }
+
+    @Test
+    void aStandbyCanCutAgainSoonAfterARefillAndAnOpening() {
+        standby();
+        forwarder.restart(0);
+        await(() -> owner.openings == 2);
+        run(100);
+
+        owner.kill();
+        site.readLink(5_000);
+        run(10);
+
+        assertThat(tv.kbps).isEqualTo(4_500);
+    }
+
+    @Test
+    void anAgentThatIsOpeningCutsAtOnceAndThenOpensWithThat() {
+        ModelAgent successor = standby();
+        owner.kill();
+        ModelSite.claim(successor);
+        await(() -> shard.end().owner().getEpoch() == 2);
+        shard.hasQuorum = false;
+        successor.hearsControllers = false;
+        site.readLink(5_000);
+        run(10);
+        assertThat(tv.kbps).isEqualTo(4_500);
+
+        site.readLink(ModelShard.UPLINK_KBPS);
+        shard.hasQuorum = true;
+        successor.hearsControllers = true;
+        await(successor::owns);
+
+        assertThat(deliveredKbps(tv)).isEqualTo(4_500);
+        assertThat(forwarder.table.owner().getEpoch()).isEqualTo(2);
+    }
+
+    @Test
+    void anOpeningWaitsForACatalogThatIsNoOlderThanTheTables() {
+        Lineup older = site.catalog;
+        Lineup newer = Lineup.of(older.config().toBuilder().setVersion(2).build());
+        site.catalog = newer;
+        await(() -> forwarder.table.configVersion() == 2);
+        site.catalog = older;
+        ModelAgent successor = startAllAgain(forwarder.ownDisk());
+        run(1_000);
+        assertThat(successor.steward.role()).isEqualTo(Role.OPENING);
+
+        site.catalog = newer;
+
+        await(successor::owns);
+    }
+
+    @Test
+    void controllersThatHaveLostStoredRecordsGetThemBackFromTheTable() {
+        KeptSite old = shard.keeper.toMessage();
+        watch(newcomer, 2);
+        shard.declare(100_000);
+        run(1_000);
+
+        shard.keeper = new ChainKeeper(old);
+        watch(tv, 3);
+        run(1_000);
+
+        assertThat(shard.brokenRules).containsOnly(BrokenRule.HISTORY_LOST);
+        assertThat(holds(shard.base(), newcomer.admitted)).isTrue();
+        assertThat(shard.keeper.isInForce(shard.keeper.declared().revision())).isTrue();
+    }
+}
