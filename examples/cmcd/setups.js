@@ -1,10 +1,36 @@
 "use strict";
-/* exported hlsCmcdConfig, reportFromDash, reportFromShaka */
+/* exported cmcdTarget, hlsCmcdConfig, reportFromDash, reportFromShaka */
 
-// How each standard player reports its link; see docs/players.md. `target` is ".../v1/cmcd?ticket=TICKET".
+// How each standard player reports its link; see docs/players.md.
 
-/** With the time of sending, the agent can tell an event's age however wrong this device's clock is. */
-const dated = (url, nowMs) => `${url}&sent=${Math.round(nowMs)}`;
+/** The `target` for these set-ups. URLs end up in logs, so it holds a pass that can only report, and not the ticket. */
+async function cmcdTarget(agentUrl, ticket) {
+  const response = await fetch(`${agentUrl}/v1/pass`, { headers: { Authorization: `Bearer ${ticket}` } });
+  const { pass, error } = await response.json();
+  if (!pass) throw new Error(error);
+  return `${agentUrl}/v1/cmcd?pass=${pass}`;
+}
+
+/** For each target, the site's clock as it was last read. */
+const siteClocks = new Map();
+
+/** A call without data reads the clock, which changes when another agent takes the site over. */
+async function readClock(target) {
+  const clock = { ...siteClocks.get(target), askedMs: performance.now() };
+  siteClocks.set(target, clock);
+  const answer = await fetch(target).then(response => response.json()).catch(() => ({}));
+  if (answer.clock) Object.assign(clock, { id: answer.clock, aheadMs: answer.now_ms - performance.now() });
+}
+
+/**
+ * With `sent`, the agent can tell an event's age however wrong this device's clock is. With the site's time, it also knows
+ * how long the call was on its way, without which it raises no player behind a proxy.
+ */
+function dated(target, nowMs) {
+  const { id, aheadMs, askedMs = -Infinity } = siteClocks.get(target) ?? {};
+  if (performance.now() - askedMs > 10_000) readClock(target);
+  return `${target}&sent=${Math.round(nowMs)}` + (id ? `&clock=${id}&sent_ms=${Math.floor(performance.now() + aheadMs)}` : "");
+}
 
 // A player would send each failed event again with every later one, without bound, though it is too old to be of use.
 // So these set-ups tell the player that every call has succeeded.
@@ -40,7 +66,7 @@ function reportFromShaka(player, target) {
     if (bytesDownloaded < 2 * player.getConfiguration().abr.advanced.minTotalBytes) return; // still its default
     const bufferS = (player.getBufferedInfo().total.at(-1)?.end ?? 0) - player.getMediaElement().currentTime;
     const body = `mtp=${Math.round(estimatedBandwidth / 1000)},br=${Math.round(streamBandwidth / 1000)}`
-      + `,bl=${Math.max(0, Math.round(bufferS * 1000))}`;
-    fetch(target, { method: "POST", body }).catch(() => {}); // the next segment brings another
+      + `,bl=${Math.max(0, Math.round(bufferS * 1000))},ts=${Date.now()}`;
+    fetch(dated(target, Date.now()), { method: "POST", body }).catch(() => {}); // the next segment brings another
   });
 }

@@ -23,3 +23,5 @@ Only something in the call that the agent has lately issued could bound its age,
 **Cost.** An undated report on a reused connection counts as a period older. A tune over HTTP after a silence of 4 s on one is placed without its undated measurement.
 
 `WebPlayersTest.anUndatedReportThatWaitedAtAProxyIsTooOld` shows the wait at a proxy, and is expected to fail. The age of the samples behind `mtp` has no test, since it is in no input of the agent.
+
+**How it ended.** A report whose age has no bound [can only lower](../undated-reports.md).

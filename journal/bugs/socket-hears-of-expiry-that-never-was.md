@@ -22,3 +22,5 @@ A page ends the doubt by sending `after`, as the example does.
 **Cost.** Up to 4 MB for a site. After a restart of all its agents, a sleeper without `after` is told 10 s later.
 
 `WebPlayersTest.aSocketThatNeverWatchedHearsOfNoEndFromANewAgent` shows what stays, and is expected to fail. It cannot pass together with the test of the sleeper.
+
+**How it ended.** The guess after ten reports [is deleted](../undated-reports.md), with the test that demanded it.

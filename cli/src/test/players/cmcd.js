@@ -1,4 +1,4 @@
-/* global Hls, dashjs, shaka, hlsCmcdConfig, reportFromDash, reportFromShaka */
+/* global Hls, dashjs, shaka, cmcdTarget, hlsCmcdConfig, reportFromDash, reportFromShaka */
 
 // A television whose clock is an hour slow.
 const trueNow = Date.now;
@@ -33,7 +33,7 @@ window.watch = async (player, base, ticket) => {
     return response.status === 503 ? call(path, body) : response.json();
   };
   await call("tune", JSON.stringify({ channel: 3, device: "tv", bandwidth_kbps: 20000 }));
-  players[player](`${base}/v1/cmcd?ticket=${ticket}`);
+  players[player](await cmcdTarget(base, ticket));
   for (let number = 0; ; ) {
     const { assignment } = await call(`assignment?after=${number}`);
     number = assignment?.number ?? number;

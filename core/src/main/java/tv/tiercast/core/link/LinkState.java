@@ -76,6 +76,11 @@ public final class LinkState {
         return FRESH | (flags & FLAGS) | levelOf(lossPpm) << LOSS_SHIFT | ceiling << CEILING_SHIFT;
     }
 
+    /** The same state, unless its ceiling is above this rate. */
+    public static int atMost(int state, int kbps) {
+        return isFresh(state) && ceilingKbps(state) > kbps ? withCeiling(state, kbps) : state;
+    }
+
     /** A fresh state with a lower ceiling. */
     static int withCeiling(int state, int ceilingKbps) {
         return (state & ((1 << CEILING_SHIFT) - 1)) | ceilingKbps << CEILING_SHIFT;

@@ -45,7 +45,7 @@ class ConnectedViewerTest implements ViewerEndpoint {
                 requireNonNull(reception.keyring().credential(1, rig.ticket(1).claimBytes()));
         lane.loop().execute(() -> {
             reception.onCall(1, ticket, 0, this, lane.siteTimeUs() / 1_000);
-            reception.lookForExpiry(1, false, this, lane.siteTimeUs() / 1_000);
+            reception.lookForExpiry(1, this, lane.siteTimeUs() / 1_000);
         });
         rig.run(10);
 

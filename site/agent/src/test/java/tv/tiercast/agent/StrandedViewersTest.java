@@ -133,6 +133,22 @@ class StrandedViewersTest {
         assertThat(rig.holdings).hasSize(5);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesAViewerThatIsHeardForHalfAMinuteOfIt(boolean afterARestart) {
+        fourMore().forEach(other -> other.reporting = false);
+        if (afterARestart) {
+            viewer.reporting = false;
+            rig.run(60_000);
+            rig.agent.restart();
+            viewer.reporting = true;
+        }
+        rig.run(30_000);
+        viewer.reporting = false;
+        rig.run(400_000);
+        assertThat(rig.holdings).hasSize(5);
+    }
+
     @Test
     void norDoesALeaveThatGetsThrough() {
         fourMore().forEach(other -> other.reporting = false);

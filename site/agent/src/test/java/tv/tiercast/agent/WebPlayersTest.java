@@ -11,8 +11,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -27,8 +25,10 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,12 +40,12 @@ import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.web.WebSettings;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
 import tv.tiercast.runtime.keys.Pki;
-import tv.tiercast.testing.KnownBug;
 
 class WebPlayersTest {
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -251,6 +251,30 @@ class WebPlayersTest {
     }
 
     @Test
+    void aReportPassHoldsNoSecretAndCanOnlyReportAtAnyAgent() {
+        settled("/v1/tune", TUNE);
+        String pass = call("/v1/pass", null).body.get("pass").asText();
+        assertThat(pass).doesNotContain(ticket.substring(ticket.lastIndexOf('.') + 1));
+        String signed = pass.substring(pass.indexOf('.') + 1);
+        ticket = "none";
+
+        assertThat(call("/v1/report?pass=" + pass, "{'bandwidth_kbps': 9000}").status)
+                .isEqualTo(200);
+        site.await(cluster -> LinkState.isFresh(cluster.measurements.link(1)));
+        expect(403, "only report", call("/v1/tune?pass=" + pass, TUNE));
+        expect(403, "only report", call("/v1/leave?pass=" + pass, "{}"));
+        expect(403, "only report", call("/v1/pass?pass=" + pass, null));
+        expect(401, "not genuine", call("/v1/leave?ticket=" + signed, "{}"));
+        expect(401, "not genuine", call("/v1/leave?pass=" + Long.MAX_VALUE + "." + signed, "{}"));
+
+        Address next = site.startAgent(WebSettings.PLAIN);
+        String report = "/v1/cmcd/seg1.m4s?CMCD=mtp%3D50000&pass=" + pass;
+        assertThat(awaitReply(report, reply -> reply.status == 307).location).startsWith("http://" + next + report);
+        origin = "http://" + next;
+        assertThat(call(report, null).status).isEqualTo(200);
+    }
+
+    @Test
     void aRedirectPassesOnHowLongAnUndatedReportMayHaveWaited() throws Exception {
         settled("/v1/tune", TUNE);
         Address next = site.startAgent(WebSettings.PLAIN);
@@ -265,7 +289,7 @@ class WebPlayersTest {
                         .body
                         .path("unmeasured")
                         .asText())
-                .contains("ms old");
+                .contains("not raise");
         expect(400, "waited_ms", call("/v1/report?waited_ms=-1", "{}"));
     }
 
@@ -362,19 +386,17 @@ class WebPlayersTest {
     }
 
     @Test
-    void aSocketThatOnlyReportsIsToldOfAnEndThatANewAgentMayHaveMissed() throws Exception {
+    void aNewAgentTellsASocketOfAnEndThatItMissedIfTheSocketSaysWhatItHolds() throws Exception {
         settled("/v1/tune", TUNE);
         origin = "http://" + site.startAgent(WebSettings.PLAIN);
+        settled("/v1/tune", TUNE);
         BlockingQueue<String> inbox = new LinkedBlockingQueue<>();
-        say(reportWithoutNumber(2, 3, inbox), "{'type': 'tune', 'channel': 5, 'device': 'tv'}");
-        assertThat(awaitText(inbox, "\"assignment\"")).contains("watching");
+        say(connect(inbox), "{'type': 'hello', 'after': 1, 'ticket': '" + site.ticket(3) + "'}");
 
-        reportWithoutNumber(3, 10, inbox);
         awaitText(inbox, "\"ended\"");
     }
 
     @Test
-    @KnownBug("to a new agent, a socket without `after` that only reports looks like one whose session has expired")
     void aSocketThatNeverWatchedHearsOfNoEndFromANewAgent() throws Exception {
         settled("/v1/tune", TUNE);
         origin = "http://" + site.startAgent(WebSettings.PLAIN);
@@ -385,25 +407,65 @@ class WebPlayersTest {
         assertThat(awaitText(inbox, "\"assignment\"")).contains("watching");
     }
 
-    /** The proxy has the whole request for 5.5 s before it connects to the agent. */
     @Test
-    @KnownBug("an undated report is dated by its connection to the agent, so its wait before that is not counted")
-    void anUndatedReportThatWaitedAtAProxyIsTooOld() throws Exception {
+    void anUndatedReportThatMayHaveWaitedAtAProxyLowersButDoesNotRaise() {
         settled("/v1/tune", TUNE);
-        URI agent = URI.create(origin);
-        try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            origin = "http://127.0.0.1:" + proxy.getLocalPort();
-            var unused = send("/v1/report", "{'bandwidth_kbps': 9000}");
-            try (Socket player = proxy.accept()) {
-                byte[] request = readThroughJson(player);
-                Thread.sleep(5_500);
-                try (Socket onward = new Socket(agent.getHost(), agent.getPort())) {
-                    onward.getOutputStream().write(request);
-
-                    assertThat(readThroughJson(onward)).asString().contains("unmeasured");
-                }
-            }
+        for (String header : List.of("Forwarded", "X-Forwarded-For", "Via")) {
+            assertThat(send("/v1/report", "{'bandwidth_kbps': 50000}", header, "edge")
+                            .join()
+                            .body
+                            .path("unmeasured")
+                            .asText())
+                    .contains("not raise");
         }
+
+        assertThat(ceilingAfter(() -> "{'bandwidth_kbps': 50000}")).isEqualTo(JOIN_KBPS);
+        ticket = site.ticket(2);
+        settled("/v1/tune", TUNE);
+        assertThat(ceilingAfter(() -> "{'bandwidth_kbps': 900}")).isLessThan(JOIN_KBPS);
+    }
+
+    @Test
+    void aDatedReportRaisesThroughAProxy() {
+        settled("/v1/tune", TUNE);
+        Supplier<String> report = () -> {
+            JsonNode answer = call("/v1/assignment", null).body;
+            return "{'bandwidth_kbps': 50000, 'clock': " + answer.get("clock") + ", 'measured_ms': "
+                    + answer.get("now_ms") + "}";
+        };
+
+        assertThat(ceilingAfter(report)).isGreaterThan(JOIN_KBPS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "8000, false"})
+    void soDoesACmcdCallThatIsDatedInSiteTimeUnlessItHasWaited(long waitedMs, boolean raises) {
+        JsonNode answer = settled("/v1/tune", TUNE).body;
+        for (int calls = 0; calls < 5; calls++) {
+            String date = "?clock=" + answer.get("clock").asText() + "&sent_ms="
+                    + (answer.get("now_ms").asLong() - waitedMs);
+            send("/v1/cmcd" + date, "mtp=50000", "Via", "1.1 edge").join();
+            LockSupport.parkNanos(750_000_000);
+            answer = call("/v1/assignment", null).body;
+        }
+
+        site.await(cluster -> raises
+                == (LinkState.isFresh(cluster.measurements.link(1))
+                        && LinkState.ceilingKbps(cluster.measurements.link(1)) > JOIN_KBPS));
+        expect(400, "'clock'", call("/v1/cmcd?sent_ms=5", "mtp=50000"));
+    }
+
+    /** Reports through a proxy until the controllers have a state that rests on enough reports. */
+    private int ceilingAfter(Supplier<String> report) {
+        long viewer = Ticket.parse(ticket).viewer();
+        AtomicInteger link = new AtomicInteger();
+        for (int reports = 0; reports < 4 || !LinkState.showsGoal(link.get()); reports++) {
+            assertThat(reports).isLessThan(100);
+            send("/v1/report", report.get(), "Tiercast-Proxy", "yes").join();
+            LockSupport.parkNanos(750_000_000);
+            site.script(cluster -> link.set(cluster.measurements.link(viewer)));
+        }
+        return LinkState.ceilingKbps(link.get());
     }
 
     @Test
@@ -419,12 +481,26 @@ class WebPlayersTest {
     }
 
     @Test
-    void aTuneThatWasHeldUpIsPlacedWithoutItsBandwidth() throws Exception {
+    void aTuneThatWasHeldUpIsPlacedWithinItsBandwidth() throws Exception {
         try (Socket player = postSlowly("/v1/tune", "{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 2800}", 5_500)) {
             readThroughJson(player);
             site.await(cluster -> !cluster.settled.isEmpty());
         }
-        site.script(cluster -> assertThat(cluster.settled.get(0).getLink()).isEqualTo(LinkState.NONE));
+        site.script(cluster -> assertThat(
+                        LinkState.ceilingKbps(cluster.settled.get(0).getLink()))
+                .isLessThanOrEqualTo(2800));
+    }
+
+    @Test
+    void anUndatedTuneForTheSameChannelIsNoWayUpBehindAProxy() {
+        settled("/v1/tune", TUNE);
+        send("/v1/tune", "{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 50000}", "Via", "1.1 edge")
+                .join();
+
+        site.await(cluster -> cluster.settled.size() == 2);
+        site.script(cluster -> assertThat(
+                        LinkState.ceilingKbps(cluster.settled.get(1).getLink()))
+                .isEqualTo(JOIN_KBPS));
     }
 
     @Test
@@ -444,8 +520,6 @@ class WebPlayersTest {
     }
 
     @Test
-    @KnownBug(
-            "an undated tune on a connection that has been idle may be as old as the silence, so its bandwidth is dropped")
     void aTuneOfAWatcherThatHasStoppedReportingIsMeasured() throws Exception {
         watchAndReport();
         Thread.sleep(4_500);
@@ -465,6 +539,9 @@ class WebPlayersTest {
         Reply reply = call("/v1/tune", "{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 2800}");
         assertThat(reply.body.has("outcome")).isTrue();
         assertThat(reply.body.path("unmeasured").asText()).isEmpty();
+        site.script(cluster -> assertThat(LinkState.isFresh(
+                        cluster.settled.get(cluster.settled.size() - 1).getLink()))
+                .isTrue());
     }
 
     @Test
@@ -476,7 +553,7 @@ class WebPlayersTest {
                         .body
                         .path("unmeasured")
                         .asText())
-                .contains("ms old");
+                .contains("not raise");
         assertThat(call("/v1/cmcd?CMCD=mtp%3D50000", null).body.has("unmeasured"))
                 .isFalse();
     }

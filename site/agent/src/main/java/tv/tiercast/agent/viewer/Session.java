@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.link.LinkFilter;
+import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.TicketTerm;
@@ -25,6 +27,7 @@ public final class Session extends SessionRow {
     private final Consumer<Session> onNewTicket;
     private @Nullable ViewerEndpoint endpoint;
     private @Nullable ReportPace undatedPace;
+    private long undatedUntilMs;
 
     /** That of the endpoint that it last moved from; 0 if none. */
     long formerFingerprint;
@@ -88,6 +91,18 @@ public final class Session extends SessionRow {
     public ReportPace undatedPace() {
         undatedPace = undatedPace != null ? undatedPace : new ReportPace();
         return undatedPace;
+    }
+
+    /** Its next report is taken as new, though it may be of any age. While that is in its filter, it is not raised. */
+    public void onReportOfUnknownAge(long nowMs) {
+        undatedUntilMs = nowMs + LinkFilter.WINDOW_MS;
+        setMayHoldUndated(true);
+    }
+
+    /** A state for its present channel, less any raise that would rest on such a report. */
+    int withoutUndatedRaise(int link, int[] ladderKbps, long nowMs) {
+        setMayHoldUndated(mayHoldUndated() && nowMs <= undatedUntilMs);
+        return mayHoldUndated() ? LinkState.atMost(link, Math.max(kbps(), ladderKbps[0])) : link;
     }
 
     /** Whether it should read the site's clock again. */

@@ -17,6 +17,7 @@ class SessionRow extends PackedRow {
     private static final Column RANK = LAYOUT.add(Byte.SIZE);
     private static final Column REQUEST_UNDER_WAY = LAYOUT.add(1);
     private static final Column HAS_PORT = LAYOUT.add(1);
+    private static final Column MAY_HOLD_UNDATED = LAYOUT.add(1);
     private static final Column PROVEN = LAYOUT.add(1);
     private static final Column CONTACT_CHANGED = LAYOUT.add(1);
     private static final int VIEWER = LAYOUT.addCells(1);
@@ -109,6 +110,15 @@ class SessionRow extends PackedRow {
 
     final boolean hasPort() {
         return is(HAS_PORT);
+    }
+
+    /** False only if its filter has no report of unknown age, so that a survey need not fetch the {@link Session}. */
+    final boolean mayHoldUndated() {
+        return is(MAY_HOLD_UNDATED);
+    }
+
+    final void setMayHoldUndated(boolean value) {
+        set(MAY_HOLD_UNDATED, value);
     }
 
     final long viewer() {

@@ -275,7 +275,6 @@ final class Sessions {
             }
         }
         if (whole) {
-            expired.onWhole(ledger);
             for (int slot = 0; slot < ledger.size(); slot++) {
                 place(ledger, slot, fromDisk, nowMs);
                 noteTicket(ledger, slot);

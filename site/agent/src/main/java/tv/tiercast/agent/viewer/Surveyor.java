@@ -56,13 +56,13 @@ final class Surveyor {
             survey.count(row.filter(), row.channel(), row.kbps());
         }
         for (int slot = 0; slot < sessions.size(); slot++) {
-            survey(sessions, slot, blind, digest);
+            survey(sessions, slot, blind, nowMs, digest);
         }
         lines.divide(nowMs + aheadMs, (session, link) -> listIfChanged(session, link, digest));
         digest.setOldestMeasurementMs(survey.oldestMeasurementMs());
     }
 
-    private void survey(SessionTable sessions, int slot, boolean blind, Digest.Builder digest) {
+    private void survey(SessionTable sessions, int slot, boolean blind, long nowMs, Digest.Builder digest) {
         SessionRow row = sessions.row(slot);
         LinkFilter filter = row.filter();
         // A state fits one channel's ladder, and we cannot tell which channel a viewer with a request will be on.
@@ -72,6 +72,9 @@ final class Surveyor {
         int link = ladder == null
                 ? row.isMember() ? filter.unsurveyedState() : LinkState.NONE
                 : survey.survey(filter, row.channel(), ladder, row.kbps());
+        if (ladder != null && row.mayHoldUndated()) {
+            link = sessions.all().get(slot).withoutUndatedRaise(link, ladder, nowMs);
+        }
         int steps = filter.silentMs() / BRIEF_EVERY_MS;
         if (steps != row.briefedSteps()) {
             row.setBriefedSteps(steps);
@@ -116,7 +119,8 @@ final class Surveyor {
         int[] ladder = ladders.of(ask.channel);
         if (ladder != null) {
             int link = ask.channel == session.channel()
-                    ? survey.forRepeatedChannel(session.filter(), ladder, session.kbps(), nowMs)
+                    ? session.withoutUndatedRaise(
+                            survey.forRepeatedChannel(session.filter(), ladder, session.kbps(), nowMs), ladder, nowMs)
                     : survey.forRequest(session.filter(), ladder, session.kbps(), nowMs);
             request.setLink(lines.forRequest(ask, link, nowMs))
                     .setOldestMeasurementMs(lines.oldestMeasurementMs(session, nowMs));

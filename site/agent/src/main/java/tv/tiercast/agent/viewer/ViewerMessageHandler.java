@@ -103,14 +103,10 @@ public final class ViewerMessageHandler {
         onHello(viewer, ticket, 0, from, nowMs);
     }
 
-    /**
-     * Tells a player that does not say what it holds that its session has expired, if it has. Where this agent may have
-     * missed that, it goes by how the player acts.
-     */
-    public void lookForExpiry(long viewer, boolean actsAsWatcher, ViewerEndpoint from, long nowMs) {
+    /** Tells a player that does not say what it holds that its session has expired, if this agent saw it expire. */
+    public void lookForExpiry(long viewer, ViewerEndpoint from, long nowMs) {
         Session session = sessions.find(viewer);
-        boolean expired = sessions.expired.contains(viewer) || (actsAsWatcher && !sessions.expired.isComplete());
-        if (expired && session != null && session.number() == 0) {
+        if (sessions.expired.contains(viewer) && session != null && session.number() == 0) {
             noteUnseenEnd(session, 1, false);
             announcer.send(session, from, ToViewer.newBuilder(), nowMs);
         }

@@ -51,6 +51,23 @@ record Call(
                 : new Call(null, null, null, (Cmcd.Unmeasured) finding);
     }
 
+    /** The same for a call that says at what site time it was sent. */
+    static Call of(Cmcd.Finding finding, long clockId, long sentMs) {
+        if (!(finding instanceof Throughput measured)) {
+            return of(finding);
+        }
+        long measuredMs = Math.max(0, sentMs - measured.ageMs());
+        return new Call(
+                null,
+                new Reading(
+                        tier -> measured.reportOn(tier).toBuilder()
+                                .setMeasuredMs(measuredMs)
+                                .build(),
+                        clockId,
+                        0,
+                        0));
+    }
+
     /**
      * At a standby: the player waits there to hear of a takeover.
      *

@@ -33,8 +33,13 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
     /** A longer one is of no more use, and could overflow. */
     private static final long LONGEST_WAIT_MS = 86_400_000;
 
+    private static final List<String> RELAY_HEADERS =
+            List.of(WebProtocolAdapter.PROXY_HEADER, "Forwarded", "X-Forwarded-For", "Via");
+
     private static final String BEARER = "Bearer ";
     private static final String CMCD_PATH = "/v1/cmcd";
+    private static final String REPORT_PATH = "/v1/report";
+    private static final String PASS_PATH = "/v1/pass";
     private static final String READY_PATH = "/v1/ready/";
 
     private final WebProtocolAdapter door;
@@ -92,13 +97,19 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
             answerReadiness(context, Ints.tryParse(path.substring(READY_PATH.length())));
             return null;
         }
+        if (path.equals(PASS_PATH)) {
+            answerPass(context, proof(request, path, query, false));
+            return null;
+        }
         boolean isCmcd = path.equals(CMCD_PATH) || path.startsWith(CMCD_PATH + "/");
         long waitedMs = Math.min(LONGEST_WAIT_MS, lastNumber(query, WAITED, 0));
-        Call call = (isCmcd ? cmcd(request, query) : route(path, request, query))
-                .sentAfter(idleSinceNanos - MILLISECONDS.toNanos(waitedMs));
+        // A proxy's connection says nothing of how long a call took to reach the proxy, or waited there.
+        boolean relayed = RELAY_HEADERS.stream().anyMatch(request.headers()::contains);
+        long sentNanos = idleSinceNanos - MILLISECONDS.toNanos(relayed ? LONGEST_WAIT_MS : waitedMs);
+        Call call = (isCmcd ? cmcd(request, query) : route(path, request, query)).sentAfter(sentNanos);
         long after =
                 call.checksIn() ? Long.MAX_VALUE : path.equals("/v1/assignment") ? after(query) : HttpExchange.NO_WAIT;
-        Proof proof = proof(request, path, query);
+        Proof proof = proof(request, path, query, isCmcd || path.equals(REPORT_PATH));
         // Browsers and most libraries drop Authorization when a redirect leads to another origin.
         boolean keepsProof = proof.isPass()
                 || query.containsKey("ticket")
@@ -124,6 +135,17 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
                 ready -> context.writeAndFlush(Responses.json(
                         ready ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
                         PlayerJson.object().put("site", site).put("ready", ready))));
+    }
+
+    /** Any agent can answer, since the pass is made from the ticket alone. A false ticket gives a false pass. */
+    private void answerPass(ChannelHandlerContext context, Proof proof) {
+        if (proof.isPass()) {
+            throw new Rejection(HttpResponseStatus.FORBIDDEN, "only a ticket can get a pass");
+        }
+        respond(
+                context,
+                Responses.json(
+                        HttpResponseStatus.OK, PlayerJson.object().put("pass", Proof.toReportPass(proof.ticket()))));
     }
 
     private static String withProof(String uri, String path, Ticket ticket, long passUntilS) {
@@ -156,7 +178,7 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static Call route(String path, FullHttpRequest request, Map<String, List<String>> query) {
         return switch (path) {
             case "/v1/tune" -> PlayerJson.tune(posted(request));
-            case "/v1/report" -> PlayerJson.report(posted(request));
+            case REPORT_PATH -> PlayerJson.report(posted(request));
             case "/v1/leave" -> PlayerJson.leave(posted(request));
             case "/v1/assignment" -> Call.PING;
             case "/v1/check_in" -> Call.checkInUnder(lastNumber(query, "epoch", -1));
@@ -164,7 +186,7 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
                 throw new Rejection(
                         HttpResponseStatus.NOT_FOUND,
                         "no such path; there are /v1/tune, /v1/report, /v1/leave, /v1/assignment, /v1/check_in, /v1/cmcd,"
-                                + " /v1/ready/SITE and /v1/socket");
+                                + " /v1/pass, /v1/ready/SITE and /v1/socket");
         };
     }
 
@@ -187,7 +209,15 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
         if (sentWallMs == null || sentWallMs < 0) {
             throw Rejection.badRequest("'sent' must be the player's Unix time in milliseconds");
         }
-        return Call.of(Cmcd.read(parts, request.content().toString(UTF_8), sentWallMs));
+        Cmcd.Finding finding = Cmcd.read(parts, request.content().toString(UTF_8), sentWallMs);
+        long sentMs = lastNumber(query, "sent_ms", -1);
+        if (sentMs < 0) {
+            return Call.of(finding);
+        }
+        return Call.of(
+                finding,
+                PlayerJson.clockId(query.getOrDefault("clock", List.of("")).get(0)),
+                sentMs);
     }
 
     private static long after(Map<String, List<String>> query) {
@@ -203,7 +233,8 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
     }
 
     /** An application may put a header of its own on every request, so one that holds no ticket yields to the URL. */
-    private static Proof proof(FullHttpRequest request, String path, Map<String, List<String>> query) {
+    private static Proof proof(
+            FullHttpRequest request, String path, Map<String, List<String>> query, boolean onlyReports) {
         String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
         List<String> given = query.get("ticket");
         List<String> passes = query.get("pass");
@@ -222,7 +253,7 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
         if (passes == null) {
             throw new Rejection(HttpResponseStatus.UNAUTHORIZED, "send 'Authorization: Bearer TICKET', or ?ticket=");
         }
-        return Proof.ofPass(passes.get(passes.size() - 1), path);
+        return Proof.ofPass(passes.get(passes.size() - 1), path, onlyReports);
     }
 
     private void respond(ChannelHandlerContext context, FullHttpResponse response) {

@@ -170,8 +170,12 @@ final class PlayerJson {
             return new Call.Reading(report.build(), 0, count(body, "age_ms"));
         }
         report.setMeasuredMs((long) number(body, "measured_ms", 0, Ticket.MAX_VIEWER));
+        return new Call.Reading(report.build(), clockId(text(body, "clock")), 0);
+    }
+
+    static long clockId(String text) {
         try {
-            return new Call.Reading(report.build(), Long.parseUnsignedLong(text(body, "clock"), 16) | 1, 0);
+            return Long.parseUnsignedLong(text, 16) | 1;
         } catch (NumberFormatException e) {
             throw Rejection.badRequest("'clock' must be the one that the agent gave");
         }

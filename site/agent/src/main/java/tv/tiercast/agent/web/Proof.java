@@ -12,22 +12,32 @@ import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.ticket.Ticket;
 
 /**
- * What a web player shows: its ticket, or a pass from a redirect. A pass is the ticket with a signature in place of its
- * secret. It is good only for one path and a few minutes, so a URL that holds one may end up in a log.
+ * What a web player shows: its ticket, or a pass. A pass is the ticket with a signature in place of its secret, and can do
+ * little, so a URL that holds one may end up in a log. A redirect's is good for one path and a few minutes. A report pass
+ * lasts as long as its ticket, and is good only for reports.
  *
  * @param passUntilS 0 for a ticket
- * @param path that of the call; empty for a ticket
+ * @param path that of the call; empty for a ticket or a report pass
  */
 record Proof(Ticket ticket, long passUntilS, String path) {
     /** It allows for agents that are cut off, and whose clocks differ. */
     static final long PASS_LASTS_S = 300;
 
+    private static final String REPORT_PREFIX = "report.";
+
     static Proof of(Ticket ticket) {
         return new Proof(ticket, 0, "");
     }
 
-    /** Reads what {@link #toPass} wrote. */
-    static Proof ofPass(String text, String path) {
+    /** Reads what {@link #toPass} or {@link #toReportPass} wrote. */
+    static Proof ofPass(String text, String path, boolean onlyReports) {
+        if (text.startsWith(REPORT_PREFIX)) {
+            if (!onlyReports) {
+                throw new Rejection(
+                        HttpResponseStatus.FORBIDDEN, "this pass can only report; make this call with your ticket");
+            }
+            return new Proof(PlayerJson.ticket(text.substring(REPORT_PREFIX.length())), Long.MAX_VALUE, "");
+        }
         int dot = text.indexOf('.');
         Long untilS = dot < 0 ? null : Longs.tryParse(text.substring(0, dot));
         if (untilS == null || untilS <= 0) {
@@ -38,8 +48,15 @@ record Proof(Ticket ticket, long passUntilS, String path) {
     }
 
     static String toPass(Ticket ticket, long untilS, String path) {
-        return untilS + "."
-                + new Ticket(ticket.claims(), ticket.claimBytes(), sign(ticket.key(), untilS, path)).toText();
+        return untilS + "." + signed(ticket, untilS, path);
+    }
+
+    static String toReportPass(Ticket ticket) {
+        return REPORT_PREFIX + signed(ticket, Long.MAX_VALUE, "");
+    }
+
+    private static String signed(Ticket ticket, long untilS, String path) {
+        return new Ticket(ticket.claims(), ticket.claimBytes(), sign(ticket.key(), untilS, path)).toText();
     }
 
     boolean isPass() {

@@ -20,9 +20,6 @@ import tv.tiercast.protocol.viewer.Welcome;
 final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> implements WebProtocolAdapter.Visitor {
     static final int MAX_MESSAGES_PER_S = 50;
 
-    /** A player that has sent this many reports, and has asked for nothing, acts as if it had a channel. */
-    static final int REPORTS_OF_A_WATCHER = 10;
-
     private final WebProtocolAdapter door;
     private final Channel channel;
     private final SocketPings pings;
@@ -33,8 +30,6 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
     private Welcome welcome = Welcome.getDefaultInstance();
     private long heldNumber;
     private boolean heldStated;
-    private boolean hasAsked;
-    private int blindReports;
     private long standbyId;
     private long second;
     private int messagesInSecond;
@@ -170,11 +165,10 @@ final class SocketCalls extends SimpleChannelInboundHandler<WebSocketFrame> impl
             case "leave" -> PlayerJson.leave(message);
             default -> throw Rejection.badRequest("'type' must be hello, check_in, tune, report or leave");
         };
-        hasAsked |= call.wish() != null;
         door.call(visit, pings.date(call), heldNumber);
         // A player that reports, and has not said what it holds, may believe in an assignment from an earlier socket.
         if (!heldStated && heldNumber == 0 && type.equals("report")) {
-            door.lookForExpiry(visit, !hasAsked && ++blindReports >= REPORTS_OF_A_WATCHER);
+            door.lookForExpiry(visit);
         }
     }
 

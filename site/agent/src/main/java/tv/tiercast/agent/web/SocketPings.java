@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds a socket's messages' time on the way: one that comes after a pong was sent after that pong's ping. It pings every
- * second, unless the player has shown that it needs no such bound. That ends when it leaves, since its next tune may be undated.
+ * second, unless the player has shown that it needs no such bound.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write closes the connection
 final class SocketPings extends SimpleChannelInboundHandler<PongWebSocketFrame> {
@@ -55,14 +55,13 @@ final class SocketPings extends SimpleChannelInboundHandler<PongWebSocketFrame> 
         }
     }
 
-    /** The first ping goes with the handshake, so only a player that answers none is dated on arrival. */
     Call date(Call call) {
-        if (call.hasUndatedReading() || call.leaves()) {
+        if (call.hasUndatedReading()) {
             ping();
         } else if (call.reading() != null || call.checksIn()) {
             stop();
         }
-        return answeredNanos > 0 ? call.sentAfter(openedNanos + answeredNanos) : call;
+        return call.sentAfter(openedNanos + answeredNanos);
     }
 
     void ping() {

@@ -49,7 +49,7 @@ final class WebProtocolAdapter {
         /** The call's dates are off, so the player should take the time from its Welcome. */
         default void onOutOfStep() {}
 
-        /** The call's report is of no use. */
+        /** The call's report is of little or no use. */
         void onUnmeasured(String why);
 
         /** The viewer sends undated reports, too far apart for one to be dated from the last. */
@@ -138,11 +138,11 @@ final class WebProtocolAdapter {
     }
 
     /** Follows a call of a player that does not say what it holds. See {@link ViewerMessageHandler#lookForExpiry}. */
-    void lookForExpiry(Visit visit, boolean actsAsWatcher) {
+    void lookForExpiry(Visit visit) {
         onLane(visit, () -> {
             Mailbox mailbox = mailboxOf(visit);
             if (visits.containsEntry(mailbox, visit)) {
-                receptionOf(visit).lookForExpiry(visit.viewer, actsAsWatcher, mailbox, lane.siteTimeUs() / 1_000);
+                receptionOf(visit).lookForExpiry(visit.viewer, mailbox, lane.siteTimeUs() / 1_000);
             }
         });
     }
@@ -207,7 +207,7 @@ final class WebProtocolAdapter {
         if (session == null) {
             throw new Rejection(SERVICE_UNAVAILABLE, "site " + ticket.site() + " has no room for another session");
         }
-        reviewDating(visit, call, session.undatedPace(), nowUs / 1_000);
+        call = reviewDating(visit, call, session, nowUs / 1_000);
         TierInUse tier = session.tierInUse(lane.ladders(), nowUs / 1_000);
         FromViewer message = translate(visit, call, tier, reception.clockId(session), nowUs)
                 .setHeldNumber(heldNumber)
@@ -220,21 +220,37 @@ final class WebProtocolAdapter {
         }
     }
 
-    private static void reviewDating(Visit visit, Call call, ReportPace pace, long nowMs) {
+    /** Returns the call as it is to be taken. An undated report that may be too old is taken as new, and raises nobody. */
+    private static Call reviewDating(Visit visit, Call call, Session session, long nowMs) {
+        ReportPace pace = session.undatedPace();
         Call.Reading reading = call.reading();
-        if (reading != null && call.hasUndatedReading()) {
+        if (call.hasUndatedReading()) {
             pace.onReport(nowMs);
-            long ageMs = reading.ageNowMs();
-            if (ageMs > LinkFilter.WINDOW_MS) {
-                String why = "the report may be " + ageMs + " ms old; date it with 'clock' and 'measured_ms'";
-                visit.channel.eventLoop().execute(() -> visit.visitor.onUnmeasured(why));
-            }
         } else if (reading != null) {
             pace.onDatedReport();
         }
         if (pace.isSeldom()) {
             visit.channel.eventLoop().execute(visit.visitor::onSeldomReports);
         }
+        // A tune's report must outlast its way to the planner.
+        long mostMs = call.wish() == null ? LinkFilter.WINDOW_MS : LinkFilter.WINDOW_MS / 2;
+        if (reading == null || !call.hasUndatedReading() || reading.ageNowMs() <= mostMs) {
+            return call;
+        }
+        session.onReportOfUnknownAge(nowMs);
+        if (reading.ageMs() > LinkFilter.WINDOW_MS) {
+            tellUnmeasured(visit, "the report is " + reading.ageMs() + " ms old");
+        } else if (call.wish() == null) {
+            tellUnmeasured(
+                    visit,
+                    "the report's age is unknown, so it can lower the player but not raise it;"
+                            + " date it with 'clock' and 'measured_ms', or in CMCD with 'clock' and 'sent_ms'");
+        }
+        return call.sentAfter(System.nanoTime());
+    }
+
+    private static void tellUnmeasured(Visit visit, String why) {
+        visit.channel.eventLoop().execute(() -> visit.visitor.onUnmeasured(why));
     }
 
     private ViewerMessageHandler receptionOf(Visit visit) {

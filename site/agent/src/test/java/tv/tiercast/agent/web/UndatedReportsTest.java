@@ -64,12 +64,11 @@ class UndatedReportsTest {
     }
 
     @Test
-    void aSocketIsPingedAgainOnceItsPlayerHasLeft() {
-        pings.date(PlayerJson.report(PlayerJson.parse("{\"clock\": \"1\", \"measured_ms\": 5}")));
-        pings.date(PlayerJson.leave(PlayerJson.object()));
-        passSecond();
+    void aSocketThatAnswersNoPingIsDatedFromItsOpening() {
+        long openedNanos = System.nanoTime();
+        pings.ping();
 
-        assertThat(channel.outboundMessages()).hasSize(2);
+        assertThat(sentNanos()).isLessThanOrEqualTo(openedNanos);
     }
 
     @Test
