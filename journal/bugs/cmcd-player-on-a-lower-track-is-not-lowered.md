@@ -20,3 +20,7 @@ We leave such a player on its tier. It plays well, and the site spends at most a
 **Cost.** If one tier is padded by hand to just the rate of the next tier's track, a player on that next tier is lowered.
 
 **Tests.** `CmcdTest.aTrackWithJustATiersRateIsThatTiers`. `aTrackWithSeparateSoundIsToldFromACloseTierAbove` shows what stays, and is expected to fail. The tester's script passed on a real cluster, and was deleted.
+
+**How it ended.** The catalog now names each tier's track, in `track_kbps`, and a manifest fills that in. One number was not enough: dash.js names a track without its sound and Shaka with it, and in HLS a player may use the average rate or the peak.
+A rule of "below its own track" would have lowered one kind of player or missed the other, so a tier has a list, and a call must match an entry within 1 kbit/s. The highest match at or below the viewer's tier wins, so a rate that two tiers share lowers nobody.
+A call that matches nothing, or a tier that names no track, is judged with the old allowance.

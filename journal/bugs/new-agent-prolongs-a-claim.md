@@ -17,3 +17,5 @@ The 3 s that were left did not suffice to welcome it and learn its pace. So a pr
 Any carried count has this fault for a viewer that is slow enough. A sound fix must also carry the viewer's pace and its last reports.
 
 **Tests.** Two in `LapsedClaimsTest`, which are expected to fail.
+
+**How it ended.** It is a stated limit, which raises others late and answers nothing wrongly. A count that is carried over a restart can still run out while a live viewer finds its new agent, so we did not bring it back. The two expected failures are now tests of the bounds.

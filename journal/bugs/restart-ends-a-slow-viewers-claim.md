@@ -10,3 +10,6 @@
 The tester also saw one extra report, under 1.4 s after the last, make the agent forget a slow pace with no fault at all.
 
 **Test.** `LapsedClaimsTest.aViewerThatReportsEverySixSecondsKeepsItsClaimOverARestart`, which is expected to fail.
+
+**How it ended.** Any fresh report now ends a silence, as long as the viewer was measured in the last 45 s, so one that is heard and never measured lapses after 60 s. It does not bring back a claim that has lapsed, which would flap. That takes one more count in the filter, and nothing in the note.
+The test above now passes, and `LoneReportsTest` covers the bound.

@@ -28,6 +28,7 @@ public final class Reasons {
             case CUT_OFF -> "the site is cut off from the controllers";
             case UNPLAYABLE -> "its device is unknown, or can play no tier of the channel";
             case NO_ADDRESS -> "the configuration gives a tier of the channel no multicast address";
+            case LINE_FULL -> "its port already has the most screens that a line may have";
             default -> reason.name().toLowerCase(Locale.ROOT).replace('_', ' ');
         };
     }

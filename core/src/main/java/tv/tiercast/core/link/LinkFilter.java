@@ -13,8 +13,11 @@ public final class LinkFilter extends LossWindow {
     /** No state rests on a report older than this. */
     public static final long WINDOW_MS = MAX_AGE_MS;
 
-    /** A viewer whose states have not shown its goal for this long has {@link LinkState#LAPSED lapsed}. */
+    /** A viewer that has had no fresh report for this long has {@link LinkState#LAPSED lapsed}. */
     public static final int LAPSE_MS = 15_000;
+
+    /** Reports that are too few to measure a viewer put that off, for this long after it was last measured. */
+    private static final int LONE_REPORTS_COUNT_MS = 45_000;
 
     /** A steady link must carry this many times a tier's rate for a move up to it. */
     public static final double HEADROOM = 1.15;
@@ -64,6 +67,7 @@ public final class LinkFilter extends LossWindow {
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     private static final Column SILENT_MS = LAYOUT.add(Short.SIZE);
+    private static final Column UNMEASURED_MS = LAYOUT.add(17);
 
     // The loss level in the newest state, and the one that the last move was made for, if that was up.
     private static final Column LOSS_LEVEL = LAYOUT.add(Byte.SIZE);
@@ -243,7 +247,7 @@ public final class LinkFilter extends LossWindow {
         set(YIELDED_FOR_BUDGET, (saved[7] & 8) != 0);
     }
 
-    /** For how long its states have not shown its goal while its site was surveyed; at most {@link #LAPSE_MS}. */
+    /** For how long it has been silent while its site was surveyed; at most {@link #LAPSE_MS}. */
     public int silentMs() {
         return get(SILENT_MS);
     }
@@ -260,7 +264,11 @@ public final class LinkFilter extends LossWindow {
 
     /** Counts the time since the last survey as silence unless this state ends it, and returns the state to send. */
     int timeSilence(int state, int count, int elapsedMs) {
-        boolean heard = LinkState.showsGoal(state) || (count > 0 && isEnough(count));
+        boolean measured = LinkState.showsGoal(state) || (count > 0 && isEnough(count));
+        set(UNMEASURED_MS, measured ? 0 : Math.min(LONE_REPORTS_COUNT_MS, get(UNMEASURED_MS) + elapsedMs));
+        // A new agent needs several reports to learn that a viewer sends no more than these.
+        boolean heard =
+                measured || (count > 0 && get(SILENT_MS) < LAPSE_MS && get(UNMEASURED_MS) < LONE_REPORTS_COUNT_MS);
         set(SILENT_MS, heard ? 0 : Math.min(LAPSE_MS, get(SILENT_MS) + elapsedMs));
         return get(SILENT_MS) < LAPSE_MS ? state : LinkState.LAPSED;
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.regex.Pattern;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.quality.Codec;
 import tv.tiercast.protocol.GroupAddress;
@@ -14,8 +15,9 @@ import tv.tiercast.runtime.BadInputException;
 /** A tier as it is written in a network file or a catalog. */
 public final class TierFields {
     public static final List<String> NAMES =
-            List.of("kbps", "height", "fps", "codec", "width", "interlaced", "hdr", "address");
+            List.of("kbps", "height", "fps", "codec", "width", "interlaced", "hdr", "address", "track_kbps");
     public static final List<String> HDR_KINDS = List.of("pq", "hlg", "dolby-vision");
+    public static final int MAX_TRACK_RATES = 4;
     public static final int MAX_WIDTH = 2 * Ladder.MAX_LINES;
 
     /** The formula knows nothing of sound, so a tier without a picture counts as good. */
@@ -34,6 +36,9 @@ public final class TierFields {
         if (fields.has("address")) {
             fields.parse("address", GroupAddress::parse).setIn(tier);
         }
+        if (fields.has("track_kbps")) {
+            tier.addAllTrackKbps(fields.parse("track_kbps", TierFields::trackRates));
+        }
         if (!fields.has("height") && isSound(tier.getCodec())) {
             return tier;
         }
@@ -48,6 +53,17 @@ public final class TierFields {
                 .setWidth(fields.has("width") ? fields.integer("width", 1, MAX_WIDTH) : 0)
                 .setInterlaced(fields.bool("interlaced", false))
                 .setHdr(fields.has("hdr") ? fields.parse("hdr", TierFields::hdr) : "");
+    }
+
+    private static List<Integer> trackRates(String text) {
+        if (!text.strip().matches("[1-9]\\d{0,5}(\\s*/\\s*[1-9]\\d{0,5}){0," + (MAX_TRACK_RATES - 1) + "}")) {
+            throw new BadInputException("track_kbps must be up to " + MAX_TRACK_RATES
+                    + " whole rates, such as 2000 or 2000/2128, not " + Written.quoted(text));
+        }
+        return Pattern.compile("/")
+                .splitAsStream(text)
+                .map(rate -> Integer.valueOf(rate.strip()))
+                .toList();
     }
 
     public static boolean isSound(String codec) {

@@ -112,7 +112,13 @@ public final class HlsTracks {
                         variant.frameRate().orElse(0.0),
                         false,
                         codecs.hdr(range.equals("sdr") ? "" : range));
-        return Optional.of(new Track(entry.line(), variant.uri(), variant.bandwidth(), format, aside(variant)));
+        return Optional.of(new Track(
+                entry.line(),
+                variant.uri(),
+                variant.bandwidth(),
+                variant.averageBandwidth().orElse(variant.bandwidth()),
+                format,
+                aside(variant)));
     }
 
     private @Nullable String aside(Variant variant) {

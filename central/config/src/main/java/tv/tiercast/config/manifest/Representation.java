@@ -66,7 +66,12 @@ record Representation(Path file, XmlElement set, XmlElement own) {
                         text("scanType").equals("interlaced"),
                         codecs.hdr(transferFunction()));
         return new Track(
-                own.line(), own.attribute("id"), bandwidth() + audioBitsPerSecond, format, aside(mainViewpoints));
+                own.line(),
+                own.attribute("id"),
+                bandwidth() + audioBitsPerSecond,
+                bandwidth(),
+                format,
+                aside(mainViewpoints));
     }
 
     private @Nullable String aside(List<String> mainViewpoints) {

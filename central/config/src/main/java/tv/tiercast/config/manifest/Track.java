@@ -8,12 +8,14 @@ import tv.tiercast.config.field.Written;
  *
  * @param id a representation's id, or a variant's playlist
  * @param bitsPerSecond the peak, with audio and without packet headers
+ * @param otherBitsPerSecond what some players take for its rate: in DASH that without audio, and in HLS the average
  * @param aside why it is not taken to be the main picture, or null
  */
 public record Track(
         int line,
         String id,
         long bitsPerSecond,
+        long otherBitsPerSecond,
         Format format,
         @Nullable String aside) {
     static final int MAX_MANIFEST_MIB = 8;

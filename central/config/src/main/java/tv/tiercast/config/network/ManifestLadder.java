@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import tv.tiercast.config.field.TierFields;
 import tv.tiercast.config.field.Written;
 import tv.tiercast.config.manifest.DashTracks;
@@ -117,6 +118,11 @@ final class ManifestLadder {
                 track,
                 "a track's bandwidth must be above 0 and at most " + Ladder.MAX_KBPS + " kbit/s");
         TierConfig.Builder tier = TierConfig.newBuilder().setKbps((int) kbps).setCodec(codec(track));
+        LongStream.of(track.otherBitsPerSecond(), track.bitsPerSecond())
+                .map(bits -> Math.round(bits / 1000.0))
+                .filter(rate -> rate > 0 && rate < Ladder.MAX_KBPS)
+                .distinct()
+                .forEach(rate -> tier.addTrackKbps((int) rate));
         Track.Format format = track.format();
         if (!format.sound() && !(format.height() == 0 && TierFields.isSound(tier.getCodec()))) {
             require(

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import tv.tiercast.config.field.TierFields;
 import tv.tiercast.config.field.Written;
+import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
@@ -83,6 +84,11 @@ public final class NetworkCheck {
                             deviceNames.contains(device),
                             group + " has a score for '" + device + "', which is not a device"));
             require(tier.getHdr().isEmpty() || TierFields.HDR_KINDS.contains(tier.getHdr()), group + ": " + HDR_RULE);
+            require(
+                    tier.getTrackKbpsCount() <= TierFields.MAX_TRACK_RATES
+                            && tier.getTrackKbpsList().stream().allMatch(kbps -> kbps > 0 && kbps < Ladder.MAX_KBPS),
+                    group + " may have up to " + TierFields.MAX_TRACK_RATES + " track rates, each above 0 and below "
+                            + Ladder.MAX_KBPS);
             require(
                     tier.getWidth() <= TierFields.MAX_WIDTH,
                     group + " is wider than " + TierFields.MAX_WIDTH + " pixels");

@@ -1,5 +1,6 @@
 package tv.tiercast.config.network;
 
+import com.google.common.base.Joiner;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -93,6 +94,7 @@ public final class NetworkExport {
     private static Map<String, Object> tier(TierConfig tier) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("kbps", tier.getKbps());
+        putUnless("", fields, "track_kbps", Joiner.on('/').join(tier.getTrackKbpsList()));
         putUnless(0, fields, "width", tier.getWidth());
         putUnless(0, fields, "height", tier.getHeight());
         putUnless(0L, fields, "fps", number(tier.getFps()));

@@ -24,6 +24,38 @@ class ManifestLadderTest extends NetworkFolder {
             "<AdaptationSet mimeType='video/mp4' codecs='avc1.4d401e' frameRate='30000/1001' height='360'>";
 
     @Test
+    void aTierKeepsTheRatesByWhichPlayersNameItsTrack() {
+        String sound =
+                "<AdaptationSet mimeType='audio/mp4' codecs='mp4a.40.2'><Representation id='s' bandwidth='128000'/></AdaptationSet>";
+
+        assertThat(hls(STREAM + ",BANDWIDTH=2128000,AVERAGE-BANDWIDTH=1900400\na.m3u8")
+                        .get(2_128)
+                        .getTrackKbpsList())
+                .containsExactly(1_900, 2_128);
+        assertThat(dash(sound + VIDEO + "<Representation id='v' bandwidth='2000000'/></AdaptationSet>")
+                        .get(2_128)
+                        .getTrackKbpsList())
+                .containsExactly(2_000, 2_128);
+    }
+
+    @Test
+    void theyCanBeWrittenInATierAndOutlastAnExport() {
+        String tier = "tiers: [{kbps: 2224, height: 720, fps: 25, codec: h264, track_kbps: %s}]";
+
+        assertThat(read(channel(tier.formatted("2000")))
+                        .getChannels(0)
+                        .getTiers(0)
+                        .getTrackKbpsList())
+                .containsExactly(2_000);
+        assertThat(read(NetworkExport.toYaml(read(channel(tier.formatted("2000 / 2128")))))
+                        .getChannels(0)
+                        .getTiers(0)
+                        .getTrackKbpsList())
+                .containsExactly(2_000, 2_128);
+        assertThatThrownBy(() -> read(channel(tier.formatted("2M")))).hasMessageContaining("such as 2000 or 2000/2128");
+    }
+
+    @Test
     void aStreamWithoutBandwidthIsAnErrorAtItsLineAndNeverAFreeTier() {
         refusedHls(
                 STREAM + ",BANDWIDTH=500000\na.m3u8\n" + STREAM + "\nb.m3u8",

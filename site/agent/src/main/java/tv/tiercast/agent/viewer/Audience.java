@@ -40,15 +40,16 @@ public final class Audience {
         briefs = new ViewerBriefs(id, sessions, lane);
         silence = new SilenceWatch(sessions, site.whereabouts(), keyring);
         sessions.onExpiry(silence::onExpiry);
+        PortLines lines = new PortLines(ladders);
         reception = new ViewerMessageHandler(
                 sessions,
-                new RequestDesk(sessions, queue, announcer, keyring, site),
+                new RequestDesk(sessions, queue, announcer, keyring, lines, site),
                 announcer,
                 standbyAnnouncer,
                 keyring,
                 site);
         priorities = new PriorityKeeper(sessions, queue, keyring, ladders);
-        surveyor = new Surveyor(lane, ladders, briefs::repeat);
+        surveyor = new Surveyor(lane, ladders, lines, briefs::repeat);
     }
 
     public ViewerMessageHandler reception() {

@@ -15,8 +15,8 @@ import tv.tiercast.core.link.SharedLine;
 
 /** The sessions whose tickets name a port, as of the last survey. Those with the same one share a line. */
 final class PortLines {
-    /** A port with more is no household's line. Its further screens count as on lines of their own. */
-    private static final int MAX_SCREENS = 32;
+    /** A further screen cannot join, since the work of dividing a line grows with the square of its screens. */
+    private static final int MAX_SCREENS = 64;
 
     private record Member(Session session, int link) {}
 
@@ -36,8 +36,35 @@ final class PortLines {
         if (session.port == null || !(session.isMember() || session.requestUnderWay())) {
             return false;
         }
-        List<Member> line = byPort.computeIfAbsent(session.port, port -> new ArrayList<>(2));
-        return line.size() < MAX_SCREENS && line.add(new Member(session, link));
+        return lineAt(session.port).add(new Member(session, link));
+    }
+
+    /** Counts a screen that asks for a channel among its line's until the next survey, unless it is one too many. */
+    boolean makeRoomFor(Session session) {
+        if (session.port == null) {
+            return true;
+        }
+        List<Member> line = lineAt(session.port);
+        line.removeIf(member -> !member.session.isMember() && member.session.requests.idle());
+        if (line.size() >= MAX_SCREENS && !session.isMember() && !has(line, session)) {
+            return false;
+        }
+        enter(line, session);
+        return true;
+    }
+
+    private List<Member> lineAt(String port) {
+        return byPort.computeIfAbsent(port, unused -> new ArrayList<>(2));
+    }
+
+    private static void enter(List<Member> line, Session session) {
+        if (!has(line, session)) {
+            line.add(new Member(session, LinkState.NONE));
+        }
+    }
+
+    private static boolean has(List<Member> line, Session session) {
+        return line.stream().anyMatch(member -> member.session.equals(session));
     }
 
     /** Gives each added session its state. */
@@ -65,13 +92,11 @@ final class PortLines {
         if (session.port == null || asker == null) {
             return link;
         }
-        List<Member> line = byPort.computeIfAbsent(session.port, port -> new ArrayList<>(2));
+        List<Member> line = lineAt(session.port);
         int shared = new SharedLine(List.copyOf(screensOf(line, session).values()), nowMs).forRequest(asker);
         session.askedChannel = ask.channel;
         session.askedKbps = asker.likelyKbps(shared);
-        if (line.size() < MAX_SCREENS && line.stream().noneMatch(member -> member.session.equals(session))) {
-            line.add(new Member(session, LinkState.NONE));
-        }
+        enter(line, session);
         return shared;
     }
 

@@ -27,10 +27,17 @@ final class RequestDesk {
     private final AgentRequestQueue queue;
     private final AssignmentAnnouncer announcer;
     private final Keyring keyring;
+    private final PortLines lines;
     private final Standing site;
 
     RequestDesk(
-            Sessions sessions, AgentRequestQueue queue, AssignmentAnnouncer announcer, Keyring keyring, Standing site) {
+            Sessions sessions,
+            AgentRequestQueue queue,
+            AssignmentAnnouncer announcer,
+            Keyring keyring,
+            PortLines lines,
+            Standing site) {
+        this.lines = lines;
         this.sessions = sessions;
         this.queue = queue;
         this.announcer = announcer;
@@ -77,6 +84,8 @@ final class RequestDesk {
             queue.settle(ask, ask.refused(Reason.TICKET_EXPIRED), nowMs);
         } else if (sessions.isFullFor(session.viewer)) {
             queue.settle(ask, ask.refused(sessions.whyFull()), nowMs);
+        } else if (!lines.makeRoomFor(session)) {
+            queue.settle(ask, ask.refused(Reason.LINE_FULL), nowMs);
         } else if (!queue.makeRoomFor(ask)) {
             queue.settle(ask, ask.refused(Reason.OVERLOAD), nowMs);
         } else {

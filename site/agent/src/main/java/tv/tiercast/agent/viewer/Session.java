@@ -1,10 +1,11 @@
 package tv.tiercast.agent.viewer;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.datagram.Datagrams;
@@ -173,14 +174,10 @@ public final class Session extends SessionRow {
     }
 
     public TierInUse tierInUse(Ladders ladders, long nowMs) {
-        int[] ladderKbps = ladders.of(channel());
-        List<Integer> lowerKbps = ladderKbps == null
-                ? List.of()
-                : Arrays.stream(ladderKbps)
-                        .filter(rate -> rate < kbps())
-                        .boxed()
-                        .toList();
-        return new TierInUse(kbps(), lowerKbps, nowMs - raisedMs);
+        Lineup lineup = ladders.lineup();
+        Ladder ladder = lineup == null ? null : lineup.ladder(channel());
+        return new TierInUse(
+                kbps(), ladder == null ? List.of() : ladder.config().getTiersList(), nowMs - raisedMs);
     }
 
     Assignment assignment() {

@@ -21,11 +21,11 @@ final class Surveyor {
     private final Consumer<Session> briefAgain;
     private long forgottenBeforeMs;
 
-    Surveyor(ViewerLane lane, Ladders ladders, Consumer<Session> briefAgain) {
+    Surveyor(ViewerLane lane, Ladders ladders, PortLines lines, Consumer<Session> briefAgain) {
         this.briefAgain = briefAgain;
         this.ladders = ladders;
         this.sleptUntilMs = lane.sleptUntilMs();
-        this.lines = new PortLines(ladders);
+        this.lines = lines;
     }
 
     void doubtUplink(long nowMs) {

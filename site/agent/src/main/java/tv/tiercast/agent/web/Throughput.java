@@ -1,6 +1,7 @@
 package tv.tiercast.agent.web;
 
 import tv.tiercast.agent.viewer.TierInUse;
+import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.viewer.Report;
 
 /**
@@ -16,6 +17,9 @@ record Throughput(int kbps, long trackKbps, long bufferMs, boolean stalled, long
     private static final double LEAST_PACED_SHARE = 0.8;
 
     private static final double MOST_PACED_SHARE = 1.05;
+
+    /** The standard has players round their throughput to 100 kbit/s. */
+    private static final int ROUNDING_KBPS = 50;
 
     /** A buffer in this range is at the live edge, where a narrow link would soon empty it. */
     private static final long LEAST_EDGE_BUFFER_MS = 500;
@@ -35,8 +39,10 @@ record Throughput(int kbps, long trackKbps, long bufferMs, boolean stalled, long
         boolean starved = stalled || (bufferMs >= 0 && bufferMs < LEAST_EDGE_BUFFER_MS);
         boolean atEdge = bufferMs >= 0 && bufferMs <= MOST_EDGE_BUFFER_MS;
         // A player whose link is a little too narrow for its tier does not starve. It takes a lower track by itself.
-        double share = (double) kbps / (double) (trackKbps > 0 ? trackKbps : tier.kbps());
-        boolean paced = !starved && share <= MOST_PACED_SHARE && (atEdge || share >= LEAST_PACED_SHARE);
+        long streamKbps = trackKbps > 0 ? trackKbps : tier.kbps();
+        boolean paced = !starved
+                && kbps - ROUNDING_KBPS <= MOST_PACED_SHARE * streamKbps
+                && (atEdge || kbps + (long) ROUNDING_KBPS >= LEAST_PACED_SHARE * streamKbps);
         Report.Builder report = Report.newBuilder();
         // One that keeps to a lower tier's track has failed its own, and will never show that by loss or by starving.
         int fetchedKbps = paced && trackKbps > 0 && tier.heldMs() >= SWITCH_MS ? lowerTierFetched(tier) : 0;
@@ -48,11 +54,28 @@ record Throughput(int kbps, long trackKbps, long bufferMs, boolean stalled, long
 
     /** The highest lower tier that the track may belong to; 0 if it may be the viewer's own tier's. */
     private int lowerTierFetched(TierInUse tier) {
-        int found = 0;
-        for (int lowerKbps : tier.lowerKbps()) {
-            found = trackKbps <= lowerKbps && (found == 0 || !isTooLowFor(lowerKbps)) ? lowerKbps : found;
+        int named = 0;
+        int guessed = 0;
+        for (TierConfig step : tier.ladder()) {
+            int stepKbps = step.getKbps();
+            // Players round a track's rate either way.
+            if (stepKbps <= tier.kbps()
+                    && step.getTrackKbpsList().stream().anyMatch(rate -> Math.abs(rate - trackKbps) <= 1)) {
+                named = stepKbps;
+            }
+            if (stepKbps < tier.kbps() && trackKbps <= stepKbps && (guessed == 0 || !isTooLowFor(stepKbps))) {
+                guessed = stepKbps;
+            }
         }
-        return isTooLowFor(tier.kbps()) ? found : 0;
+        if (named > 0 && namesOwnTrack(tier)) {
+            return named < tier.kbps() ? named : 0;
+        }
+        return isTooLowFor(tier.kbps()) ? guessed : 0;
+    }
+
+    /** Otherwise a lower tier's track may well have the rate of the viewer's own. */
+    private static boolean namesOwnTrack(TierInUse tier) {
+        return tier.ladder().stream().anyMatch(step -> step.getKbps() == tier.kbps() && step.getTrackKbpsCount() > 0);
     }
 
     private boolean isTooLowFor(int tierKbps) {

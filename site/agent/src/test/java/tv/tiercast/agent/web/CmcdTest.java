@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.agent.viewer.TierInUse;
+import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.viewer.Report;
 import tv.tiercast.testing.KnownBug;
 
@@ -112,6 +114,9 @@ class CmcdTest {
             mtp=3800,br=2500    | false
             mtp=2400,br=2500    | true
             mtp=7700,br=7800    | true
+            mtp=500,br=460      | true
+            mtp=600,br=460      | false
+            mtp=100,br=140      | true
             """)
     void aThroughputThatPacingExplainsIsNotTheLinksLimit(String header, boolean paced) {
         Report report = ((Throughput) read(header)).reportOn(topTier(0));
@@ -137,10 +142,9 @@ class CmcdTest {
     void aTrackIsNotTakenForThatOfACloseTierBelowItsOwn() {
         Throughput own = (Throughput) read("mtp=6000,br=6000,bl=3000");
 
-        assertThat(own.reportOn(new TierInUse(6_270, List.of(4_703, 6_061), 60_000))
-                        .hasBandwidthKbps())
+        assertThat(own.reportOn(onTier(6_270, List.of(4_703, 6_061), 60_000)).hasBandwidthKbps())
                 .isFalse();
-        assertThat(own.reportOn(new TierInUse(8_151, List.of(4_703, 6_061, 6_270), 60_000))
+        assertThat(own.reportOn(onTier(8_151, List.of(4_703, 6_061, 6_270), 60_000))
                         .getBandwidthKbps())
                 .isEqualTo(6_270);
     }
@@ -150,8 +154,7 @@ class CmcdTest {
     void norForThatOfALowerTierWithAboutItsRate(int track, int low, int middle, int own) {
         Throughput call = (Throughput) read("mtp=" + track + ",br=" + track + ",bl=3000");
 
-        assertThat(call.reportOn(new TierInUse(own, List.of(low, middle), 60_000))
-                        .hasBandwidthKbps())
+        assertThat(call.reportOn(onTier(own, List.of(low, middle), 60_000)).hasBandwidthKbps())
                 .isFalse();
     }
 
@@ -161,18 +164,28 @@ class CmcdTest {
     void aTiersOwnTrackMayHaveTheRateOfTheNextTrackWithItsSound(int track, int own, int next) {
         Throughput call = (Throughput) read("mtp=" + track + ",br=" + track + ",bl=3000");
 
-        assertThat(call.reportOn(new TierInUse(own, List.of(669, next), 60_000)).hasBandwidthKbps())
+        assertThat(call.reportOn(onTier(own, List.of(669, next), 60_000)).hasBandwidthKbps())
                 .isFalse();
     }
 
-    /** The track of 2,000 kbit/s is the lower tier's, with 128 of sound. With 400, it could be that of the viewer's own. */
+    /** Each tier has a rate without sound and one with it. A call with 2,128 may be of either tier. */
+    @ParameterizedTest
+    @CsvSource({"2000, 2224", "1999, 2224", "2128, 0", "2256, 0", "2100, 0", "900, 2224"})
+    void aTrackWithSeparateSoundIsToldFromACloseTierAbove(int track, int loweredToKbps) {
+        Throughput call = (Throughput) read("mtp=" + track + ",br=" + track + ",bl=3000");
+        List<TierConfig> ladder = List.of(tier(2_224, 2_000, 2_128), tier(2_358, 2_128, 2_256));
+
+        assertThat(call.reportOn(new TierInUse(2_358, ladder, 60_000)).getBandwidthKbps())
+                .isEqualTo(loweredToKbps);
+    }
+
     @Test
-    @KnownBug("a call does not say how much of a tier is sound, so a track just below it may be the tier's own")
-    void aTrackWithSeparateSoundIsToldFromACloseTierAbove() {
+    void butNotIfOnlyTheLowerTierNamesItsTrack() {
         Throughput call = (Throughput) read("mtp=2000,br=2000,bl=3000");
 
-        assertThat(call.reportOn(new TierInUse(2_433, List.of(2_224), 60_000)).getBandwidthKbps())
-                .isEqualTo(2_224);
+        assertThat(call.reportOn(new TierInUse(2_433, List.of(tier(2_224, 2_000), tier(2_433)), 60_000))
+                        .hasBandwidthKbps())
+                .isFalse();
     }
 
     /** Its link carries nine tenths of its track, so its buffer shrinks by a tenth of a second each second. */
@@ -227,8 +240,24 @@ class CmcdTest {
                 .toList();
     }
 
+    private static TierInUse onTier(int kbps, List<Integer> lowerKbps, long heldMs) {
+        return new TierInUse(
+                kbps,
+                Stream.concat(lowerKbps.stream(), Stream.of(kbps))
+                        .map(CmcdTest::tier)
+                        .toList(),
+                heldMs);
+    }
+
+    private static TierConfig tier(int kbps, Integer... tracks) {
+        return TierConfig.newBuilder()
+                .setKbps(kbps)
+                .addAllTrackKbps(List.of(tracks))
+                .build();
+    }
+
     private static TierInUse topTier(long heldMs) {
-        return new TierInUse(4_500, List.of(800, 2_000, 3_000), heldMs);
+        return onTier(4_500, List.of(800, 2_000, 3_000), heldMs);
     }
 
     private static Cmcd.Finding read(String headers) {
