@@ -3,12 +3,15 @@ package tv.tiercast.cli.node;
 import static java.util.stream.Collectors.toSet;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 import tv.tiercast.forwarder.linux.LinuxBridge;
 import tv.tiercast.forwarder.plane.ByteCounters;
@@ -23,6 +26,8 @@ import tv.tiercast.runtime.SiteSet;
 
 /** The forwarder's flags for steering real multicast. */
 final class BridgeOptions {
+    private static final Logger LOG = LoggerFactory.getLogger(BridgeOptions.class);
+    private static final int LONGEST_LEAVE_MS = 30_000;
     private static final String SITE = "{site}";
     private static final int MOST_SITES = 64;
 
@@ -48,17 +53,28 @@ final class BridgeOptions {
             description = "Groups that are not television, such as a firmware carousel. Every line gets them.")
     private List<String> passed = List.of();
 
+    // With 0, a move or channel change that needs a left group's room waits for milliseconds, not 3 s. That is not the
+    // default since it overfills the uplink behind a switch without fast leave. See journal/leave-time.md.
+    @Option(
+            names = "--leave-ms",
+            paramLabel = "MS",
+            description = "How long the upstream switch may go on sending a group that the site has left."
+                    + " Give 0 if it has fast leave. Default: 3000, which covers IGMP's standard timers.")
+    private @Nullable Integer leaveMs;
+
     DataPlane.Factory open(Platform platform, SiteSet sites) {
-        if (bridge == null && uplink == null && ports == null && passed.isEmpty()) {
+        if (bridge == null && uplink == null && ports == null && passed.isEmpty() && leaveMs == null) {
             return ByteCounters.FACTORY;
         }
         if (bridge == null || uplink == null || ports == null) {
-            throw new BadInputException("--bridge, --uplink and --ports go together, and --pass needs them");
+            throw new BadInputException(
+                    "--bridge, --uplink and --ports go together, and --pass and --leave-ms need them");
         }
         if (sites.size() > MOST_SITES || (sites.size() > 1 && !(bridge.contains(SITE) && uplink.contains(SITE)))) {
             throw new BadInputException("each site needs a bridge of its own: name one site with --sites, or up to "
                     + MOST_SITES + " and put " + SITE + " in --bridge and --uplink");
         }
+        Duration leaveTime = leaveTime();
         Set<Flow> others = passed.stream().map(BridgeOptions::flowOf).collect(toSet());
         PortTable table = new PortTable(ports);
         table.followOn(platform.newLoop("ports"));
@@ -70,8 +86,22 @@ final class BridgeOptions {
         MulticastDrill.rehearse();
         // A saved table may be that of a site which is no longer hosted here.
         return (site, loop, clockUs) -> sites.contains(site)
-                ? new MulticastPlane(Objects.requireNonNull(bridges.get(site)), table, loop, clockUs)
+                ? new MulticastPlane(Objects.requireNonNull(bridges.get(site)), leaveTime, table, loop, clockUs)
                 : new ByteCounters();
+    }
+
+    private Duration leaveTime() {
+        if (leaveMs == null) {
+            LOG.info(
+                    "a group that is left keeps its room on the uplink for {} s; if the upstream switch has fast leave,"
+                            + " give --leave-ms 0, so that pictures at a full site do not wait for that",
+                    MulticastPlane.STANDARD_LEAVE_TIME.toSeconds());
+            return MulticastPlane.STANDARD_LEAVE_TIME;
+        }
+        if (leaveMs < 0 || leaveMs > LONGEST_LEAVE_MS) {
+            throw new BadInputException("--leave-ms must be from 0 to " + LONGEST_LEAVE_MS + ", not " + leaveMs);
+        }
+        return Duration.ofMillis(leaveMs);
     }
 
     static Flow flowOf(String text) {

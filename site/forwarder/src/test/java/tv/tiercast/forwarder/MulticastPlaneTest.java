@@ -8,6 +8,7 @@ import static tv.tiercast.protocol.ledger.Reason.OWN_LINK;
 import static tv.tiercast.protocol.ledger.Reason.RECOVERY;
 import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,8 +33,9 @@ import tv.tiercast.testing.KnownBug;
 
 class MulticastPlaneTest {
     private Map<Long, String> ports = Map.of(1L, "p1", 2L, "p2", 3L, "p1", 4L, "p4");
-    private final ForwarderRig rig =
-            new ForwarderRig(1, (site, loop, clockUs) -> new MulticastPlane(device(), () -> ports, loop, clockUs));
+    private Duration leaveTime = Duration.ZERO;
+    private final ForwarderRig rig = new ForwarderRig(
+            1, (site, loop, clockUs) -> new MulticastPlane(device(), leaveTime, () -> ports, loop, clockUs));
     private final FakeSwitch device = new FakeSwitch(rig.world);
     private ForwarderRig.Peer agent = rig.connect(Role.AGENT, "0");
     private long version;
@@ -173,10 +175,10 @@ class MulticastPlaneTest {
     @Test
     void aSitesFirstLeaveAllowsForBurstsToo() {
         device.burstMs = 100;
-        device.leaveMs = 2_000;
+        loseFastLeave(MulticastPlane.STANDARD_LEAVE_TIME);
         play(0, place(1, 7, 4_500, REQUESTED));
         commit(5_000, place(1, 8, 2_500, REQUESTED));
-        rig.world.runFor(ofSeconds(3));
+        rig.world.runFor(ofMillis(3_020));
 
         assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
         assertThat(device.gets("p1")).containsExactly(2_500);
@@ -266,30 +268,29 @@ class MulticastPlaneTest {
         aGroupThatStillDrainsCountsAgainstTheLinkAndKeepsItsViewers();
     }
 
-    /** The times cover a group that is new, and each phase of the watches that come every 5 s. */
     @ParameterizedTest
     @ValueSource(longs = {150, 600, 1_500, 5_500, 6_500, 7_500, 8_500, 9_500, 10_500})
     void aBurstyGroupAmongPacedOnesCountsUntilItHasDrained(long watchedMs) {
         device.burstMs = 40;
         device.pacedChannels.addAll(List.of(5, 6, 8));
-        device.leaveMs = 2_000;
+        loseFastLeave(MulticastPlane.STANDARD_LEAVE_TIME);
         play(0, place(2, 5, 800, REQUESTED), place(4, 6, 800, REQUESTED));
         commit(7_000, place(1, 7, 4_500, REQUESTED));
         rig.world.runFor(ofMillis(watchedMs));
         commit(7_000, place(1, 8, 2_500, REQUESTED));
-        rig.world.runFor(ofSeconds(3));
+        rig.world.runFor(ofMillis(3_020));
 
         assertThat(device.peakKbps).isLessThanOrEqualTo(7_000);
         assertThat(device.gets("p1")).containsExactly(2_500);
     }
 
     @ParameterizedTest
-    @CsvSource({"400, 600", "260, 990", "300, 200", "900, 100", "2000, 500", "3000, 1000"})
+    @CsvSource({"400, 600", "260, 990", "300, 200", "900, 100", "2000, 500", "3000, 1000", "2000, 50"})
     void aGroupWithLongBurstsCountsUntilItHasDrainedAtEveryVisit(long onMs, long offMs) {
         device.burstMs = onMs + offMs;
         device.burstLastsMs = onMs;
         device.pacedChannels.addAll(List.of(5, 6, 8));
-        device.leaveMs = 2_000;
+        loseFastLeave(MulticastPlane.STANDARD_LEAVE_TIME);
         play(0, place(2, 5, 800, REQUESTED), place(4, 6, 800, REQUESTED));
         for (long watchedMs : List.of(9_300L, 150L, 2_700L, 21_100L, 5_900L)) {
             commit(7_000, place(1, 7, 4_500, REQUESTED));
@@ -304,14 +305,13 @@ class MulticastPlaneTest {
 
     @ParameterizedTest
     @ValueSource(longs = {100, 350, 900, 1_700})
-    void aNewGroupIsTakenToPauseLikeTheSitesOthers(long watchedMs) {
+    void aNewGroupThatPausesLikeTheSitesOthersCountsAgainstTheLink(long watchedMs) {
         device.burstMs = 1_000;
         device.burstLastsMs = 400;
         leaveANewGroup(watchedMs);
     }
 
     @Test
-    @KnownBug("a group that is left before it has paused twice is taken to be like the site's others")
     void aNewGroupThatAlonePausesCountsAgainstTheLink() {
         device.burstMs = 1_000;
         device.burstLastsMs = 400;
@@ -320,7 +320,7 @@ class MulticastPlaneTest {
     }
 
     private void leaveANewGroup(long watchedMs) {
-        device.leaveMs = 2_000;
+        loseFastLeave(MulticastPlane.STANDARD_LEAVE_TIME);
         play(0, place(2, 5, 800, REQUESTED), place(4, 6, 800, REQUESTED));
         commit(7_000, place(1, 7, 4_500, REQUESTED));
         rig.world.runFor(ofMillis(watchedMs));
@@ -332,7 +332,6 @@ class MulticastPlaneTest {
     }
 
     @Test
-    @KnownBug("a group that was left never forgets its stalls, and new groups are taken to pause like it")
     void theStallsOfAGroupThatWasLeftDelayNoOther() {
         play(0, place(1, 7, 4_500, REQUESTED));
         for (int stall = 0; stall < 2; stall++) {
@@ -351,7 +350,7 @@ class MulticastPlaneTest {
     }
 
     @Test
-    void twoStallsAreForgottenOnceTheStreamHasRunEvenly() {
+    void aStreamsEarlierStallsDelayNoChannelChange() {
         play(0, place(1, 7, 4_500, REQUESTED));
         for (int stall = 0; stall < 2; stall++) {
             device.mutedFromMs = rig.world.nowMs();
@@ -366,7 +365,7 @@ class MulticastPlaneTest {
     }
 
     @Test
-    void oneLongSilenceIsNotTakenForTheGapBetweenBursts() {
+    void aStreamThatBeganLateDelaysNoChannelChange() {
         device.mutedFromMs = rig.world.nowMs() + 100;
         device.mutedUntilMs = device.mutedFromMs + 900;
         commit(5_000, place(1, 7, 4_500, REQUESTED));
@@ -384,10 +383,9 @@ class MulticastPlaneTest {
     }
 
     @Test
-    @KnownBug("no gap of over 1 s is learnt, so a left group passes for drained between two such bursts")
     void aGroupWhoseBurstsAreOverASecondApartCountsAgainstTheLink() {
         device.burstMs = 1_500;
-        device.leaveMs = 2_000;
+        loseFastLeave(MulticastPlane.STANDARD_LEAVE_TIME);
         play(0, place(1, 7, 4_500, REQUESTED));
         rig.world.runFor(ofMillis(7_500));
         commit(5_000, place(1, 8, 2_500, REQUESTED));
@@ -547,24 +545,62 @@ class MulticastPlaneTest {
 
     @Test
     void aGroupThatStillDrainsCountsAgainstTheLinkAndKeepsItsViewers() {
-        device.leaveMs = 2_000;
+        loseFastLeave(ofSeconds(2));
         List<Moment> moments = settle(0, place(1, 7, 4_500, REQUESTED));
         commit(5_000, place(1, 8, 2_500, REQUESTED));
-        rig.world.runFor(ofSeconds(3));
+        rig.world.runFor(ofMillis(3_020));
 
         assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
-        // Nothing shows that a burst was the last until the next is overdue.
-        assertThat(moments)
-                .filteredOn(moment -> moment.kbps().isEmpty())
-                .hasSizeLessThan(14 + (int) device.burstMs * 9 / 8);
+        assertThat(moments).filteredOn(moment -> moment.kbps().isEmpty()).hasSizeLessThan(15);
         assertThat(device.gets("p1")).containsExactly(2_500);
+    }
+
+    @Test
+    void theStandardLeaveTimeCoversABusySwitch() {
+        loseFastLeave(MulticastPlane.STANDARD_LEAVE_TIME);
+        device.leaveMs = 3_000;
+        device.burstMs = 1_500;
+        play(0, place(1, 7, 4_500, REQUESTED));
+        commit(5_000, place(1, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofSeconds(4));
+
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
+        assertThat(device.gets("p1")).containsExactly(2_500);
+    }
+
+    @Test
+    void aGroupThatOutstaysItsLeaveTimeCountsWhileItArrives() {
+        loseFastLeave(Duration.ZERO);
+        play(0, place(1, 7, 4_500, REQUESTED));
+        commit(5_000, place(1, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofMillis(2_020));
+
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
+        assertThat(device.gets("p1")).containsExactly(2_500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 0", "1000, 300", "1000, 950", "2000, 300", "2000, 1900", "480, 100"})
+    void withoutFastLeaveASwapLeavesEarlyEnoughToMeetAKeyFrame(long keyFrameMs, long phaseMs) {
+        loseFastLeave(ofSeconds(2));
+        device.keyFrameMs = keyFrameMs;
+        List<Moment> moments = play(phaseMs, place(1, 7, 2_500, REQUESTED));
+        long movedMs = rig.world.nowMs();
+        commit(5_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(6));
+
+        long swappedMs = firstWith(4_500, moments);
+        assertThat(Math.floorMod(-swappedMs, keyFrameMs)).isBetween(5L, 150L);
+        assertThat(swappedMs - movedMs).isLessThan(4_400);
+        assertThat(moments).filteredOn(moment -> moment.kbps().isEmpty()).hasSizeLessThan(20);
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
     }
 
     /** Viewer 4 goes round two channels, of which one is always draining, or round many. Viewer 1 has a lower priority. */
     @ParameterizedTest
     @ValueSource(ints = {2, 20})
     void aJoinWaitsForOneDrainHoweverOthersChangeChannel(int channels) {
-        device.leaveMs = 2_000;
+        loseFastLeave(ofSeconds(2));
         play(
                 0,
                 place(1, 7, 2_500, REQUESTED).toBuilder()
@@ -708,6 +744,14 @@ class MulticastPlaneTest {
                 .sum();
     }
 
+    /** The upstream switch goes on for 2 s, and the forwarder is told this leave time. */
+    private void loseFastLeave(Duration configured) {
+        device.leaveMs = 2_000;
+        leaveTime = configured;
+        rig.restart();
+        agent = rig.connect(Role.AGENT, "0");
+    }
+
     /** Plays as at a site that has seen, on another channel, that the head-end's tiers come together. */
     private List<Moment> settle(long phaseMs, Change... changes) {
         play(0, place(2, 6, 100, REQUESTED), place(4, 6, 200, REQUESTED));
@@ -735,12 +779,15 @@ class MulticastPlaneTest {
         }
         commit(5_000, place(1, 7, 4_500, RECOVERY));
         rig.world.runFor(ofSeconds(6));
+        return firstWith(4_500, moments) - movedMs;
+    }
+
+    private static long firstWith(int kbps, List<Moment> moments) {
         return moments.stream()
-                        .filter(moment -> moment.kbps().contains(4_500))
-                        .findFirst()
-                        .orElseThrow()
-                        .atMs()
-                - movedMs;
+                .filter(moment -> moment.kbps().contains(kbps))
+                .findFirst()
+                .orElseThrow()
+                .atMs();
     }
 
     /** Plays until the key frames are known, and the last was {@code phaseMs} ago. Then records viewer 1's port. */

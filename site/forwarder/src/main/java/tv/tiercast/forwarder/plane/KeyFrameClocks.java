@@ -120,6 +120,11 @@ final class KeyFrameClocks {
         return clock != null && clock.uneven;
     }
 
+    long intervalUs(Flow flow) {
+        Clock clock = clocks.get(flow);
+        return clock == null ? GUESS_US : clock.intervalUs;
+    }
+
     /** The first key frame from this time on, or {@link #UNKNOWN}. */
     long nextUs(Flow flow, long fromUs) {
         Clock clock = clocks.get(flow);

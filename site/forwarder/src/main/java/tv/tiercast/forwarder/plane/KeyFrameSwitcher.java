@@ -123,6 +123,7 @@ final class KeyFrameSwitcher {
             } else if (tuner.stage == Stage.BOTH) {
                 finished.add(tuner.viewer);
             } else if (nowUs > dueUs(tuner, roomKbps) + LEAD_US / 2 && putOff(tuner)) {
+                skipKeyFramesOutOfReach(tuner, roomKbps, nowUs);
                 continue;
             } else {
                 tuner.showsUs = tuner.dueUs + LEAD_US;
@@ -187,6 +188,13 @@ final class KeyFrameSwitcher {
         tuner.swappedUs = Long.MIN_VALUE;
         tuners.set(tuner, Stage.WAITING);
         return true;
+    }
+
+    /** The upstream switch may take several key frames' time to let the old group go. */
+    private void skipKeyFramesOutOfReach(Tuner tuner, long roomKbps, long nowUs) {
+        while (dueUs(tuner, roomKbps) < nowUs) {
+            tuner.dueUs += clocks.intervalUs(tuner.old.flow());
+        }
     }
 
     /**
@@ -298,6 +306,6 @@ final class KeyFrameSwitcher {
         boolean needsRoom = tuner.stage == Stage.WAITING
                 && upstream.viewers(tuner.feed.flow()) == 0
                 && upstream.wantedKbps() + tuner.feed.kbps() > roomKbps;
-        return tuner.dueUs - (needsRoom ? upstream.silenceUs(tuner.old.flow(), tuner.old.kbps()) : 0);
+        return tuner.dueUs - (needsRoom ? upstream.drainUs(tuner.old.kbps()) : 0);
     }
 }

@@ -2,6 +2,7 @@ package tv.tiercast.forwarder.plane;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +33,8 @@ public final class MulticastDrill implements Holdings {
     /** Plays some cuts on a switch that is not there. */
     public static void rehearse() {
         MulticastDrill drill = new MulticastDrill();
-        MulticastPlane plane = new MulticastPlane(new Nowhere(), drill::ports, new Nowhere(), () -> drill.nowUs);
+        MulticastPlane plane =
+                new MulticastPlane(new Nowhere(), Duration.ZERO, drill::ports, new Nowhere(), () -> drill.nowUs);
         for (int round = 0; round < ROUNDS; round++) {
             drill.moveAll(plane, drill.nowUs);
             drill.nowUs += 1_000_000;

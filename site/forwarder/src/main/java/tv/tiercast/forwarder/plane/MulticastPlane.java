@@ -6,6 +6,7 @@ import static tv.tiercast.forwarder.plane.MulticastSwitch.name;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,14 +23,17 @@ import tv.tiercast.runtime.Loop;
  * the promises: leave upstream, add to ports, remove from ports, and join upstream as far as there is room.
  */
 public final class MulticastPlane implements DataPlane {
+    /** IGMP's timers keep a left group for 2 s, and a busy switch may take one more of their intervals. */
+    public static final Duration STANDARD_LEAVE_TIME = Duration.ofSeconds(3);
+
     private static final Logger LOG = LoggerFactory.getLogger(MulticastPlane.class);
+    private static final long DRAIN_POLL_US = 3_000;
 
     private final MulticastSwitch device;
     private final Supplier<Map<Long, String>> ports;
     private final Loop loop;
     private final LongSupplier clockUs;
     private final UplinkMeter meter;
-    private final BurstGaps bursts;
     private final UpstreamMemberships upstream;
     private final UpstreamAudit audit;
     private final PortEntries entries;
@@ -40,19 +44,24 @@ public final class MulticastPlane implements DataPlane {
     private @Nullable Holdings holdings;
     private Loop.@Nullable Timer timer;
     private boolean started;
-    private Loop.@Nullable Timer burstPoll;
-    private long burstPollInUs = Long.MAX_VALUE;
     private List<Concern> concerns = List.of();
 
-    /** @param ports each viewer's port, which is asked again every second */
-    public MulticastPlane(MulticastSwitch device, Supplier<Map<Long, String>> ports, Loop loop, LongSupplier clockUs) {
+    /**
+     * @param leaveTime how long the upstream switch may go on sending a group that the site has left
+     * @param ports each viewer's port, which is asked again every second
+     */
+    public MulticastPlane(
+            MulticastSwitch device,
+            Duration leaveTime,
+            Supplier<Map<Long, String>> ports,
+            Loop loop,
+            LongSupplier clockUs) {
         this.device = device;
         this.ports = ports;
         this.loop = loop;
         this.clockUs = clockUs;
         meter = new UplinkMeter(device);
-        bursts = new BurstGaps(meter);
-        upstream = new UpstreamMemberships(device, meter, bursts);
+        upstream = new UpstreamMemberships(device, meter, MICROSECONDS.convert(leaveTime));
         audit = new UpstreamAudit(device, upstream, meter, clockUs.getAsLong());
         entries = new PortEntries(device);
         tuners = new Tuners(upstream, entries);
@@ -134,9 +143,7 @@ public final class MulticastPlane implements DataPlane {
         long nextUs = switcher.finishOpenings(roomKbps);
         deadlines.flushEntries(clockUs.getAsLong());
         device.join(admitted);
-        bursts.onJoined(admitted, nowUs);
-        pollBurstsSoon();
-        wakeAt(upstream.hasJoinsWaiting() ? Math.min(nextUs, nowUs + BurstGaps.POLL_US) : nextUs);
+        wakeAt(upstream.hasJoinsWaiting() ? Math.min(nextUs, nowUs + DRAIN_POLL_US) : nextUs);
     }
 
     private void wakeAt(long atUs) {
@@ -148,25 +155,6 @@ public final class MulticastPlane implements DataPlane {
                 : loop.schedule(Math.max(0, atUs - clockUs.getAsLong()), MICROSECONDS, this::step);
     }
 
-    private void pollBurstsSoon() {
-        if (bursts.pollEveryUs() < burstPollInUs) {
-            if (burstPoll != null) {
-                burstPoll.cancel();
-            }
-            burstPollInUs = bursts.pollEveryUs();
-            burstPoll = loop.schedule(burstPollInUs, MICROSECONDS, this::pollBursts);
-        }
-    }
-
-    private void pollBursts() {
-        burstPoll = null;
-        burstPollInUs = Long.MAX_VALUE;
-        if (bursts.poll(clockUs.getAsLong())) {
-            step(); // a waiting swap may now have to begin sooner
-        }
-        pollBurstsSoon();
-    }
-
     private void tend() {
         long nowUs = clockUs.getAsLong();
         tuners.setPorts(ports.get());
@@ -174,8 +162,6 @@ public final class MulticastPlane implements DataPlane {
         deadlines.repeat(clockUs.getAsLong());
         switcher.tend(nowUs);
         audit.run(nowUs);
-        bursts.onFlowing(audit.flowing(), nowUs);
-        pollBurstsSoon();
         List<String> faults = new ArrayList<>(device.faults());
         name(faults, "viewers have no port", tuners.withoutPort());
         name(

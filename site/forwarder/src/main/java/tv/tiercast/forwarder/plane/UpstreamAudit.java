@@ -1,11 +1,9 @@
 package tv.tiercast.forwarder.plane;
 
-import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Compares what the uplink brings with what the site has joined, and repeats the messages that seem to be lost. */
@@ -21,7 +19,6 @@ final class UpstreamAudit {
     private final UplinkMeter meter;
     private long lastUs;
     private long reportedAllUs;
-    private List<Flow> flowing = List.of();
     private List<Flow> silent = List.of();
     private List<Flow> unasked = List.of();
     private List<Flow> intruders = List.of();
@@ -39,10 +36,9 @@ final class UpstreamAudit {
         meter.read(nowUs);
         long sinceUs = lastUs;
         lastUs = nowUs;
-        Map<Boolean, List<Flow>> byArrival =
-                upstream.joined(sinceUs).stream().collect(partitioningBy(flow -> meter.hasMovedSince(flow, sinceUs)));
-        flowing = byArrival.getOrDefault(true, List.of());
-        silent = byArrival.getOrDefault(false, List.of());
+        silent = upstream.joined(sinceUs).stream()
+                .filter(flow -> !meter.hasMovedSince(flow, sinceUs))
+                .toList();
         if (nowUs - reportedAllUs >= REPORT_ALL_EVERY_US) {
             reportedAllUs = nowUs;
             device.join(upstream.joined(nowUs));
@@ -62,10 +58,6 @@ final class UpstreamAudit {
                 .toList());
     }
 
-    List<Flow> flowing() {
-        return flowing;
-    }
-
     List<Flow> silent() {
         return silent;
     }
@@ -80,7 +72,8 @@ final class UpstreamAudit {
     }
 
     private boolean isAskedFor(Flow flow, long sinceUs) {
-        return upstream.viewers(flow) > 0 || upstream.leftUs(flow) > sinceUs - SLOW_LEAVE_US;
+        return upstream.viewers(flow) > 0
+                || upstream.leftUs(flow) > sinceUs - Math.max(SLOW_LEAVE_US, upstream.leaveUs());
     }
 
     /** An earlier forwarder may have joined a flow by its source, or from any. */

@@ -13,12 +13,13 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The flows that a site draws over its uplink. One that it has left costs its rate until the counters show that it has
- * stopped, and a join waits for that if it needs the room.
+ * The flows that a site draws over its uplink. One that it has left costs its rate for the upstream switch's leave time,
+ * since a stream that pauses looks like one that has stopped, and then for as long as it still arrives. A join waits for
+ * that if it needs the room.
  */
 final class UpstreamMemberships {
-    /** A switch without fast leave needs 2 s. One that takes longer may never stop, and joins must not wait for ever. */
-    static final long LONGEST_DRAIN_US = 3_000_000;
+    /** A flow that outstays the leave time by this much may never stop, and joins must not wait for ever. */
+    private static final long LONGEST_OVERSTAY_US = 3_000_000;
 
     private static final long DATAGRAM_KBIT_MICROS = 1_374 * 8_000;
     private static final long JITTER_US = 3_000;
@@ -44,7 +45,7 @@ final class UpstreamMemberships {
 
     private final MulticastSwitch device;
     private final UplinkMeter meter;
-    private final BurstGaps bursts;
+    private final long leaveUs;
     private final Map<Flow, Demand> demands = new HashMap<>();
     /** Those that are wanted and not joined, or joined and not wanted. */
     private final Set<Demand> unsettled = new LinkedHashSet<>();
@@ -52,17 +53,19 @@ final class UpstreamMemberships {
     private final Map<Flow, Draining> draining = new LinkedHashMap<>();
     private long wantedKbps;
 
-    UpstreamMemberships(MulticastSwitch device, UplinkMeter meter, BurstGaps bursts) {
+    UpstreamMemberships(MulticastSwitch device, UplinkMeter meter, long leaveUs) {
         this.device = device;
         this.meter = meter;
-        this.bursts = bursts;
+        this.leaveUs = leaveUs;
     }
 
-    /** How long a flow must be silent before it counts as stopped: two of its datagrams, or the gap between two bursts. */
-    long silenceUs(Flow flow, int kbps) {
-        return Math.max(
-                bursts.gapUs(flow),
-                2 * DATAGRAM_KBIT_MICROS / (kbps == UNKNOWN_KBPS ? SLOWEST_KBPS : kbps) + JITTER_US);
+    long leaveUs() {
+        return leaveUs;
+    }
+
+    /** How long after its leave a flow of this rate frees its room, if the upstream switch keeps its time. */
+    long drainUs(int kbps) {
+        return leaveUs + silenceUs(kbps);
     }
 
     void want(Feed feed, int rank) {
@@ -123,7 +126,6 @@ final class UpstreamMemberships {
                 demands.remove(demand.flow);
                 if (demand.joined) {
                     left.add(demand.flow);
-                    bursts.onLeft(demand.flow);
                     draining.put(demand.flow, new Draining(demand.kbps, nowUs));
                 }
             }
@@ -202,7 +204,7 @@ final class UpstreamMemberships {
     }
 
     void forgetDrained(long nowUs) {
-        draining.values().removeIf(left -> nowUs - left.leftUs > LONGEST_DRAIN_US);
+        draining.values().removeIf(left -> nowUs - left.leftUs > leaveUs + LONGEST_OVERSTAY_US);
     }
 
     private Flow markJoined(Demand demand, long nowUs) {
@@ -215,8 +217,14 @@ final class UpstreamMemberships {
     }
 
     private boolean isStillArriving(Flow flow, Draining left, long nowUs) {
-        long quietFromUs = nowUs - silenceUs(flow, left.kbps);
-        return nowUs - left.leftUs <= LONGEST_DRAIN_US
-                && (left.leftUs > quietFromUs || meter.hasMovedSince(flow, quietFromUs));
+        long sinceUs = nowUs - left.leftUs;
+        return sinceUs < drainUs(left.kbps)
+                || (sinceUs <= leaveUs + LONGEST_OVERSTAY_US
+                        && meter.hasMovedSince(flow, nowUs - silenceUs(left.kbps)));
+    }
+
+    /** The time of two datagrams. */
+    private static long silenceUs(int kbps) {
+        return 2 * DATAGRAM_KBIT_MICROS / (kbps == UNKNOWN_KBPS ? SLOWEST_KBPS : kbps) + JITTER_US;
     }
 }

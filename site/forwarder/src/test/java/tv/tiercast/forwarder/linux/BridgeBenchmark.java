@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder.linux;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -39,7 +40,8 @@ public final class BridgeBenchmark {
     private static void timeCuts(LinuxBridge bridge, Loop loop) throws InterruptedException {
         MulticastDrill.rehearse();
         MulticastDrill site = new MulticastDrill();
-        MulticastPlane plane = new MulticastPlane(bridge, site::ports, loop, () -> loop.nowNanos() / 1_000);
+        MulticastPlane plane =
+                new MulticastPlane(bridge, Duration.ZERO, site::ports, loop, () -> loop.nowNanos() / 1_000);
         double[] tookMs = new double[ROUNDS];
         for (int round = 0; round < 2 * ROUNDS; round++) {
             tookMs[round / 2] = CompletableFuture.supplyAsync(
