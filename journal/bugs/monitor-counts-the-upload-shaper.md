@@ -17,3 +17,7 @@ Off a bridge the direction is still a guess, since the counters do not say which
 **Why no fix is possible there.** That test's host has an ingress shaper, has sent 3 MB of multicast, and has received none. So has a router that feeds a site and limits the site's uploads, where counting that shaper would cut TV for no reason. The kernel shows the two alike, multicast counters included, so any rule is wrong for one of them. Only the operator knows, and says so with `/in` or `/out`.
 
 The mark of a forwarder's uplink [was narrowed later](monitor-ignores-shaper-of-a-router-port.md).
+
+**How it ended.** The guess is deleted, with the reading of the byte counters. Where nobody has said the way, TV may take either, which is the same doubt as that between two classes, and is handled by the same code: the monitor refuses to start,
+or keeps its last reading and raises an alarm if the shaper comes later. Taking the lower side instead would have parked a site for its upload shaper. A forwarder's uplink still needs no word, as that is no guess.
+The cost is the one that had been feared: a released set-up with a shaper must add `/in` or `/out`. `MonitorIT.aShaperOnOneSideIsRefusedUnlessTvsWayIsGiven` replaces the tests of the guess.

@@ -16,15 +16,11 @@ final class InterfaceGauge implements CapacityGauge {
     private static final Pattern SETTING = Pattern.compile("(?<name>[^/]*)(?:/(?<way>in|out))?"
             + "(?:/(?<unshaped>unshaped)|/(?<major>\\p{XDigit}{1,4}):(?<minor>\\p{XDigit}{1,4}))?");
 
-    /** TV outweighs the other direction's traffic by this much within seconds. */
-    private static final long CLEAR_LEAD_BYTES = 1 << 20;
-
     private final String name;
     private final @Nullable Boolean saidToComeIn;
     private final boolean unshaped;
     private final int tvClass;
     private final KernelLinks kernel;
-    private @Nullable Boolean seenToComeIn;
     private @Nullable Long lastShaperKbps;
     private int lastIndex;
     private long speedKbps = UNLIMITED;
@@ -82,12 +78,12 @@ final class InterfaceGauge implements CapacityGauge {
             speedKbps = state.speedKbps().orElse(UNLIMITED);
         }
         ShaperLayout layout = new ShaperLayout(kernel.trafficControl(), state.index(), tvClass);
-        boolean comesIn = comesIn(state, layout);
-        Range shaped = unshaped ? Range.UNSHAPED : comesIn ? layout.incoming() : layout.outgoing();
+        // Only a forwarder's uplink shows TV's way. Elsewhere it may be either, unless the operator has said which.
+        Boolean comesIn = (saidToComeIn == null && state.isBridgesUplink()) ? Boolean.TRUE : saidToComeIn;
+        Range shaped = unshaped ? Range.UNSHAPED : shapersOf(layout, comesIn);
         if (shaped.leastKbps() < Math.min(shaped.mostKbps(), speedKbps)) {
-            String doubt = "the shapers of " + name + " do not show what TV can get: name its class (" + name
-                    + "/1:10) or the ifb that carries it, say which way it goes (" + name + "/in), or ignore them ("
-                    + name + "/unshaped)";
+            String doubt = "the shapers of " + name + " do not show what TV can get: " + remedy(comesIn)
+                    + ", or ignore them (" + name + "/unshaped)";
             if (lastShaperKbps == null) {
                 throw new OperationFailedException(doubt);
             }
@@ -99,7 +95,7 @@ final class InterfaceGauge implements CapacityGauge {
         if (shaped.mostKbps() < speedKbps) {
             return new Reading(
                     shaped.mostKbps(),
-                    (comesIn ? "what enters " : "what leaves ") + name + " is shaped to "
+                    (comesIn == null ? "" : comesIn ? "what enters " : "what leaves ") + name + " is shaped to "
                             + CapacityGauge.rate(shaped.mostKbps()));
         }
         if (state.speedKbps().isEmpty() && speedKbps != UNLIMITED) {
@@ -113,16 +109,16 @@ final class InterfaceGauge implements CapacityGauge {
                                 : " runs at " + CapacityGauge.rate(speedKbps)));
     }
 
-    /**
-     * TV enters a bridge by its uplink. Elsewhere it is taken to go the way of most traffic. Until the counters show that,
-     * the side that has a shaper counts, the incoming first.
-     */
-    private boolean comesIn(KernelLinks.State state, ShaperLayout layout) {
-        long leadBytes = state.receivedBytes() - state.sentBytes();
-        if (state.isBridgesUplink() || Math.abs(leadBytes) > CLEAR_LEAD_BYTES) {
-            seenToComeIn = state.isBridgesUplink() || leadBytes > 0;
+    private static Range shapersOf(ShaperLayout layout, @Nullable Boolean comesIn) {
+        if (comesIn == null) {
+            return layout.incoming().or(layout.outgoing());
         }
-        Boolean known = saidToComeIn != null ? saidToComeIn : seenToComeIn;
-        return known != null ? known : !layout.incoming().equals(Range.UNSHAPED);
+        return comesIn ? layout.incoming() : layout.outgoing();
+    }
+
+    private String remedy(@Nullable Boolean comesIn) {
+        return comesIn == null
+                ? "say whether TV comes in by it (" + name + "/in) or goes out (" + name + "/out)"
+                : "name its class (" + name + (comesIn ? "/in" : "/out") + "/1:10) or the ifb that carries it";
     }
 }

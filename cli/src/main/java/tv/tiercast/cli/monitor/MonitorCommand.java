@@ -55,8 +55,8 @@ public final class MonitorCommand implements Runnable {
             paramLabel = "NAME",
             showDefaultValue = Visibility.NEVER,
             description =
-                    "A Linux interface to follow: its carrier, speed and shapers. Add /in or /out for the way that TV crosses it,"
-                            + " /1:10 for TV's class, or /unshaped to ignore its shapers.")
+                    "A Linux interface to follow: its carrier, speed and shapers. With a shaper, add /in or /out for the way that TV crosses it,"
+                            + " and perhaps /1:10 for TV's class, or /unshaped to ignore its shapers.")
     private List<String> interfaces = new ArrayList<>();
 
     @Option(

@@ -13,11 +13,11 @@ class InterfaceGaugeTest {
     @Test
     void aSpeedThatBecomesUnknownStandsUntilTheInterfaceIsAnother() {
         InterfaceGauge gauge = new InterfaceGauge("eth0/unshaped");
-        gauge.read(new State(7, true, OptionalLong.of(100_000), 0, 0, false));
+        gauge.read(new State(7, true, OptionalLong.of(100_000), false));
 
-        assertThat(gauge.read(new State(7, true, OptionalLong.empty(), 0, 0, false)))
+        assertThat(gauge.read(new State(7, true, OptionalLong.empty(), false)))
                 .matches(reading -> reading.kbps() == 100_000 && reading.inDoubt());
-        assertThat(gauge.read(new State(8, true, OptionalLong.empty(), 0, 0, false)))
+        assertThat(gauge.read(new State(8, true, OptionalLong.empty(), false)))
                 .matches(reading -> reading.kbps() == CapacityGauge.UNLIMITED && !reading.inDoubt());
     }
 }

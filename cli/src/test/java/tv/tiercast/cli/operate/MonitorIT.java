@@ -17,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.cli.Distribution;
 import tv.tiercast.cli.Distribution.Command;
-import tv.tiercast.testing.KnownBug;
 
 /** {@code monitor} against a real snmpd on loopback, and against real interfaces in a network namespace. */
 @Tag("linux")
@@ -30,6 +29,8 @@ class MonitorIT {
     private static final String SHAPED_IFB = "ip link add ifb0 up type ifb;"
             + " tc qdisc add dev ifb0 root tbf rate 100mbit burst 64k latency 20ms; tc qdisc add dev up0 ingress;"
             + " tc filter add dev up0 ingress prio 9 u32 match u32 0 0 action mirred egress redirect dev ifb0";
+    private static final String SHAPED_ROOT = "tc qdisc add dev up0 root tbf rate 5mbit burst 5k latency 20ms";
+    private static final String ROUTER_PORT = "; ip link set up0 master br0; bridge link set dev up0 mcast_router 2";
     private static final String UPLOAD = "; ip addr add 192.0.2.2/24 dev up0; ip route add 239.0.0.0/8 dev up0;"
             + " bash -c 'head -c 3000000 /dev/zero >/dev/udp/239.1.1.1/5004'";
 
@@ -116,7 +117,7 @@ class MonitorIT {
 
     @Test
     void anInterfacesSpeedShaperAndCarrierAreFollowed() throws Exception {
-        Command monitor = onOwnNetwork("true", "up0");
+        Command monitor = onOwnNetwork("true", "up0/out");
         monitor.says("up0 runs at 10,000 Mbit/s; TV may use 5,000 Mbit/s");
 
         beside(monitor, "tc qdisc add dev up0 root tbf rate 300mbit burst 64k latency 20ms");
@@ -130,76 +131,46 @@ class MonitorIT {
         beside(monitor, "tc class add dev up0 parent 1:1 classid 1:20 htb rate 1mbit");
         monitor.says("do not show what TV can get.*TV may use 20 Mbit/s");
 
-        beside(monitor, "ip link add ifb0 up type ifb");
-        beside(monitor, "tc qdisc add dev ifb0 root tbf rate 100mbit burst 64k latency 20ms");
-        beside(monitor, "tc qdisc add dev up0 ingress");
-        beside(monitor, "tc filter add dev up0 ingress u32 match u32 0 0 action mirred egress redirect dev ifb0");
-        monitor.says("enters up0 is shaped to 100 Mbit/s");
         beside(monitor, "ip link set far0 down");
         monitor.says("up0 is down; TV may use 0 Mbit/s");
         beside(monitor, "ip link del up0");
         monitor.says("up0 is gone");
     }
 
-    @Test
-    void anUploadShaperStopsCountingOnceTrafficComesIn() throws Exception {
-        Command monitor = onOwnNetwork("tc qdisc add dev up0 root tbf rate 5mbit burst 5k latency 20ms", "up0");
-        monitor.says("leaves up0 is shaped to 5 Mbit/s");
+    /** In the last case the port leads to a multicast router, but no forwarder steers its bridge. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {SHAPED_ROOT, SHAPED_IFB + UPLOAD, SHAPED_ROOT + "; ip link add br0 up type bridge" + ROUTER_PORT
+            })
+    void aShaperOnOneSideIsRefusedUnlessTvsWayIsGiven(String layout) throws Exception {
+        assertThat(onOwnNetwork(layout, "up0").ends(1).all()).contains("comes in by it (up0/in) or goes out (up0/out)");
+    }
 
-        beside(monitor, "ip addr add 192.0.2.2/24 dev up0");
-        beside(monitor, "ip addr add 198.51.100.1/24 dev far0");
-        beside(monitor, "ip route add 239.0.0.0/8 dev far0");
-        Path sender = Files.writeString(home.resolve("send"), "head -c 3000000 /dev/zero >/dev/udp/239.1.1.1/5004");
-        beside(monitor, "bash " + sender);
+    @Test
+    void onlyTheShaperOnTvsWayCountsHoweverMuchIsUploaded() throws Exception {
+        String both = SHAPED_IFB + UPLOAD + "; " + SHAPED_ROOT;
+
+        onOwnNetwork(both, "up0/in").says("enters up0 is shaped to 100 Mbit/s");
+        onOwnNetwork(both, "up0/out").says("leaves up0 is shaped to 5 Mbit/s");
+    }
+
+    @Test
+    void aShaperThatComesLaterPutsTheReadingInDoubtIfTvsWayIsNotGiven() throws Exception {
+        Command monitor = onOwnNetwork("true", "up0");
         monitor.says("up0 runs at 10,000 Mbit/s");
+
+        beside(monitor, SHAPED_ROOT);
+        monitor.says("say whether TV comes in.*TV may use 5,000 Mbit/s");
     }
 
     @Test
     void whatEntersABridgesUplinkCountsThoughMoreLeavesIt() throws Exception {
-        Command monitor = onOwnNetwork(SHAPED_IFB, "up0");
+        String steered = "; ip link add br0 up type bridge mcast_hash_max " + A_FORWARDERS_TABLE + ROUTER_PORT;
+        Command monitor = onOwnNetwork(SHAPED_IFB + UPLOAD + "; " + SHAPED_ROOT + steered, "up0");
         monitor.says("enters up0 is shaped to 100 Mbit/s");
-        beside(monitor, "ip addr add 192.0.2.2/24 dev up0");
-        beside(monitor, "ip route add 239.0.0.0/8 dev up0");
-        Path sender = Files.writeString(home.resolve("upload"), "head -c 3000000 /dev/zero >/dev/udp/239.1.1.1/5004");
-        beside(monitor, "bash " + sender);
-        beside(monitor, "ip link add br0 up type bridge mcast_hash_max " + A_FORWARDERS_TABLE);
-        beside(monitor, "ip link set up0 master br0");
-        beside(monitor, "bridge link set dev up0 mcast_router 2");
 
         beside(monitor, "tc qdisc replace dev ifb0 root tbf rate 60mbit burst 64k latency 20ms");
         monitor.says("enters up0 is shaped to 60 Mbit/s");
-    }
-
-    @Test
-    void whatLeavesByARouterPortCountsWhereNoForwarderSteersTheBridge() throws Exception {
-        String edge = "ip link add edge up type bridge; ip link set up0 master edge;"
-                + " bridge link set dev up0 mcast_router 2;"
-                + " tc qdisc add dev up0 root tbf rate 2mbit burst 16k latency 50ms";
-        Command monitor = onOwnNetwork(edge, "up0");
-        monitor.says("TV may use");
-
-        assertThat(monitor.all()).contains("leaves up0 is shaped to 2 Mbit/s");
-    }
-
-    @Test
-    @KnownBug("off a bridge, TV is taken to go the way of most traffic, so the shaper of what enters is passed over")
-    void whatEntersCountsAtASiteThatUploadsMoreThanItWatches() throws Exception {
-        Command monitor = onOwnNetwork(SHAPED_IFB + UPLOAD, "up0");
-        monitor.says("TV may use");
-
-        assertThat(monitor.all()).contains("enters up0 is shaped to 100 Mbit/s");
-    }
-
-    @Test
-    @KnownBug(
-            "a forwarder of 0.4.0 marks its uplink only as a router port, so TV is taken to go the way of most traffic")
-    void whatEntersCountsBehindAnOlderForwarderThoughMoreLeaves() throws Exception {
-        String bridge = "; ip link add br0 up type bridge mcast_hash_max 65536; ip link set up0 master br0;"
-                + " bridge link set dev up0 mcast_router 2";
-        Command monitor = onOwnNetwork(SHAPED_IFB + UPLOAD + bridge, "up0");
-        monitor.says("TV may use");
-
-        assertThat(monitor.all()).contains("enters up0 is shaped to 100 Mbit/s");
     }
 
     @Test
@@ -207,14 +178,14 @@ class MonitorIT {
         String mirror = SHAPED_IFB + "; tc filter add dev up0 ingress prio 1 u32 match u32 0 0"
                 + " action mirred egress mirror dev lo";
 
-        onOwnNetwork(mirror + " continue", "up0").says("enters up0 is shaped to 100 Mbit/s");
-        onOwnNetwork(mirror, "up0").says("up0 runs at 10,000 Mbit/s");
+        onOwnNetwork(mirror + " continue", "up0/in").says("enters up0 is shaped to 100 Mbit/s");
+        onOwnNetwork(mirror, "up0/in").says("up0 runs at 10,000 Mbit/s");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"ip link set ifb0 down", "ip link del ifb0"})
     void aRedirectToAnIfbThatIsDownOrGoneLetsNothingIn(String fault) throws Exception {
-        Command monitor = onOwnNetwork(SHAPED_IFB, "up0");
+        Command monitor = onOwnNetwork(SHAPED_IFB, "up0/in");
         monitor.says("enters up0 is shaped to 100 Mbit/s");
 
         beside(monitor, fault);
@@ -229,7 +200,7 @@ class MonitorIT {
                 + " tc class add dev up0 parent 1: classid 1:10 htb rate 30mbit;"
                 + " tc class add dev up0 parent 1: classid 1:20 htb rate 70mbit";
 
-        assertThat(onOwnNetwork(layout, "up0").ends(1).all()).contains("name its class (up0/1:10)");
+        assertThat(onOwnNetwork(layout, "up0/out").ends(1).all()).contains("name its class (up0/out/1:10)");
         onOwnNetwork(layout, "up0/out/1:10").says("leaves up0 is shaped to 30 Mbit/s");
     }
 

@@ -27,7 +27,6 @@ public final class KernelLinks implements AutoCloseable {
     private static final int IFLA_INFO_KIND = 1;
     private static final int IFLA_INFO_PORT_KIND = 4;
     private static final int IFLA_INFO_PORT_DATA = 5;
-    private static final int IFLA_STATS64 = 23;
     private static final int LINK_HEADER_BYTES = 16;
     private static final int UP_WITH_CARRIER = 0x1 | 0x10000;
     private static final long SIOCETHTOOL = 0x8946;
@@ -42,13 +41,7 @@ public final class KernelLinks implements AutoCloseable {
      * @param speedKbps a bond's is that of the members that can send
      * @param isBridgesUplink whether it is the uplink of a bridge that a forwarder has set up
      */
-    public record State(
-            int index,
-            boolean up,
-            OptionalLong speedKbps,
-            long receivedBytes,
-            long sentBytes,
-            boolean isBridgesUplink) {}
+    public record State(int index, boolean up, OptionalLong speedKbps, boolean isBridgesUplink) {}
 
     private final Netlink netlink = new Netlink(Netlink.ROUTE);
     private final KernelSocket ioctls = new KernelSocket(AF_INET, SOCK_DGRAM, 0);
@@ -83,7 +76,6 @@ public final class KernelLinks implements AutoCloseable {
             return null;
         }
         NetlinkAttributes has = new NetlinkAttributes(link).after(LINK_HEADER_BYTES);
-        ByteBuffer counters = has.get(IFLA_STATS64).bytes();
         OptionalLong speedKbps = speedKbps(name);
         boolean madeUp = speedKbps.equals(OptionalLong.of(MADE_UP_TUNNEL_KBPS))
                 && has.get(IFLA_LINKINFO).get(IFLA_INFO_KIND).text().equals("tun");
@@ -91,8 +83,6 @@ public final class KernelLinks implements AutoCloseable {
                 link.getInt(4),
                 isUp(link),
                 madeUp ? OptionalLong.empty() : speedKbps,
-                counters.getLong(16),
-                counters.getLong(24),
                 isRouterPort(has.get(IFLA_LINKINFO))
                         && isSteered(has.get(BridgeSurvey.IFLA_MASTER).number()));
     }
