@@ -27,3 +27,5 @@ We had expected 0.4.0's figures, but they are below the 8 s that the device need
 **Tests.** `SnmpGaugeTest.aCutAmongSparseRowsDoesNotAskAfterEachOfThem` and `tools/known-bugs/bridge/snmp-cut-waits-where-rows-are-sparse.py` are expected to fail. `aMemberThatMovesAmongSparseRowsIsNoCut` guards against the faults of these fixes. `aWalkLeavesTheDeviceToTheSearchAndThenGoesOn` failed before the walk rested.
 
 **A lead.** The model tester `first-fixes4` once saw a site parked for 25 s when one uplink went down, and the other moved to a new row during the search. By reading, `SnmpGauge.poll` judges the device settled before the search, and believes what it reads after it. The repeat and the control did not finish.
+
+**How it ended.** The lead was right, and is mended. A setting spares the search where numbers persist; [see the decision](../snmp-rows.md).

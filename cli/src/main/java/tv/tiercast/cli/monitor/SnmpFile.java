@@ -26,6 +26,10 @@ final class SnmpFile {
     final Address address;
     final List<String> interfaces;
     final int everyMs;
+    // Spares a cut the search for a member that has moved, which takes seconds at a large device. It is off since a
+    // device that does renumber would give false cuts. Turn it on where ifIndex persists. See journal/snmp-rows.md.
+    final boolean stableIndexes;
+
     private final YamlMap root;
     private final Auth auth;
     private final Privacy privacy;
@@ -36,6 +40,7 @@ final class SnmpFile {
                         "address",
                         "interfaces",
                         "every_ms",
+                        "stable_indexes",
                         "community",
                         "user",
                         "auth",
@@ -51,6 +56,7 @@ final class SnmpFile {
             throw root.require("interfaces").error("needs 1 to " + MAX_INTERFACES + " names");
         }
         everyMs = root.integer("every_ms", 250, 20, 60_000);
+        stableIndexes = root.bool("stable_indexes", false);
         if (root.has("community") == root.has("user")) {
             throw root.error("give either a community (SNMPv2c) or a user (SNMPv3)");
         }

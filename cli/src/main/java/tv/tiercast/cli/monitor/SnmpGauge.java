@@ -64,11 +64,7 @@ final class SnmpGauge implements CapacityGauge {
         try {
             Map<String, List<Row>> rows = open.read();
             if (!rows.equals(lastRows) || rows.isEmpty()) {
-                // An old row may say "down" while its name has moved to another, but a cut cannot wait for a long walk.
-                boolean settled = rows.values().stream().anyMatch(named -> Row.kbpsOf(named) > 0)
-                        && ((unbroken && rows.keySet().equals(lastRows.keySet())) || open.hasStayedUp());
-                open.startWalk();
-                rows = open.awaitWalk(settled ? QUICK_WALK_MS : Long.MAX_VALUE) ? open.read() : open.readWithNewRows();
+                rows = confirm(open, rows, unbroken);
                 walkedNs = System.nanoTime();
             } else if (open.isWalking()) {
                 walkedNs = System.nanoTime();
@@ -86,6 +82,27 @@ final class SnmpGauge implements CapacityGauge {
                 open.close();
             }
         }
+    }
+
+    /** An old row may say "down" while its name has moved to another, but a cut cannot wait for a long walk. */
+    private Map<String, List<Row>> confirm(SnmpTable open, Map<String, List<Row>> seen, boolean unbroken)
+            throws IOException {
+        boolean sameNames = !seen.isEmpty() && seen.keySet().equals(lastRows.keySet());
+        if (settings.stableIndexes && sameNames) {
+            return seen;
+        }
+        boolean settled = seen.values().stream().anyMatch(named -> Row.kbpsOf(named) > 0)
+                && ((unbroken && sameNames) || open.hasStayedUp());
+        open.startWalk();
+        Map<String, List<Row>> found = new HashMap<>(
+                open.awaitWalk(settled ? QUICK_WALK_MS : Long.MAX_VALUE) ? open.read() : open.readWithNewRows());
+        // One that has fallen meanwhile may have moved to a row that was already passed, so it waits for the next poll.
+        seen.forEach((name, before) -> {
+            if (Row.kbpsOf(before) != 0 && Row.kbpsOf(found.getOrDefault(name, List.of())) == 0) {
+                found.put(name, before);
+            }
+        });
+        return found;
     }
 
     private Reading sum(Map<String, List<Row>> rows, boolean mayBeStarting) throws IOException {

@@ -39,7 +39,6 @@ import org.snmp4j.smi.UdpAddress;
 import org.snmp4j.smi.Variable;
 import org.snmp4j.smi.VariableBinding;
 import org.snmp4j.transport.DefaultUdpTransportMapping;
-import tv.tiercast.testing.KnownBug;
 
 /** The gauge against a made-up switch on loopback, whose ports are of 100 Mbit/s. */
 class SnmpGaugeTest implements CommandResponder {
@@ -54,6 +53,8 @@ class SnmpGaugeTest implements CommandResponder {
     private volatile boolean walksEnd = true;
     private volatile long bulkTakesMs;
     private volatile int mostValues = Integer.MAX_VALUE;
+    private volatile Runnable afterNext = () -> {};
+    private boolean stableIndexes;
     private DefaultUdpTransportMapping port;
     private Snmp device;
 
@@ -113,10 +114,59 @@ class SnmpGaugeTest implements CommandResponder {
         assertThat(gauge.next().kbps()).isEqualTo(200_000);
     }
 
+    /** The standard forbids such a move, so only a walk looks for it. */
     @Test
-    @KnownBug("only new rows are searched before a cut counts, and not those that other interfaces had")
-    void aMemberThatMovesToAnothersRowIsNoCutBeforeAWalkHasEnded() throws Exception {
-        aMemberThatMovesToANewRowIsNoCutBeforeAWalkHasEnded(9);
+    @Timeout(60)
+    void aMemberThatMovesToAnothersRowIsFoundByAWalk() throws Exception {
+        row(4, "a", UP);
+        row(5, "b", UP);
+        row(9, "c", UP);
+        SnmpGauge gauge = gauge("a, b");
+        assertThat(gauge.first().kbps()).isEqualTo(200_000);
+
+        row(5, "b", DOWN);
+        row(9, "b", UP);
+        long kbps = gauge.next().kbps();
+        while (kbps == 100_000) {
+            kbps = gauge.next().kbps();
+        }
+        assertThat(kbps).isEqualTo(200_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMemberThatMovesDuringTheSearchForAnotherIsNoCut(boolean lingers) throws Exception {
+        for (int port = 1; port <= 3; port++) {
+            row(port * 10, "m" + port, UP);
+        }
+        values.put(UP_TIME, new TimeTicks(8_640_000));
+        SnmpGauge gauge = gauge("m1, m2, m3");
+        assertThat(gauge.first().kbps()).isEqualTo(300_000);
+
+        walksEnd = false;
+        afterNext = () -> {
+            row(20, "m2", DOWN);
+            values.keySet().removeIf(cell -> !lingers && cell.last() == 20);
+            row(25, "m2", UP);
+        };
+        row(10, "m1", DOWN);
+        assertThat(gauge.next().kbps()).isEqualTo(200_000);
+        assertThat(gauge.next().kbps()).isEqualTo(200_000);
+    }
+
+    @Test
+    void aMemberThatFailsDuringTheSearchForAnotherCountsAtTheNextPoll() throws Exception {
+        for (int port = 1; port <= 3; port++) {
+            row(port * 10, "m" + port, UP);
+        }
+        SnmpGauge gauge = gauge("m1, m2, m3");
+        assertThat(gauge.first().kbps()).isEqualTo(300_000);
+
+        walksEnd = false;
+        afterNext = () -> row(20, "m2", DOWN);
+        row(10, "m1", DOWN);
+        assertThat(gauge.next().kbps()).isEqualTo(200_000);
+        assertThat(gauge.next().kbps()).isEqualTo(100_000);
     }
 
     @Test
@@ -133,14 +183,16 @@ class SnmpGaugeTest implements CommandResponder {
     }
 
     @Test
-    @KnownBug("a cut counts only once every gap between the rows has been searched for the member")
-    void aCutAmongSparseRowsDoesNotAskAfterEachOfThem() throws Exception {
+    void withStableIndexesACutAmongSparseRowsDoesNotAskAfterEachOfThem() throws Exception {
+        stableIndexes = true;
         SnmpGauge gauge = gaugeOfSparseRows();
         row(1_024, "b", DOWN);
         values.put(IF_NUMBER, new Integer32(1_000));
 
         assertThat(gauge.next().kbps()).isEqualTo(100_000);
-        assertThat(askedForNext).hasValueLessThan(200);
+        assertThat(askedForNext).hasValue(0);
+        row(512, "a", DOWN);
+        assertThat(gauge.next().kbps()).isZero();
     }
 
     /** One request of the walk may be on its way as the search begins. */
@@ -259,6 +311,9 @@ class SnmpGaugeTest implements CommandResponder {
         } else {
             request.getVariableBindings().forEach(asked -> answer.add(valueFor(asked.getOid(), request.getType())));
         }
+        if (request.getType() == PDU.GETNEXT) {
+            afterNext.run();
+        }
         try {
             event.getMessageDispatcher()
                     .returnResponsePdu(
@@ -305,9 +360,9 @@ class SnmpGaugeTest implements CommandResponder {
     }
 
     private SnmpGauge gauge(String names) throws IOException {
-        String settings = "{address: '127.0.0.1:%d', community: c, interfaces: [%s]}";
+        String settings = "{address: '127.0.0.1:%d', community: c, interfaces: [%s], stable_indexes: %b}";
         return new SnmpGauge(new SnmpFile(Files.writeString(
                 folder.resolve("device.yaml"),
-                settings.formatted(port.getListenAddress().getPort(), names))));
+                settings.formatted(port.getListenAddress().getPort(), names, stableIndexes))));
     }
 }
