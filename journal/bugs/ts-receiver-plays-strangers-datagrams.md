@@ -9,3 +9,6 @@
 **Fix.** The socket is bound to the group's address, and the forwarder lets no line send to that. Windows cannot bind a group, so the sender of a source-specific group is checked as well. On Windows, a group without a source is still open to this; that was not tried.
 
 **Test.** `JoinedGroupTest`, with and without a source. There is no cost.
+
+**How it ended on Windows.** The receiver refuses a group without a source there, and says how to give it one. Java does not show a datagram's destination, and keeping to the first sender would let a stranger come first.
+`JoinedGroupTest` plays Windows' wildcard binding on Linux; Windows itself was not tried.

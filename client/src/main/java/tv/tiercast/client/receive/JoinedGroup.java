@@ -31,6 +31,15 @@ final class JoinedGroup {
     private boolean begun;
 
     JoinedGroup(GroupAddress address, NetworkInterface via, Selector selector, long nowMs) throws IOException {
+        this(address, via, selector, nowMs, BINDS_TO_GROUPS);
+    }
+
+    JoinedGroup(GroupAddress address, NetworkInterface via, Selector selector, long nowMs, boolean bindsToGroup)
+            throws IOException {
+        if (!bindsToGroup && address.source() == 0) {
+            throw new IOException("cannot join " + address + ": Windows can tell a group from a stranger's datagrams"
+                    + " only by its sender, so give the tier an address with a source, as in 192.0.2.1@" + address);
+        }
         this.address = address;
         this.demuxer = new Demuxer(nowMs);
         this.socket = DatagramChannel.open(StandardProtocolFamily.INET);
@@ -38,7 +47,7 @@ final class JoinedGroup {
             InetAddress group = InetAddresses.fromInteger(address.group());
             socket.setOption(StandardSocketOptions.SO_REUSEADDR, true)
                     .setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BYTES)
-                    .bind(new InetSocketAddress(BINDS_TO_GROUPS ? group : null, (int) (address.packed() & 0xFFFF)));
+                    .bind(new InetSocketAddress(bindsToGroup ? group : null, (int) (address.packed() & 0xFFFF)));
             if (address.source() == 0) {
                 socket.join(group, via);
             } else {
