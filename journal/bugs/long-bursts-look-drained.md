@@ -20,3 +20,5 @@ For its first 3 s, a new flow is taken to pause at least as long as the median o
 
 **A further cost, which is open.** The model tester `edge-fixes4` showed that flows which were left just after two stalls keep those stalls for good, since their clocks stand still. They stay in the median, so each quick change among new channels at a full site waited 1.08 s, where it had waited 0.1 s.
 Taking the median of joined flows alone would end that. But a lone viewer that surfs among bursty channels would then have no median, and overfill the uplink again. A dark second is the lesser harm, so the fix stays. `theStallsOfAGroupThatWasLeftDelayNoOther` is expected to fail.
+
+**How it ended.** The learners are deleted, and [the switch's leave time is a setting](../leave-time.md).

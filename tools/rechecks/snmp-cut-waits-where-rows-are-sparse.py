@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""L2, docs/monitor.md: "A change at a large device counts within a second". It does not if the ifIndex values have gaps.
+"""With stable_indexes, a cut at a large device counts at once, though its ifIndex values have gaps.
 
 The device has 4,000 interfaces, takes 2 ms for a value, gives its sysUpTime and never changes its table. Its rows are 512 apart, as on
 switches that put slot and port into ifIndex. One of two uplinks goes down, twice. With --control the rows are 1, 2, 3 and so on."""
@@ -25,7 +25,7 @@ def case():
             cells[UP_TIME] = switch.number(0x43, int((now() - booted) * 100))
             time.sleep(.05)
     threading.Thread(target=clock, daemon=True).start()
-    if cluster.monitor(1, '--snmp', snmp_file(['eth1', 'eth2'])).poll() is not None:
+    if cluster.monitor(1, '--snmp', snmp_file(['eth1', 'eth2'], 'stable_indexes: true')).poll() is not None:
         raise Broken(last_line('monitor-1.log'))
     waits = []
     for _ in range(2):

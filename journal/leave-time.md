@@ -1,0 +1,51 @@
+# How long a left group costs its rate
+
+## The problem
+
+A join at a full site must wait until the group that it replaces has stopped. The forwarder took silence for the end, and learnt each stream's pauses so that it would not take a pause for it.
+Three learners in turn each let some stream through: [one watch for the site](bugs/bursty-group-looks-drained.md), [one for each flow](bugs/bridge-forgets-a-draining-groups-bursts.md) (`4e72be80`),
+and [a rough watch of long pauses](bugs/long-bursts-look-drained.md) (`200b00bd`). They also erred the other way: two stalls of an encoder made later channel changes wait a second.
+
+The fault is common to all three. Silence is a property of the stream, and the question is about the switch. No history of a stream shows its next pause, and a new stream has no history.
+
+## The choice
+
+`--leave-ms` says how long the upstream switch may go on sending. A left group counts for that long whatever the counters show, and then for as long as it still arrives, up to 3 s more.
+The second part is the old rule of two datagrams. It keeps an evenly paced stream safe under a wrong setting or a lost leave. `BurstGaps` and `LongPauses` are deleted, and with them 40 readings of the counters a second at every site.
+
+| Default | Verdict |
+|---|---|
+| 0, since the manual recommends fast leave | It overfills the uplink behind a switch in its factory state. |
+| 2 s, IGMP's two queries a second apart | Cisco's command reference for `last-member-query-count` gives 2 to 3 s when leaves come together, as they do in a cut. |
+| **3 s** | Chosen. It was already the longest that a join waited. |
+| None, so that the flag is required | No forwarder with a bridge would start after the upgrade. |
+
+## What it gains and costs
+
+These are real processes behind a Linux bridge as the upstream switch, one run each.
+
+| | 0.5.0 | Default | `--leave-ms 0` |
+|---|---|---|---|
+| No fast leave, bursts 1.5 s apart: channel changes that overfilled the uplink | 2 of 5, by 163 kB | 0 of 5 | |
+| The same: the wait for the new channel | 1.2 to 2.0 s | 3.0 s | |
+| Fast leave, a site's first swap without room: pictures lost | 5 | 79 | 4 |
+| Fast leave, six swaps among scene cuts: pictures lost | | | 3, 3, 4, 5 and twice none |
+
+**The default is dear where the switch has fast leave and nobody has said so.** A cut, a swap without room and a channel change at a full site are then dark for 3 s. The forwarder says so as it starts, and the manual's example has the flag.
+[The first design](linux-bridge.md) rejected a setting as wrong for half of all switches. That is still true, but now it errs only towards waiting.
+
+A known leave time also gains something. A swap behind a slow switch used to leave just before a key frame, and so joined 2 s after it. It now leaves a leave time ahead, and skips the key frames that it cannot reach.
+With the true figure of 2 s, the simulated port is without packets for under 20 ms.
+
+## Ways to find the figure that were weighed and not built
+
+- **Measure past leaves.** Start at 3 s, and go to 0 once a left group has stayed silent for all of that time. But groups are left just when the uplink fails, and then every switch looks fast. It would need a control, several samples and a way back, which is a fourth learner. The first leaves after each start would still be slow.
+- **Listen for the switch's query.** A switch that keeps a group asks whether anyone still wants it. By our memory of its source, Linux asks once even with fast leave in IGMPv3. A busy switch asks late, and no query within some milliseconds proves nothing.
+- **Leave a made-up group at the start, and count the queries.** An access switch that filters unknown groups asks nothing, and would pass for fast.
+
+Each takes the absence of something for proof, as silence did, and none could be tried on a hardware switch.
+
+## Tests
+
+Three cases of `MulticastPlaneTest` have lost their marks. The older cases of bursts run with the default, and wait 20 ms longer for the new channel. The two that bound the time without packets give the switch's true figure, and that bound no longer grows with the bursts.
+`tools/rechecks/bridge-swap-meets-key-frame.py` gives the last two rows above.
