@@ -1,5 +1,7 @@
 # What sites hand back, in any order
 
+This is the design of 0.5.0, whose code is in `8fb682ae`. [Release 0.6.0 deleted the join and the undo](newest-catalog-whole.md).
+
 Six bugs had one cause: `restored_from` meant both "the version that this catalog was applied as" and "the cluster is still taking things back", and the first `config apply` cleared it. `LostChannels` was an exception to that, for channels and for one loss.
 
 ## The rules

@@ -16,3 +16,5 @@
 **The test that was seen to fail** before the fix is `RestoreTest.aNetworkThatIsAppliedWhileTheForwardersAreDownLosesNothingThatItsOperatorCouldNotSee`, with one loss and with two.
 
 The tester also saw a channel missing once after a recovery. That was not traced.
+
+**How it ended.** In 0.6.0 [the merging of catalogs was deleted](../newest-catalog-whole.md). An apply now waits for the sites, so its operator sees every channel.

@@ -10,3 +10,5 @@ This release could save every fallback viewer by viewer as well, which is the co
 **Test.** None, since it needs the program of 0.3.0.
 
 The same goes for the other fault of that roll-back: 0.3.0 drops a source's next numbered cut if a call without a sequence came before it. No code of this release takes part in either.
+
+**How it ended.** In 0.6.0 [the merging of catalogs was deleted](../newest-catalog-whole.md). Going back to 0.3.0 is no longer offered.

@@ -20,3 +20,5 @@ It is dropped, and its viewer is parked. Nothing is in the audit trail, the log 
 **Cost.** The item's viewers are parked until the operator rolls back, and the sites give up their copies. The controllers' copy lasts as long as the undo.
 
 **Tests.** In `OffersTest`: `anAppliedChannelStaysThoughALostOneTookItsGroups`, `aLostDeviceThatAnAppliedChannelHasNoScoreForComesBackWithTheUndo` and `whatMustStayOutIsAuditedAndCanBeRolledBackTo`.
+
+**How it ended.** In 0.6.0 [the merging of catalogs was deleted](../newest-catalog-whole.md). No channel or device is left out of a catalog any more.

@@ -13,3 +13,5 @@ Both are worse than a race between a preview and its call, which gives what a fr
 **What lost, on reading.** A second token in the preview would not protect a program that sends only `base_version`. An export that shows the unruled network would change what a past version was, and leave no way to get the backup's network as a file.
 
 **Tests.** `OffersTest.aHandBackThatChangesOnlyWhatTheUndoGivesMakesAVersion` is expected to fail. `noCatalogReplacesOneThatAnOperatorHasAppliedSince` demands the same version again, and fails with the undone fix.
+
+**How it ended.** In 0.6.0 [the merging of catalogs was deleted](../newest-catalog-whole.md). A rollback gives a stored version and nothing else, and every hand-back that changes the network makes a version.

@@ -12,3 +12,5 @@ That needs a mark which 0.4.0 erases, and a rule that drops what may be the only
 **What avoids it.** Deleting the file `catalog` from each forwarder's data folder on the way back. The tester's control run does that, and passes.
 
 **Test.** `OffersTest.aNetworkThatWasAppliedAfterGoingBackOutlastsTheNextUpgrade` is expected to fail. It shows the controllers' side, so a fix in the forwarder would need a test there in its place.
+
+**How it ended.** In 0.6.0 [the merging of catalogs was deleted](../newest-catalog-whole.md). Going back to 0.4.0 is no longer offered, and its test went with that. Every release since numbers its versions from the time of day after a restore.

@@ -17,3 +17,5 @@ The backup's uplink and tier stand, and the viewer is raised above the last conf
 `config export` of that version still shows the backup's contents, and the rollback's preview shows what it will give. A rollback that [races with a hand-back](rollback-is-not-what-was-shown.md) gets a conflict. In two cases [the undone apply still rules](undone-apply-still-rules.md).
 
 **Tests.** In `OffersTest`: `anApplyThatIsUndoneBeforeTheSitesReportOverrulesNothing`, `anApplyCanBeUndoneAfterTheSitesHaveReported` and `anApplyAfterAnUndoRulesAgain`. They failed on the old code, and the tester's script passes.
+
+**How it ended.** In 0.6.0 [the merging of catalogs was deleted](../newest-catalog-whole.md). An apply now waits for the sites, so there is nothing to undo.

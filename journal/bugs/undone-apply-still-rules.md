@@ -18,3 +18,5 @@
 If the unruled network outlived a second loss, it would take that entry in as well, since it is then from before the generation. Telling them apart needs the undone versions as new saved state, and no tester was left for that.
 
 **Tests.** In `OffersTest`, `whatAnUndoneApplyHadAddedComesBackThoughAnotherApplyFollows` failed before. `aSiteThatAnUndoneApplyHadAddedComesBackThoughAnotherApplyFollows` and `anUndoneApplyOverrulesNothingAfterASecondRestore` are expected to fail.
+
+**How it ended.** In 0.6.0 [the merging of catalogs was deleted](../newest-catalog-whole.md). An apply now waits for the sites, so there is nothing to undo.

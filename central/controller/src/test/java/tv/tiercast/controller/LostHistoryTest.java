@@ -178,35 +178,8 @@ class LostHistoryTest {
         assertThat(agent.ledger.configVersion()).isEqualTo(config.getVersion());
     }
 
-    @Test
-    void anAgentOfTheOldReleaseHandsBackALaterChannel() {
-        assertAnOldAgentHandsBackAChannelAfter(() -> {});
-    }
 
-    @Test
-    @KnownBug("an agent of 0.4.0 gives its catalog up for any that was applied, so a later channel is lost")
-    void itDoesSoThoughANetworkWasAppliedBeforeItReported() {
-        assertAnOldAgentHandsBackAChannelAfter(
-                () -> cluster.configure(network -> network.addSites(TestCluster.site(9))));
-    }
 
-    private void assertAnOldAgentHandsBackAChannelAfter(Runnable afterRestore) {
-        int channels = TestCluster.firstSettings().getConfig().getChannelsCount();
-        ChannelConfig later = BuiltIn.network(channels + 1).getChannels(channels);
-        agent.catalogOfOldRelease = SealedCatalog.getDefaultInstance();
-        cluster.configure(network -> network.addChannels(later));
-        cluster.await(
-                "the new catalog", () -> agent.catalogOfOldRelease.getConfig().getChannelsCount() > channels);
-        agent.machine.pause();
-        cluster.found(Generations.restored(TestCluster.firstSettings()));
-        afterRestore.run();
-        agent.machine.resume();
-        cluster.run(10_000);
-
-        assertThat(cluster.operator(0).settings().getConfig().getChannelsList())
-                .extracting(ChannelConfig::getNumber)
-                .contains(later.getNumber());
-    }
 
     @Test
     void aLedgerDoesNotWaitForACatalogThatAnEarlierRestoreOnlyNumberedAnew() {

@@ -59,8 +59,6 @@ final class TestAgent implements LinkHandler {
     boolean tableUnread;
     boolean restsOnDisk;
     boolean keepsCatalog;
-    /** What it keeps and hands back by the rules of release 0.4.0, if not null. */
-    SealedCatalog catalogOfOldRelease;
 
     Long capacityKbps;
     /** What else its digests say of the link. */
@@ -210,25 +208,9 @@ final class TestAgent implements LinkHandler {
                 presence = shard;
             }
         }
-        if (frame.hasConfig() && catalogOfOldRelease != null) {
-            onConfigInOldRelease(link, frame);
-        }
         frame.getMessagesList().forEach(this::onMessage);
     }
 
-    private void onConfigInOldRelease(Link link, ControllerFrame frame) {
-        if (!frame.hasRestoredFrom()) {
-            catalogOfOldRelease = SealedCatalog.newBuilder()
-                    .setConfig(frame.getConfig())
-                    .addAllSeals(frame.getConfigSealsList())
-                    .build();
-        } else if (frame.getRestoredFrom() < catalogOfOldRelease.getConfig().getVersion()) {
-            link.send(AgentFrame.newBuilder()
-                    .setCatalog(catalogOfOldRelease)
-                    .build()
-                    .toByteArray());
-        }
-    }
 
     @Override
     public void onClose(Link link) {

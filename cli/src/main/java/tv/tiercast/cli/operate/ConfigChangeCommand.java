@@ -43,6 +43,12 @@ abstract class ConfigChangeCommand extends ClientCommand {
         private boolean allowParking;
 
         @Option(
+                names = "--give-up-unreported",
+                description = "After a restore or a recovery, do not wait for the sites. This network replaces any later"
+                        + " one that they hold, which may park their viewers.")
+        private boolean giveUpUnreported;
+
+        @Option(
                 names = {"-m", "--comment"},
                 paramLabel = "TEXT",
                 description = "For the audit trail.")
@@ -53,7 +59,7 @@ abstract class ConfigChangeCommand extends ClientCommand {
         @Override
         final int run(OperatorClient client) {
             ConfigChange.Builder change =
-                    change(client).setComment(comment == null ? "" : comment).setAllowParking(allowParking);
+                    change(client).setComment(comment == null ? "" : comment).setAllowParking(allowParking).setGiveUpUnreported(giveUpUnreported);
             ConfigPreview preview = preview(client, change);
             if (!json) {
                 show(preview, ConfigChangeCommand::print);

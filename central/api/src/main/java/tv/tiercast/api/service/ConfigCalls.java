@@ -22,7 +22,6 @@ import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
-import tv.tiercast.controller.operator.UnruledNetworks;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.CodecRule;
@@ -124,6 +123,7 @@ public final class ConfigCalls {
      */
     public ConfigVersion apply(ConfigChange change, String who) {
         Settings before = backend.settings();
+        requireReported(change, before);
         NetworkConfig next = target(change, before);
         List<String> changes = changes(change, before, next);
         if (changes.isEmpty()) {
@@ -140,45 +140,31 @@ public final class ConfigCalls {
         String detail = change.getComment().isEmpty() ? String.join("; ", changes) : change.getComment();
         Settings after = audit.change(who, action, detail, settings -> {
             requireVersion(before.getConfig().getVersion(), settings);
-            Settings edited = SettingsEdits.trimmed(edited(change, settings, next));
+            Settings edited = SettingsEdits.trimmed(SettingsEdits.withConfig(settings, next));
             return change.getAllowParking() ? SettingsEdits.allowingParking(edited) : edited;
         });
         return describe(after.getConfig(), after);
     }
 
-    /** What sites hand back may add to the target of an undo without making a new version, so it is read again. */
-    private static Settings edited(ConfigChange change, Settings settings, NetworkConfig next) {
-        if (!change.hasRollBackTo()) {
-            return SettingsEdits.withConfig(settings, next);
-        }
-        if (!rollbackTarget(settings, change.getRollBackTo()).equals(next)) {
-            throw ApiException.conflict("a site has just reported; nothing was changed. Look at the difference again");
-        }
-        return SettingsEdits.rolledBack(settings, change.getRollBackTo(), next);
-    }
 
-    private static NetworkConfig rollbackTarget(Settings settings, long version) {
-        return UnruledNetworks.standsFor(settings, version)
-                ? settings.getUnruled().getConfig()
-                : kept(settings, version);
+
+    /** A new generation is a new version too, so this holds for as long as the version does. */
+    private static void requireReported(ConfigChange change, Settings settings) {
+        SiteSet inDoubt = SiteOrigins.inDoubt(settings);
+        if (inDoubt.size() > 0 && !change.getGiveUpUnreported()) {
+            throw ApiException.conflict("not applied: sites " + inDoubt + " have not reported since the controllers lost"
+                    + " history, and may hold a later network. Wait for them, or give --give-up-unreported, which is"
+                    + " 'give_up_unreported' in the API");
+        }
     }
 
     /** An entry that equals the restored one is a change too, while its site may hold a later one. */
     private List<String> changes(ConfigChange change, Settings settings, NetworkConfig next) {
         List<String> changes = new ArrayList<>();
         SiteSet inDoubt = SiteOrigins.inDoubt(settings);
-        if (change.hasRollBackTo() && UnruledNetworks.standsFor(settings, change.getRollBackTo())) {
-            SiteSet unheard = SiteSet.of(settings.getSiteOriginsList().stream()
-                    .filter(SiteOrigin::hasUnheard)
-                    .mapToInt(SiteOrigin::getSite));
-            if (unheard.size() > 0 && !UnruledNetworks.isRunning(settings)) {
-                changes.add("sites " + unheard
-                        + " have not reported since the controllers lost history: what they hand back counts again");
-            }
-        } else if (inDoubt.size() > 0) {
-            changes.add(
-                    "sites " + inDoubt + " have not reported since the controllers lost history: this network replaces"
-                            + " any later uplinks, policy and versions of its channels and devices that they hold");
+        if (inDoubt.size() > 0) {
+            changes.add("sites " + inDoubt + " have not reported since the controllers lost history: this network"
+                    + " replaces any later one that they hold");
         }
         SiteSet released = released(change);
         if (released.size() > 0) {
@@ -197,7 +183,7 @@ public final class ConfigCalls {
                 AddressPlan.check(change.getConfig());
                 yield CodecRule.settle(TierAddresses.fill(change.getConfig(), settings.getConfig()));
             }
-            case ROLL_BACK_TO -> rollbackTarget(settings, change.getRollBackTo());
+            case ROLL_BACK_TO -> kept(settings, change.getRollBackTo());
             case TO_NOT_SET -> throw new BadInputException("give either 'config' or 'roll_back_to'");
         };
         if (next.getSerializedSize() > MAX_CONFIG_BYTES) {

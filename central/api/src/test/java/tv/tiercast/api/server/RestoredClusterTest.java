@@ -32,8 +32,13 @@ class RestoredClusterTest {
             assertThat(cluster.call("DELETE", OVERRIDE, "").body()).contains("pending");
             long restored = cluster.get("/v1/config").json().path("version").asLong();
             String same = "{'roll_back_to': " + restored + "}";
-            for (int times = 0; times < 2; times++) {
-                assertThat(cluster.call("PUT", "/v1/config", same)
+            ThreeControllers.Response refused = cluster.call("PUT", "/v1/config", same);
+            assertThat(refused.status()).isEqualTo(409);
+            assertThat(refused.body()).contains("have not reported", "give_up_unreported");
+
+            String givingUp = same.replace("}", ", 'give_up_unreported': true}");
+            for (String change : List.of(givingUp, same)) {
+                assertThat(cluster.call("PUT", "/v1/config", change)
                                 .json()
                                 .path("version")
                                 .asLong())

@@ -50,9 +50,7 @@ final class Announcements {
             SealedCatalog sealed = Seals.catalogOf(settings);
             frame.setConfig(settings.getConfig().toBuilder().clearSites())
                     .addAllConfigSeals(sealed.getSealsList())
-                    .setFounding(sealed.getFounding())
-                    .setCatalogHistory(sealed.getHistory())
-                    .addAllHistorySeals(sealed.getHistorySealsList());
+                    .setFounding(sealed.getFounding());
             if (settings.hasRestoredFrom()) {
                 frame.setRestoredFrom(settings.getRestoredFrom());
             }

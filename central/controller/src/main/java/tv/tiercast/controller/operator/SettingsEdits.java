@@ -1,5 +1,6 @@
 package tv.tiercast.controller.operator;
 
+import com.google.protobuf.UnknownFieldSet;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -7,7 +8,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.protocol.CatalogVersions;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
@@ -44,9 +44,8 @@ public final class SettingsEdits {
         NetworkConfig next = config.toBuilder()
                 .setVersion(settings.getConfig().getVersion() + 1)
                 .build();
-        Settings before = UnruledNetworks.beforeApply(SiteOrigins.dated(settings));
-        return keepingForRollback(SiteOrigins.onConfig(before, next).build())
-                .setCatalogHistory(DatedCatalog.of(settings).historyOf(next, settings.getGeneration()))
+        return keepingForRollback(SiteOrigins.onConfig(SiteOrigins.dated(settings), next).build())
+                .setUnknownFields(UnknownFieldSet.getDefaultInstance()) // 0.5.0 may have left a whole network there
                 .setConfig(next)
                 .setDatedVersion(next.getVersion())
                 .clearRestoredFrom()
@@ -60,19 +59,6 @@ public final class SettingsEdits {
                 .build();
     }
 
-    /** As {@link #withConfig}, with what a rollback to that version gives. */
-    public static Settings rolledBack(Settings settings, long version, NetworkConfig config) {
-        Settings.Builder next = withConfig(settings, config).toBuilder();
-        if (UnruledNetworks.standsFor(settings, version)) {
-            DatedCatalog unruled = UnruledNetworks.catalogOf(settings.getUnruled());
-            next.setCatalogHistory(
-                    DatedCatalog.of(settings).historyOfUndo(next.getConfig(), settings.getGeneration(), unruled));
-            return UnruledNetworks.running(next).build();
-        }
-        // To go back to the running version is to confirm it, which leaves nothing to undo.
-        return (version == settings.getConfig().getVersion() && !settings.hasUnruled() ? next.clearUnruled() : next)
-                .build();
-    }
 
     /** The present configuration and the earlier ones, newest first. */
     public static Stream<NetworkConfig> keptConfigs(Settings settings) {
@@ -96,9 +82,7 @@ public final class SettingsEdits {
                     .removeEarlierConfigs(kept.getEarlierConfigsCount() - 1)
                     .build();
         }
-        return kept.getSerializedSize() > TRIMMED_BYTES
-                ? kept.toBuilder().clearUnruled().build()
-                : UnruledNetworks.pruned(kept);
+        return kept;
     }
 
     /** The version that the channels, devices and policy were applied as. A new generation gives them a later one. */
@@ -108,9 +92,12 @@ public final class SettingsEdits {
                 : settings.getConfig().getVersion();
     }
 
-    /** A catalog of any other version may hold something that the settings lack. */
-    public static CatalogVersions catalogVersions(Settings settings) {
-        return new CatalogVersions(catalogVersion(settings), settings.getCatalogHistory());
+    /** The channels, devices and policy, under that version. */
+    public static NetworkConfig catalogOf(Settings settings) {
+        return settings.getConfig().toBuilder()
+                .clearSites()
+                .setVersion(catalogVersion(settings))
+                .build();
     }
 
     public static PriorityOverrides overridesOf(Settings settings, int site) {

@@ -97,12 +97,11 @@ public final class SiteOrigins {
         return edit(of(settings), site).hasUnheard();
     }
 
-    /** The sites whose entries are from before a loss, and may yet be replaced by later ones that they hold. */
+    /** The sites that may hold a later network than the controllers have. An apply would overrule it, and so gives them up. */
     public static SiteSet inDoubt(Settings settings) {
-        boolean undone = UnruledNetworks.isRunning(settings);
         return SiteSet.of(settings.getSiteOriginsList().stream()
                 .filter(origin ->
-                        origin.hasUnheard() && (undone || origin.getConfigVersion() < settings.getGeneration()))
+                        origin.hasUnheard() && origin.getConfigVersion() < settings.getGeneration())
                 .mapToInt(SiteOrigin::getSite));
     }
 

@@ -54,7 +54,6 @@ public final class Generations {
                 .setGeneration(generation)
                 .setDatedVersion(generation)
                 .setGenerationDue(false)
-                .clearUnruled()
                 .setRecovered(!settings.getGenerationDue())
                 .setRestoredFrom(SettingsEdits.catalogVersion(settings))
                 .setConfig(settings.getConfig().toBuilder().setVersion(generation))

@@ -10,14 +10,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.controller.operator.DatedCatalog;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.operator.SiteOverrides;
 import tv.tiercast.controller.operator.TakenBack;
-import tv.tiercast.controller.operator.UnruledNetworks;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
@@ -41,35 +39,22 @@ final class HandBack {
     private final KeptTicketKeys keys = new KeptTicketKeys();
     private final Set<Integer> changedSites = new TreeSet<>();
     private final Set<Integer> overriddenSites = new TreeSet<>();
-    private final Set<Long> takenCatalogs = new TreeSet<>();
-    private final Set<String> leftOut = new TreeSet<>();
-    private final @Nullable UnruledHandBack unruled;
-    private DatedCatalog catalog;
+    private NetworkConfig catalog;
 
     HandBack(Settings before) {
         this.before = before;
-        this.catalog = DatedCatalog.of(before);
-        this.unruled = before.hasUnruled() ? new UnruledHandBack(before.getUnruled(), before.getGeneration()) : null;
+        this.catalog = SettingsEdits.catalogOf(before);
         this.origins = SiteOrigins.of(before);
         this.sites = SiteOrigins.sitesOf(before.getConfig());
         before.getOverridesList().forEach(row -> overrides.put(row.getSite(), row));
     }
 
-    void takeCatalog(SealedCatalog kept) {
-        if (!catalog.versions().covers(kept)) {
-            DatedCatalog theirs = new DatedCatalog(kept.getConfig(), kept.getHistory());
-            CatalogMerge.Joined joined = CatalogMerge.of(catalog, theirs);
-            CatalogMerge.Joined undone = unruled == null ? joined : unruled.takeCatalog(theirs);
-            catalog = joined.catalog();
-            leftOut.addAll((UnruledNetworks.isRunning(before) ? undone : joined).leftOut());
-            takenCatalogs.add(kept.getConfig().getVersion());
-        }
+    /** The newest catalog counts, whole. */
+    void takeCatalog(NetworkConfig kept) {
+        catalog = kept.getVersion() > catalog.getVersion() ? kept : catalog;
     }
 
     void takeSite(SiteSettings kept, ViewerOverrides keptOverrides) {
-        if (unruled != null) {
-            unruled.takeSite(kept);
-        }
         int site = kept.getSite();
         SiteOrigin.Builder origin = SiteOrigins.edit(origins, site);
         if (kept.getConfigVersion() > origin.getConfigVersion()) {
@@ -96,19 +81,13 @@ final class HandBack {
     /** @param random must be unpredictable */
     Settings result(LongSupplier random) {
         NetworkConfig present = before.getConfig();
-        boolean undone = UnruledNetworks.isRunning(before);
-        Set<Integer> unnamed = unruled == null ? Set.of() : unruled.makeNamesDistinct();
-        if (unruled != null && undone) {
-            follow(unruled, present.getVersion() + 1);
-        } else {
-            unnamed = SiteNames.makeDistinct(sites, origins);
-        }
-        NetworkConfig config = catalog.config().toBuilder()
+        Set<Integer> unnamed = SiteNames.makeDistinct(sites, origins);
+        NetworkConfig config = catalog.toBuilder()
                 .setVersion(present.getVersion())
                 .clearSites()
                 .addAllSites(sites.values())
                 .build();
-        boolean changed = !config.equals(present) || catalog.config().getVersion() > present.getVersion();
+        boolean changed = !config.equals(present) || catalog.getVersion() > present.getVersion();
         // The generation's first configuration stays for a rollback, and so does an operator's.
         Settings kept = changed
                         && (present.getVersion() == before.getGeneration()
@@ -116,29 +95,16 @@ final class HandBack {
                 ? SettingsEdits.keepingForRollback(before).build()
                 : before;
         Settings.Builder next = SiteOrigins.in(kept, origins).clearOverrides().addAllOverrides(overrides.values());
-        if (changed || !takenCatalogs.isEmpty()) {
-            next.setRestoredFrom(catalog.config().getVersion()).setCatalogHistory(catalog.history());
-        }
-        if (unruled != null) {
-            next.setUnruled(unruled.result());
+        if (changed || hasTakenCatalog()) {
+            next.setRestoredFrom(catalog.getVersion());
         }
         if (changed) {
             next.setConfig(config.toBuilder().setVersion(present.getVersion() + 1));
             next.setDatedVersion(next.getConfig().getVersion());
             note(next, "config apply", describeConfig(), next.getConfig().getVersion());
-            if (undone) {
-                UnruledNetworks.running(next);
-            }
-        }
-        leftOut.removeAll(catalog.items());
-        if (!leftOut.isEmpty()) {
-            noteLeftOut(
-                    next,
-                    Concerns.few(List.copyOf(leftOut))
-                            + ", which an agent had kept: a name or a group is taken, or a measured score is missing");
         }
         if (!unnamed.isEmpty()) {
-            noteLeftOut(next, "the names of sites " + setOf(unnamed) + ": a later version gave them to other sites");
+            note(next, "left out", "the names of sites " + setOf(unnamed) + ": a later version gave them to other sites", 0);
         }
         if (!changedSites.isEmpty() || !unnamed.isEmpty()) {
             next.setTicketKeysVersion(next.getTicketKeysVersion() + 1);
@@ -149,28 +115,6 @@ final class HandBack {
         return SettingsEdits.trimmed(keys.addTo(next.build(), random));
     }
 
-    /** Dates never fall, so what an undone apply had overruled comes back as a ruling of the next version. */
-    private void follow(UnruledHandBack network, long version) {
-        Map<Integer, SiteConfig> wanted = network.sites();
-        for (int site : Sets.union(sites.keySet(), wanted.keySet())) {
-            if (!Objects.equals(sites.get(site), wanted.get(site))) {
-                changedSites.add(site);
-                origins.put(
-                        site,
-                        SiteOrigins.edit(origins, site)
-                                .setConfigVersion(version)
-                                .build());
-            }
-        }
-        sites.clear();
-        sites.putAll(wanted);
-        NetworkConfig config =
-                network.catalog().config().toBuilder().setVersion(version).build();
-        if (!config.equals(catalog.config().toBuilder().setVersion(version).build())) {
-            catalog =
-                    new DatedCatalog(config, catalog.historyOfUndo(config, before.getGeneration(), network.catalog()));
-        }
-    }
 
     static Settings.Builder note(Settings.Builder settings, String action, String detail, long configVersion) {
         if (settings.getUnauditedCount() >= MOST_UNAUDITED) {
@@ -216,20 +160,16 @@ final class HandBack {
 
     private String describeConfig() {
         String ofSites = changedSites.isEmpty() ? "" : "the entries that sites " + setOf(changedSites) + " had kept";
-        return takenCatalogs.isEmpty()
+        return !hasTakenCatalog()
                 ? ofSites
                 : "the channels, devices and policy of the lost version "
-                        + Joiner.on(" and ").join(takenCatalogs)
+                        + catalog.getVersion()
                         + ", which an agent had kept"
                         + (ofSites.isEmpty() ? "" : ", and " + ofSites);
     }
 
-    private void noteLeftOut(Settings.Builder next, String what) {
-        String remedy = unruled == null || UnruledNetworks.isRunning(before)
-                ? ""
-                : ". For the network that the sites had: tiercast config rollback "
-                        + before.getUnruled().getVersions(0);
-        note(next, "left out", what + remedy, 0);
+    private boolean hasTakenCatalog() {
+        return catalog.getVersion() > SettingsEdits.catalogVersion(before);
     }
 
     private static SiteSet setOf(Set<Integer> sites) {

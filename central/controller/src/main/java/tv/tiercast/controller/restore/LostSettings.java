@@ -21,7 +21,6 @@ import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigins;
-import tv.tiercast.protocol.CatalogVersions;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SealedCatalog;
@@ -89,8 +88,7 @@ public final class LostSettings {
     public void onCatalog(SealedCatalog offer, String agent) {
         Settings settings = Seals.withFoundingKey(operator.settings(), foundingKey);
         long version = offer.getConfig().getVersion();
-        if (version < SettingsEdits.catalogVersion(settings)
-                && SettingsEdits.catalogVersions(settings).covers(offer)) {
+        if (version < SettingsEdits.catalogVersion(settings)) {
             return;
         }
         if (!Seals.isGenuine(offer, settings, platform.wallMs())) {
@@ -103,7 +101,7 @@ public final class LostSettings {
         synchronized (this) {
             if (catalogs.stream()
                     .noneMatch(waiting -> waiting.getFounding() == offer.getFounding()
-                            && CatalogVersions.of(waiting).covers(offer))) {
+                            && waiting.getConfig().getVersion() >= version)) {
                 catalogs.add(offer);
                 catalogs.sort(Comparator.comparingLong(kept -> kept.getConfig().getVersion()));
                 catalogs.subList(0, Math.max(0, catalogs.size() - MOST_CATALOGS))
@@ -160,7 +158,7 @@ public final class LostSettings {
         if (sites.containsKey(offer.getSite())) {
             return true;
         }
-        if (SettingsEdits.catalogVersions(settings).contains(offer.getAdopt().getConfigVersion())) {
+        if (offer.getAdopt().getConfigVersion() <= SettingsEdits.catalogVersion(settings)) {
             return false;
         }
         // A version above ours may also be one that an earlier generation gave to the same catalog.

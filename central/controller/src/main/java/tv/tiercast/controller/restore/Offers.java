@@ -27,15 +27,9 @@ record Offers(boolean recovery, List<SealedCatalog> catalogs, Map<Integer, SiteK
         Map<Integer, SiteSettings> genuine = open(settings, wallMs);
         Settings begun = begun(SiteOrigins.dated(settings), genuine, wallMs);
         HandBack handBack = new HandBack(begun);
-        for (SealedCatalog catalog : catalogs) {
-            // An agent of 0.4.0 does not say whose catalog it has kept.
-            if (catalog.getFounding() == settings.getFounding()
-                    || (catalog.getFounding() == 0
-                            && (settings.hasRestoredFrom() || settings.getGeneration() != 0)
-                            && !settings.getRecovered())) {
-                handBack.takeCatalog(catalog);
-            }
-        }
+        catalogs.stream()
+                .filter(catalog -> catalog.getFounding() == settings.getFounding())
+                .forEach(catalog -> handBack.takeCatalog(catalog.getConfig()));
         sites.forEach((site, kept) -> {
             SiteSettings opened = genuine.get(site);
             if (opened != null && opened.getFounding() == settings.getFounding()) {

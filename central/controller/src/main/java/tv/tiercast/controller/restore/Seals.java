@@ -11,12 +11,11 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.controller.operator.DatedCatalog;
+import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
-import tv.tiercast.protocol.site.CatalogHistory;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SealedSiteSettings;
 import tv.tiercast.protocol.site.SiteKeys;
@@ -32,13 +31,11 @@ public final class Seals {
 
     /** The settings' catalog, as sites keep it. */
     public static SealedCatalog catalogOf(Settings settings) {
-        DatedCatalog catalog = DatedCatalog.of(settings);
+        NetworkConfig catalog = SettingsEdits.catalogOf(settings);
         return SealedCatalog.newBuilder()
-                .setConfig(catalog.config())
-                .addAllSeals(under(keys(settings, true), statement(catalog.config())))
+                .setConfig(catalog)
+                .addAllSeals(under(keys(settings, true), statement(catalog)))
                 .setFounding(settings.getFounding())
-                .setHistory(catalog.history())
-                .addAllHistorySeals(under(keys(settings, true), statement(catalog.config(), catalog.history())))
                 .build();
     }
 
@@ -68,9 +65,7 @@ public final class Seals {
         boolean takingBack = Generations.isRecent(settings, wallMs)
                 || settings.getSiteOriginsList().stream().anyMatch(SiteOrigin::hasUnheard);
         List<TicketKey> keys = believed(settings, takingBack, offer.getConfig().getVersion());
-        return offer.hasHistory()
-                ? anyFits(offer.getHistorySealsList(), keys, statement(offer.getConfig(), offer.getHistory()))
-                : anyFits(offer.getSealsList(), keys, statement(offer.getConfig()));
+        return anyFits(offer.getSealsList(), keys, statement(offer.getConfig()));
     }
 
     /** Null unless they are genuine, and this site's. */
@@ -93,18 +88,11 @@ public final class Seals {
         return Bytes.concat("tiercast catalog ".getBytes(US_ASCII), catalog.toByteArray());
     }
 
-    private static byte[] statement(NetworkConfig catalog, CatalogHistory history) {
-        return statement("tiercast history ", catalog.toByteString(), history.toByteString());
-    }
 
     private static byte[] statement(ByteString site, ViewerOverrides overrides) {
-        return statement("tiercast site ", site, overrides.toByteString());
-    }
-
-    private static byte[] statement(String kind, ByteString first, ByteString second) {
-        byte[] both = Bytes.concat(Ints.toByteArray(first.size()), first.toByteArray(), second.toByteArray());
+        byte[] both = Bytes.concat(Ints.toByteArray(site.size()), site.toByteArray(), overrides.toByteArray());
         return Bytes.concat(
-                kind.getBytes(US_ASCII), Hashing.sha256().hashBytes(both).asBytes());
+                "tiercast site ".getBytes(US_ASCII), Hashing.sha256().hashBytes(both).asBytes());
     }
 
     /** A retired key may have leaked. So it counts only while the cluster is taking back, and only for what it may have lost. */

@@ -22,7 +22,7 @@ import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.ticket.MasterKeys;
 
-/** Whatever networks are applied, lost, handed back and undone, an operator could have applied the result. */
+/** Whatever networks are applied, lost and handed back, an operator could have applied the result. */
 class JoinedNetworkTest {
     private static final NetworkConfig MODEL = BuiltIn.network(3);
 
@@ -48,14 +48,10 @@ class JoinedNetworkTest {
                     ClusterView view = OffersTest.view(earlier);
                     yield add(new Offers(false, List.of(), Map.of(site, view.keysOf(site)), List.of()), now);
                 }
-                case 5 -> now.hasUnruled() ? OffersTest.undone(now) : now;
                 default -> SettingsEdits.withConfig(now, network(random));
             };
             past.add(now);
             check(now.getConfig(), seed);
-            if (now.hasUnruled()) {
-                check(now.getUnruled().getConfig(), seed);
-            }
         }
     }
 

@@ -16,7 +16,6 @@ import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.operator.TakenBack;
 import tv.tiercast.core.lineup.BuiltIn;
-import tv.tiercast.protocol.CatalogVersions;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
@@ -113,71 +112,16 @@ class OffersTest {
                 .containsExactly(5_000L, 8_000L, 6_000L);
     }
 
-    @Test
-    void channelsThatAnOperatorCouldNotSeeComeBackButNoneThatWasRemoved() {
-        Settings lost = SettingsEdits.withConfig(backedUp, network(4, 5_000));
-        Settings applied = SettingsEdits.withConfig(restored, network(1, 5_000));
-        Settings taken = withCatalogOf(lost, applied);
-        assertThat(taken.getConfig().getChannelsList())
-                .extracting(ChannelConfig::getNumber)
-                .containsExactly(1, 3, 4);
-        assertThat(SettingsEdits.catalogVersions(taken).covers(Seals.catalogOf(lost)))
-                .as("agents may give theirs up")
-                .isTrue();
-        assertThat(Seals.catalogOf(taken).getConfig().getVersion())
-                .as("a join is no ruling, so it has the date of the operator's")
-                .isEqualTo(applied.getConfig().getVersion());
-        assertThat(CatalogVersions.of(Seals.catalogOf(applied)).covers(Seals.catalogOf(taken)))
-                .as("an agent does not take it for the one that it has")
-                .isFalse();
-        assertThat(CatalogVersions.of(Seals.catalogOf(taken)).covers(Seals.catalogOf(applied)))
-                .isTrue();
 
-        Settings removed = SettingsEdits.withConfig(taken, network(1, 5_000));
-        assertThat(withCatalogOf(lost, removed)).isEqualTo(removed);
-    }
+
+
 
     @Test
-    void aLostChannelStaysOutIfItsNameOrItsGroupHasBeenGivenToAnother() {
-        NetworkConfig later = network(5, 5_000);
-        NetworkConfig.Builder applied = network(2, 5_000).toBuilder();
-        applied.getChannelsBuilder(0).setName(later.getChannels(2).getName());
-        applied.getChannelsBuilder(1)
-                .getTiersBuilder(0)
-                .setAddress(later.getChannels(3).getTiers(1).getAddress() + 2);
-        Settings taken = withCatalogOf(
-                SettingsEdits.withConfig(backedUp, later), SettingsEdits.withConfig(restored, applied.build()));
-        assertThat(taken.getConfig().getChannelsList())
-                .extracting(ChannelConfig::getNumber)
-                .containsExactly(1, 2, 5);
-    }
-
-    @Test
-    void aDeviceThatAnOperatorCouldNotSeeComesBack() {
-        NetworkConfig.Builder later = network(2, 5_000).toBuilder();
-        later.addDevices(later.getDevices(0).toBuilder().setName("wall"));
-        Settings taken = withCatalogOf(
-                SettingsEdits.withConfig(backedUp, later.build()),
-                SettingsEdits.withConfig(restored, network(2, 9_000)));
-        assertThat(taken.getConfig().getDevicesList()).isEqualTo(later.getDevicesList());
-    }
-
-    @Test
-    void aChannelComesBackAfterAChangeOfTheNetworkAndASecondLoss() {
-        Settings applied = SettingsEdits.withConfig(restored, network(2, 9_000));
-        Settings again = add(new Offers(false, List.of(), Map.of(), List.of()), Generations.restored(applied));
-        assertThat(withCatalogOf(SettingsEdits.withConfig(backedUp, network(3, 5_000)), again)
-                        .getConfig()
-                        .getChannelsCount())
-                .isEqualTo(3);
-    }
-
-    @Test
-    void aChannelAndASiteComeBackUnderARetiredKeyThoughAnOperatorHasAppliedANetwork() {
+    void aSiteComesBackUnderARetiredKeyThoughAnOperatorHasAppliedANetwork() {
         Settings lost = SettingsEdits.withConfig(rotated(backedUp), network(3, 5_000, 7_000));
         Settings applied = SettingsEdits.withConfig(withSiteOf(lost, 0, restored), network(2, 9_000));
         NetworkConfig taken = withSiteOf(lost, 1, withCatalogOf(lost, applied)).getConfig();
-        assertThat(taken.getChannelsCount()).isEqualTo(3);
+        assertThat(taken.getChannelsCount()).isEqualTo(2);
         assertThat(taken.getSitesList()).extracting(SiteConfig::getUplinkKbps).containsExactly(9_000L, 7_000L);
     }
 
@@ -320,7 +264,7 @@ class OffersTest {
         assertThat(Seals.isGenuine(catalog.toBuilder().setConfig(network(9)).build(), restored, NOW_MS))
                 .isFalse();
         SealedCatalog.Builder redated = catalog.toBuilder();
-        redated.getHistoryBuilder().addRulingsBuilder().setItem("channel 1").setVersion(Long.MAX_VALUE);
+        redated.getConfigBuilder().setVersion(3);
         assertThat(Seals.isGenuine(redated.build(), restored, NOW_MS)).isFalse();
         assertThat(Seals.isGenuine(catalog, rotated(backedUp), NOW_MS))
                 .as("under a retired key, which may have leaked")
@@ -335,128 +279,15 @@ class OffersTest {
         assertThat(told.getOverridesList()).isEmpty();
     }
 
-    @Test
-    void anApplyThatIsUndoneBeforeTheSitesReportOverrulesNothing() {
-        Settings lost = SettingsEdits.withConfig(backedUp, changedThroughout());
-        Settings undone = undone(SettingsEdits.withConfig(restored, network(4, 5_000, 8_000)));
-        Settings taken = withSiteOf(lost, 1, withSiteOf(lost, 0, withCatalogOf(lost, undone)));
-        assertThat(contents(taken)).isEqualTo(contents(lost));
-        assertThat(withSiteOf(undone, 0, withCatalogOf(undone, withCatalogOf(lost, taken))))
-                .as("copies that come again")
-                .isEqualTo(taken);
-        assertThat(contents(withSiteOf(taken, 0, withCatalogOf(taken, withCatalogOf(undone, restoredAt(NOW_MS + 500)))))
-                        .getChannelsList())
-                .as("after a second loss")
-                .isEqualTo(lost.getConfig().getChannelsList());
-    }
 
-    @Test
-    void anApplyCanBeUndoneAfterTheSitesHaveReported() {
-        Settings lost = SettingsEdits.withConfig(backedUp, changedThroughout());
-        Settings applied = SettingsEdits.withConfig(restored, network(4, 5_000));
-        Settings taken = withSiteOf(lost, 1, withSiteOf(lost, 0, withCatalogOf(lost, applied)));
-        assertThat(contents(undone(taken))).isEqualTo(contents(lost));
-    }
 
-    @Test
-    void anApplyAfterAnUndoRulesAgain() {
-        Settings lost = SettingsEdits.withConfig(backedUp, changedThroughout());
-        Settings undone = undone(SettingsEdits.withConfig(restored, network(4, 5_000)));
-        assertThat(SiteOrigins.inDoubt(undone).contains(0)).isTrue();
-        Settings again = SettingsEdits.withConfig(undone, network(3, 5_000));
-        assertThat(contents(withSiteOf(lost, 0, withCatalogOf(lost, again)))).isEqualTo(contents(again));
-    }
 
-    @Test
-    void whatAnUndoneApplyHadAddedComesBackThoughAnotherApplyFollows() {
-        Settings lost = SettingsEdits.withConfig(backedUp, network(3, 5_000));
-        Settings first = SettingsEdits.withConfig(restored, network(4, 5_000));
-        Settings again = SettingsEdits.withConfig(undone(first), network(2, 9_000));
-        Settings taken = withCatalogOf(first, withCatalogOf(lost, again));
-        assertThat(taken.getConfig().getChannelsList())
-                .isEqualTo(lost.getConfig().getChannelsList());
-    }
 
-    @Test
-    @KnownBug("the undo dates the removal of a site that the undone apply had added")
-    void aSiteThatAnUndoneApplyHadAddedComesBackThoughAnotherApplyFollows() {
-        Settings lost = SettingsEdits.withConfig(backedUp, network(2, 5_000, 7_000));
-        Settings undone = undone(SettingsEdits.withConfig(restored, network(2, 5_000, 8_000)));
-        Settings taken = withSiteOf(lost, 1, SettingsEdits.withConfig(undone, network(2, 9_000)));
-        assertThat(taken.getConfig().getSitesCount()).isEqualTo(2);
-    }
 
-    @Test
-    @KnownBug("a further loss makes an ordinary apply of the undo")
-    void anUndoneApplyOverrulesNothingAfterASecondRestore() {
-        Settings lost = SettingsEdits.withConfig(backedUp, changedThroughout());
-        Settings undone = undone(SettingsEdits.withConfig(restored, network(4, 5_000)));
-        Settings again = add(new Offers(false, List.of(), Map.of(), List.of()), Generations.restored(undone));
-        assertThat(contents(withSiteOf(lost, 1, withSiteOf(lost, 0, withCatalogOf(lost, again)))))
-                .isEqualTo(contents(lost));
-    }
 
-    @Test
-    @KnownBug("0.4.0 leaves a forwarder's catalog on its disk, and numbers its own versions below it")
-    void aNetworkThatWasAppliedAfterGoingBackOutlastsTheNextUpgrade() {
-        Settings abandoned = SettingsEdits.withConfig(restored, network(4, 5_000));
-        Settings undated = backedUp.toBuilder()
-                .setConfig(network(3, 5_000).toBuilder().setVersion(10_002))
-                .build();
-        assertThat(contents(withCatalogOf(abandoned, undated))).isEqualTo(contents(undated));
-    }
 
-    @Test
-    @KnownBug("the version does not cover what an undo gives, so that can change after its preview")
-    void aHandBackThatChangesOnlyWhatTheUndoGivesMakesAVersion() {
-        Settings lost = SettingsEdits.withConfig(backedUp, network(1, 1_000));
-        Settings applied = SettingsEdits.withConfig(restored, network(3, 5_000));
-        Settings half = withCatalogOf(lost, applied);
-        Settings taken = withSiteOf(lost, 0, half);
-        assertThat(contents(taken)).isEqualTo(contents(applied));
-        assertThat(List.of(applied, half, taken))
-                .extracting(settings -> settings.getConfig().getVersion())
-                .doesNotHaveDuplicates();
-        assertThat(withSiteOf(lost, 0, withCatalogOf(lost, taken))).isEqualTo(taken);
-        assertThat(contents(undone(taken))).isEqualTo(contents(lost));
-    }
 
-    @Test
-    void anAppliedChannelStaysThoughALostOneTookItsGroups() {
-        NetworkConfig.Builder later = network(2, 5_000).toBuilder();
-        later.getChannelsBuilder(0).setName("renamed");
-        later.getChannelsBuilder(1).setNumber(3).setName("successor");
-        Settings taken = withCatalogOf(
-                SettingsEdits.withConfig(backedUp, later.build()),
-                SettingsEdits.withConfig(restored, network(2, 9_000)));
-        assertThat(taken.getConfig().getChannelsList())
-                .isEqualTo(backedUp.getConfig().getChannelsList());
-        assertThat(taken.getUnauditedList())
-                .extracting(TakenBack::getDetail)
-                .anyMatch(detail -> detail.startsWith("channel 3"));
-        assertThat(undone(taken).getConfig().getChannelsList()).isEqualTo(later.getChannelsList());
-    }
 
-    @Test
-    void aLostDeviceThatAnAppliedChannelHasNoScoreForComesBackWithTheUndo() {
-        NetworkConfig.Builder measured = network(2, 5_000).toBuilder();
-        measured.getChannelsBuilder(1).getTiersBuilderList().forEach(tier -> {
-            tier.setCodec("mpeg2");
-            network(1).getDevicesList().forEach(device -> tier.putScores(device.getName(), 3));
-        });
-        NetworkConfig first = measured.build();
-        measured.addDevices(first.getDevices(0).toBuilder().setName("wall"));
-        measured.getChannelsBuilder(1).getTiersBuilderList().forEach(tier -> tier.putScores("wall", 3));
-        Settings backup = SettingsEdits.withConfig(backedUp, first);
-        Settings lost = SettingsEdits.withConfig(backup, measured.build());
-        Settings again = add(new Offers(false, List.of(), Map.of(), List.of()), Generations.restored(backup));
-        Settings taken = withCatalogOf(lost, SettingsEdits.withConfig(again, first));
-        assertThat(contents(taken)).isEqualTo(contents(backup));
-        assertThat(taken.getUnauditedList())
-                .extracting(TakenBack::getDetail)
-                .anyMatch(detail -> detail.startsWith("device wall"));
-        assertThat(contents(undone(taken))).isEqualTo(contents(lost));
-    }
 
     @Test
     void aNameThatTwoSitesClaimGoesToTheLaterOne() {
@@ -467,7 +298,6 @@ class OffersTest {
         assertThat(taken.getUnauditedList())
                 .extracting(TakenBack::getDetail)
                 .anyMatch(detail -> detail.startsWith("the names of sites 1"));
-        assertThat(contents(undone(taken))).isEqualTo(contents(lost));
     }
 
     @Test
@@ -480,26 +310,43 @@ class OffersTest {
         assertThat(contents(withSiteOf(lost, 0, half))).isEqualTo(contents(lost));
     }
 
+
     @Test
-    void whatMustStayOutIsAuditedAndCanBeRolledBackTo() {
-        Settings lost = SettingsEdits.withConfig(backedUp, network(3, 5_000));
-        NetworkConfig.Builder applied = network(2, 5_000).toBuilder();
-        applied.getChannelsBuilder(0).setName(lost.getConfig().getChannels(2).getName());
-        Settings taken = withCatalogOf(lost, SettingsEdits.withConfig(restored, applied.build()));
-        assertThat(taken.getUnauditedList())
-                .extracting(TakenBack::getDetail)
-                .singleElement()
-                .asString()
-                .startsWith("channel 3")
-                .endsWith("rollback " + restored.getConfig().getVersion());
-        assertThat(contents(undone(taken))).isEqualTo(contents(lost));
+    void theNewestCatalogCountsWholeInAnyOrderAndAfterASecondLoss() {
+        Settings older = SettingsEdits.withConfig(backedUp, network(4, 5_000));
+        Settings lost = SettingsEdits.withConfig(older, changedThroughout());
+        Settings taken = withCatalogOf(lost, withCatalogOf(older, restored));
+        NetworkConfig wanted = SettingsEdits.catalogOf(lost);
+        assertThat(SettingsEdits.catalogOf(taken)).isEqualTo(wanted);
+        assertThat(SettingsEdits.catalogOf(withCatalogOf(older, withCatalogOf(lost, restored))))
+                .isEqualTo(wanted);
+
+        Settings half = withCatalogOf(older, restored);
+        Settings again = add(new Offers(false, List.of(), Map.of(), List.of()), Generations.restored(half));
+        assertThat(SiteOrigins.inDoubt(again).contains(0)).isTrue();
+        assertThat(contents(withSiteOf(lost, 1, withSiteOf(lost, 0, withCatalogOf(taken, again)))))
+                .isEqualTo(contents(lost));
     }
 
-    static Settings undone(Settings settings) {
-        return SettingsEdits.rolledBack(
-                settings,
-                settings.getUnruled().getVersions(0),
-                settings.getUnruled().getConfig());
+    @Test
+    void aNetworkThatGaveTheSitesUpOutlastsTheirCatalogsAndASecondRestore() {
+        Settings lost = SettingsEdits.withConfig(backedUp, changedThroughout());
+        Settings applied = SettingsEdits.withConfig(restored, network(1, 9_000));
+        assertThat(SiteOrigins.inDoubt(applied).size()).isZero();
+        assertThat(withSiteOf(lost, 0, withCatalogOf(lost, applied)).getConfig())
+                .isEqualTo(applied.getConfig());
+
+        Settings again = withCatalogOf(lost, withCatalogOf(applied, restoredAt(NOW_MS + 500)));
+        assertThat(SettingsEdits.catalogOf(again)).isEqualTo(SettingsEdits.catalogOf(applied));
+    }
+
+    @Test
+    void whateverChangesTheNetworkMakesAVersionSoThatNoPreviewIsOvertaken() {
+        Settings lost = SettingsEdits.withConfig(backedUp, network(1, 1_000));
+        Settings half = withCatalogOf(lost, restored);
+        assertThat(List.of(restored, half, withSiteOf(lost, 0, half)))
+                .extracting(settings -> settings.getConfig().getVersion())
+                .doesNotHaveDuplicates();
     }
 
     private static NetworkConfig named(String... sites) {

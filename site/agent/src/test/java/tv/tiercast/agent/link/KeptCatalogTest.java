@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.config.NetworkConfig;
-import tv.tiercast.protocol.site.CatalogHistory;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SealedCatalogs;
@@ -38,23 +37,23 @@ class KeptCatalogTest {
     }
 
     @Test
-    void aCatalogThatAnOperatorNeverSawIsOfferedUntilItIsTakenIn() {
+    void aCatalogIsKeptUntilTheControllersHaveItOrALaterOne() {
         hear(frame(3));
-        hear(appliedAfterLoss(9_001, 1));
-        hear(appliedAfterLoss(9_001, 1));
-        assertThat(versions()).as("for the forwarder's disk").containsExactly(3L, 9_001L);
-        hear(appliedAfterLoss(9_002, 3));
-        assertThat(handedBack).containsExactly(3L, 3L);
-        assertThat(versions()).containsExactly(9_002L);
+        hear(frame(9_000).setRestoredFrom(1));
+        assertThat(versions()).as("for the forwarder's disk").containsExactly(3L);
+        hear(frame(9_001));
+        assertThat(handedBack).containsExactly(3L);
+        assertThat(versions()).containsExactly(9_001L);
     }
 
     @Test
     void theForwardersCatalogIsOfferedThoughTheControllersWereHeardFirst() {
-        hear(appliedAfterLoss(9_001, 1));
+        hear(frame(9_000).setRestoredFrom(1));
         kept.onSaved(SealedCatalogs.newBuilder()
+                .addCatalogs(SealedCatalog.newBuilder().setConfig(frame(2).getConfig()))
                 .addCatalogs(SealedCatalog.newBuilder().setConfig(frame(3).getConfig()))
                 .build());
-        hear(appliedAfterLoss(9_001, 1));
+        hear(frame(9_000).setRestoredFrom(1));
         assertThat(handedBack).containsExactly(3L);
     }
 
@@ -64,13 +63,6 @@ class KeptCatalogTest {
                 .toList();
     }
 
-    private static ControllerFrame.Builder appliedAfterLoss(long version, long lastKnown) {
-        return frame(version)
-                .setCatalogHistory(CatalogHistory.newBuilder()
-                        .addGaps(CatalogHistory.Gap.newBuilder()
-                                .setAfter(lastKnown)
-                                .setBefore(9_000)));
-    }
 
     private void hear(ControllerFrame.Builder frame) {
         kept.onFrame(

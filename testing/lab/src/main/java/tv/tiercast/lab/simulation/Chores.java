@@ -93,7 +93,7 @@ final class Chores {
         repeatConfigChange();
     }
 
-    /** Has the network applied after each loss, without a wait for the sites. */
+    /** Has the network applied after each loss, as soon as the API would take it. */
     void applyAfterLosses() {
         changedConfig = true;
     }
@@ -108,14 +108,10 @@ final class Chores {
                 node -> {
                     Settings now = node.operator().settings();
                     NetworkConfig next = KeptChanges.withAdditionsIn(now.getConfig(), network);
-                    return now.getRevision() == 0
-                                    || (SiteOrigins.inDoubt(now).size() == 0
-                                            && now.getConfig()
-                                                    .equals(next.toBuilder()
-                                                            .setVersion(now.getConfig()
-                                                                    .getVersion())
-                                                            .build()))
-                            ? CompletableFuture.completedFuture(now.getRevision() != 0)
+                    boolean refused = now.getRevision() == 0 || SiteOrigins.inDoubt(now).size() > 0;
+                    long version = now.getConfig().getVersion();
+                    return refused || now.getConfig().equals(next.toBuilder().setVersion(version).build())
+                            ? CompletableFuture.completedFuture(!refused)
                             : node.operator()
                                     .updateSettings(
                                             logged(SettingsEdits.allowingParking(SettingsEdits.withConfig(now, next))));

@@ -43,7 +43,7 @@ class RestoreTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aNetworkThatIsAppliedWhileTheForwardersAreDownLosesNothingThatItsOperatorCouldNotSee(boolean lostAgain) {
+    void aNetworkThatWaitsWhileTheForwardersAreDownLosesNothingThatTheyHold(boolean lostAgain) {
         String scenario = """
                 duration_s: 14
                 agents_per_site: 1
