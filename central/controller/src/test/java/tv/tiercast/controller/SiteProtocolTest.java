@@ -1,5 +1,7 @@
 package tv.tiercast.controller;
 
+import com.google.protobuf.ByteString;
+import tv.tiercast.protocol.site.KeyNote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,27 @@ class SiteProtocolTest {
         assertThat(agent.records.stream().flatMap(record -> record.getChangesList().stream()))
                 .filteredOn(change -> change.getRequestKey() != 0)
                 .hasSize(20);
+    }
+
+    @Test
+    void anOwnersNoteOfItsKeysReachesOnlyItsSuccessorThoughTheLeaderDies() {
+        ByteString note = ByteString.copyFromUtf8("keys");
+        agent.send(agent.header().setKeyNote(KeyNote.newBuilder().setNote(note)));
+        TestAgent next = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        next.standby = true;
+        cluster.run(1_000);
+        next.send(next.header().setKeyNote(KeyNote.newBuilder().setNote(ByteString.copyFromUtf8("forged"))));
+        cluster.controllers.get(agent.leader()).kill();
+        cluster.run(1_000);
+        assertThat(next.received).noneMatch(ToSite::hasKeyNote);
+
+        next.standby = false;
+        cluster.await("the takeover", next::owns);
+        cluster.run(500);
+        assertThat(next.received)
+                .filteredOn(ToSite::hasKeyNote)
+                .extracting(message -> message.getKeyNote().getNote())
+                .containsOnly(note);
     }
 
     @Test

@@ -108,11 +108,22 @@ final class AgentRig {
         return startAgent(name, listen, StartingRole.ANY);
     }
 
+    /** An agent that takes the site over, with a forwarder of its own. */
+    Machine startElsewhere(Address listen) {
+        ForwarderSettings own = new ForwarderSettings(Address.loopback(7401), Path.of("f"), SITES);
+        machine("other", Role.FORWARDER).start(platform -> new ForwarderNode(platform, own, ByteCounters.FACTORY));
+        return startAgent("rival", new LaneSettings(SITES, listen, Address.loopback(7401)), StartingRole.TAKE_OVER);
+    }
+
     Machine startAgent(String name, Address listen, StartingRole role) {
+        return startAgent(name, new LaneSettings(SITES, listen, FORWARDER), role);
+    }
+
+    private Machine startAgent(String name, LaneSettings lane, StartingRole role) {
         Machine machine = machine(name, Role.AGENT);
         world.network().setRoundTrip(machine, cluster, Duration.ofMillis(10));
         AgentSettings settings = new AgentSettings(
-                controllers.addresses.subList(0, 3), List.of(new LaneSettings(SITES, listen, FORWARDER)), role);
+                controllers.addresses.subList(0, 3), List.of(lane), role);
         machine.start(platform -> new AgentNode(platform, settings));
         return machine;
     }

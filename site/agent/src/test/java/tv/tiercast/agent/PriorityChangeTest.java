@@ -183,11 +183,15 @@ class PriorityChangeTest {
     }
 
     @Test
-    void aRestoredClusterTakesTheOverridesBackOverNewLinks() {
+    void aRestoredClusterRulesOnlyOnceItHasNumberedPastTheSite() {
         rule(BASIC);
         rig.world.network().resetLinks(rig.agent, rig.cluster);
         rig.run(3_000);
         version = 5;
+        rule(PREMIUM);
+        assertThat(held()).isEqualTo(BASIC);
+
+        version = 10_000;
         rule(PREMIUM);
         assertThat(held()).isEqualTo(PREMIUM);
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.agent;
 
+import tv.tiercast.protocol.site.KeyNote;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -72,6 +73,10 @@ final class ScriptedControllers {
     ViewerOverrides overrides = ViewerOverrides.getDefaultInstance();
     AppliedBudget appliedBudget = AppliedBudget.getDefaultInstance();
     long keysVersionHeard;
+    /** Keys that they can only name, as after a restore. */
+    List<Integer> lostKeys = List.of();
+
+    KeyNote keyNote;
     boolean withholding;
     boolean deafToStrangers;
     String replaced = "";
@@ -191,6 +196,9 @@ final class ScriptedControllers {
         }
         boolean owner = message.getClockId() == ledger.owner().getClockId();
         keysVersionHeard = owner ? message.getKeysVersion() : keysVersionHeard;
+        if (owner && message.hasKeyNote()) {
+            keyNote = message.getKeyNote().toBuilder().setEpoch(ledger.owner().getEpoch()).build();
+        }
         if (owner && message.hasDigest()) {
             lastDigest = message.getDigest();
             missedFallbacks = message.getMissedFallbacksList();
@@ -259,7 +267,11 @@ final class ScriptedControllers {
                 link,
                 since(message.getHaveVersion())
                         .setKeys(MasterKeys.forSite(masters, masters.size(), SITE).toBuilder()
+                                .addAllKeys(lostKeys.stream().map(id -> TicketKey.newBuilder().setId(id).build()).toList())
                                 .setOverrides(overrides)));
+        if (keyNote != null && keyNote.getEpoch() < ledger.owner().getEpoch()) {
+            send(link, ToSite.newBuilder().setKeyNote(keyNote));
+        }
     }
 
     private void settle(SiteRequest request) {

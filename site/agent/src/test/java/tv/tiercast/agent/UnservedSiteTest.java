@@ -47,21 +47,8 @@ class UnservedSiteTest {
 
     @Test
     void anAgentThatLosesItToOneBehindAnotherForwarderSendsItsViewersThere() {
-        Address forwarder = Address.loopback(7401);
         Address listen = Address.loopback(7501);
-        rig.world
-                .machine("other", new Identity(Identity.Role.FORWARDER, "other", SiteSet.ALL))
-                .start(platform -> new ForwarderNode(
-                        platform,
-                        new ForwarderSettings(forwarder, Path.of("f"), AgentRig.SITES),
-                        ByteCounters.FACTORY));
-        AgentSettings settings = new AgentSettings(
-                rig.controllers.addresses.subList(0, 3),
-                List.of(new LaneSettings(AgentRig.SITES, listen, forwarder)),
-                StartingRole.TAKE_OVER);
-        rig.world
-                .machine("rival", new Identity(Identity.Role.AGENT, "rival", SiteSet.ALL))
-                .start(platform -> new AgentNode(platform, settings));
+        rig.startElsewhere(listen);
         rig.run(20_000);
 
         assertThat(rig.controllers.ledger.owner().getEpoch()).isEqualTo(2);

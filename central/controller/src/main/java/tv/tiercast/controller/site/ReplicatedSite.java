@@ -1,5 +1,6 @@
 package tv.tiercast.controller.site;
 
+import tv.tiercast.protocol.site.KeyNote;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +43,7 @@ public final class ReplicatedSite implements SiteView {
 
     private final LoadSeries series = new LoadSeries();
     private final SiteReports reports = new SiteReports();
+    private final KeyNotes keyNotes = new KeyNotes();
     private UnappliedMoves unapplied = new UnappliedMoves();
     private long nextSampleMs;
     private long sampledBudgetVersion;
@@ -75,6 +77,7 @@ public final class ReplicatedSite implements SiteView {
             }
             claims.onOwner(origin, message);
             session.onMessage(origin, message, withStates);
+            relayKeyNotes(message);
             reports.onMessage(message, host.node().wallMs().getAsLong());
             noteAppliedBudget();
             if (sampledBudgetVersion != log.budgetVersion() && hasAppliedBudget()) {
@@ -325,6 +328,19 @@ public final class ReplicatedSite implements SiteView {
         OwnershipClaims.Claim granted = claims.onOwnerChanged();
         if (granted != null) {
             session.onMessage(granted.origin(), granted.message(), true);
+            relayKeyNotes(granted.message());
+        }
+    }
+
+    private void relayKeyNotes(FromSite fromOwner) {
+        long epoch = ledger().owner().getEpoch();
+        if (fromOwner.hasKeyNote()) {
+            keyNotes.take(fromOwner.getKeyNote(), epoch);
+        }
+        KeyNote inherited = fromOwner.hasAttach() ? keyNotes.before(epoch) : null;
+        if (inherited != null) {
+            session.feed.send(
+                    ToSite.newBuilder().setSite(id()).setKeyNote(inherited).build());
         }
     }
 

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.site;
 
+import tv.tiercast.protocol.site.KeyNote;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -52,6 +53,7 @@ public final class AgentSite implements Standing {
     private final OwnerFailureDetector ownerDetector;
     private final OwnershipClaimer claimer;
     private final Keyring keyring;
+    private final KeyHandover keyHandover;
     private final InstallBacklog backlog;
     private final InstallGate gate;
     private final Installer installer;
@@ -81,6 +83,7 @@ public final class AgentSite implements Standing {
         ownership = new SiteOwnership(lane.platform()::randomLong);
         ownerDetector = new OwnerFailureDetector(id, ownership, lane, failure);
         keyring = new Keyring(id, lane.clock()::wallMs);
+        keyHandover = new KeyHandover(keyring);
         backlog = new InstallBacklog(id);
         gate = new InstallGate(backlog);
         installer = new Installer(id, backlog, gate, lane.forwarder(), this::onInstalled);
@@ -138,8 +141,11 @@ public final class AgentSite implements Standing {
             LOG.error("Site {}: {}", id, lastError);
         }
         if (message.hasKeys()) {
-            keyring.onKeys(message.getKeys(), shard().isLedThrough(from), shard().lastOpenedMs(), nowMs);
+            keyring.onKeys(message.getKeys(), shard().isLedThrough(from), nowMs);
             leaderClient.noteKeys(keyring.version());
+        }
+        if (message.hasKeyNote()) {
+            keyHandover.onInherited(message.getKeyNote());
         }
         if (message.hasSnapshot()) {
             gate.receive(message.getSnapshot());
@@ -253,6 +259,10 @@ public final class AgentSite implements Standing {
                 audience.standBy(Digests.PERIOD_MS);
             } else if (caughtUp && !keyring.isEmpty() && !forwarderDown && !shard.cutOff(nowMs)) {
                 audience.run(Digests.PERIOD_MS, nowMs);
+                KeyNote keys = keyHandover.due(ownership.epoch(), shard.lastOpenedMs(), nowMs);
+                if (keys != null) {
+                    leaderClient.tellReplicas(shard, keys, nowMs);
+                }
                 Attendance standby = ownerDetector.readyStandby();
                 digests.setVitals(standby, concerns.review(standby != null, ownerDetector.failures(), nowMs));
             }
@@ -385,17 +395,18 @@ public final class AgentSite implements Standing {
 
     private void onApplied(Applied applied) {
         if (applied.hasNote()) {
-            onNote(applied.getNote(), applied.getVersion());
+            onNote(applied.getNote(), applied.getVersion(), backlog.owner());
         }
         installer.onApplied(applied, ownership.epoch());
         observe(backlog.owner());
     }
 
     /** An owner that has caught up knows better than any note, and so does any agent whose table is later than the note's. */
-    private void onNote(ByteString note, long tableVersion) {
+    private void onNote(ByteString note, long tableVersion, Owner writer) {
         if (keyring.isEmpty()
                 || (!caughtUp && tableVersion >= backlog.installed().version())) {
             keyring.onNote(note, ownership.owned());
+            keyHandover.onForwardersNote(note.isEmpty() ? 0 : writer.getEpoch());
         }
     }
 
@@ -404,7 +415,7 @@ public final class AgentSite implements Standing {
         audience.addresses().onTable(table);
         observe(table.getSnapshot().getOwner());
         observeEpoch(table.getEpoch());
-        onNote(table.getNote(), table.getSnapshot().getVersion());
+        onNote(table.getNote(), table.getSnapshot().getVersion(), table.getSnapshot().getOwner());
         onCapacity(table.getCapacity());
         // With no owner about, as when the site is cut off, any agent that knows better mends the table, under its
         // epoch.

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.site;
 
+import tv.tiercast.protocol.site.KeyNote;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -131,6 +132,11 @@ final class LeaderClient {
             shard.replicas().stream().filter(other -> !other.equals(first)).forEach(other -> other.send(copy));
         }
         return true;
+    }
+
+    void tellReplicas(ShardRoute shard, KeyNote keys, long nowMs) {
+        FromSite message = header(nowMs).setKeyNote(keys).build();
+        shard.replicas().forEach(replica -> replica.send(message));
     }
 
     /** Sends what is due from the site's owner. */

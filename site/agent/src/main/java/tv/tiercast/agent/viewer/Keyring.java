@@ -26,7 +26,6 @@ public final class Keyring {
     /** What a forwarder keeps. */
     private static final int MAX_NOTE_BYTES = 64 << 10;
 
-    private static final long NEVER = Long.MIN_VALUE;
 
     final MemberFacts members;
     final RetiredKeys retired;
@@ -41,8 +40,6 @@ public final class Keyring {
     private List<Long> revokedTokens = List.of();
     private SiteKeys kept = SiteKeys.getDefaultInstance();
     private long version;
-    /** When a controller last sent this version. */
-    private long confirmedMs = NEVER;
 
     private PriorityOverrides overrides = PriorityOverrides.NONE;
     private boolean doubted = true;
@@ -87,16 +84,33 @@ public final class Keyring {
         return keyBytes.isEmpty() ? keyBytes : note;
     }
 
-    /**
-     * Controllers that seal the site's settings number their keys past whatever it hands back. Others may go back to an
-     * earlier version after a restore, but only through the leader, and on new links. Unless one has opened since, the
-     * sender is just late, or its words have waited behind a partition.
-     */
-    public void onKeys(SiteKeys sent, boolean fromLeader, long linkOpenedMs, long nowMs) {
-        boolean mayGoBack = !(sent.hasSealed() && kept.hasSealed()) && fromLeader && linkOpenedMs > confirmedMs;
-        if (sent.getVersion() >= version || mayGoBack) {
+    /** The part of the note that is about keys. It holds their secrets. */
+    public ByteString keyNote() {
+        ByteString keysOnly = SiteKeys.newBuilder()
+                .addAllKeys(present.getKeysList())
+                .build()
+                .toByteString()
+                .concat(retired.writeKeys());
+        note = null; // the retired keys no longer say that they have changed
+        return keysOnly.concat(retired.writeHolders(MAX_NOTE_BYTES - keysOnly.size()));
+    }
+
+    /** Takes the retired keys, and the secrets that the controllers have lost, from an earlier owner's {@link #keyNote}. */
+    public void onKeyNote(ByteString found) {
+        try {
+            List<SiteKey> noted = usableIn(SiteKeys.parseFrom(found));
+            set(present, noted);
+            retired.read(found);
+            retired.onReplaced(noted, keys);
+        } catch (InvalidProtocolBufferException e) {
+            LOG.warn("Site {}: the last owner's note of its keys is unreadable", site);
+        }
+    }
+
+    /** Controllers number their keys past whatever a site hands back, so an earlier version is only late. */
+    public void onKeys(SiteKeys sent, boolean fromLeader, long nowMs) {
+        if (sent.getVersion() >= version) {
             set(sent, List.of());
-            confirmedMs = nowMs;
             if (fromLeader) {
                 awaited.onKeys(nowMs);
             }
@@ -206,7 +220,6 @@ public final class Keyring {
             keyBytes = bytes;
             note = null;
             kept = next.toBuilder().clearKeys().clearRevokedTokens().build();
-            confirmedMs = next.getVersion() == version ? confirmedMs : NEVER;
             version = next.getVersion();
             overrides = overridesOf(next);
             List<SiteKey> earlier = keys;

@@ -35,17 +35,17 @@ class KeyringTest {
             silences.put(viewer, 200);
         }
         owner.members.noteSilences(silences);
-        owner.onKeys(keys.build(), true, 0, 0);
+        owner.onKeys(keys.build(), true, 0);
         assertThat(VIEWERS).map(successor()::ticketPriorityOf).containsOnly(Priority.PREMIUM);
         assertThat(successor().silentMs(VIEWERS.get(0))).isEqualTo(200_000);
 
-        owner.onKeys(keys.clearOverrides().build(), true, 0, 0);
+        owner.onKeys(keys.clearOverrides().build(), true, 0);
         assertThat(VIEWERS).map(successor()::ticketPriorityOf).containsOnly(Priority.PREMIUM);
     }
 
     @Test
     void theNoteNamesStrandedMembersAndOnlyWhenItIsFullTakesAllForStranded() {
-        owner.onKeys(SiteKeys.newBuilder().setVersion(1).build(), true, 0, 0);
+        owner.onKeys(SiteKeys.newBuilder().setVersion(1).build(), true, 0);
         owner.members.noteStranded(Map.of(1L, "a:7500", 2L, "b:7500"));
         assertThat(List.of(1L, 2L, 3L)).map(successor()::lastAgentOf).containsExactly("a:7500", "b:7500", null);
 
@@ -59,30 +59,30 @@ class KeyringTest {
     void aKeyThatTheControllersHaveLostWorksUntilTheyStopNamingIt() {
         TicketKey master = MasterKeys.generate(2, () -> 7);
         Ticket ticket = SiteKey.derive(master, 0).issue(1, Priority.STANDARD, 0);
-        owner.onKeys(MasterKeys.forSite(List.of(master), 1, 0), true, 0, 0);
+        owner.onKeys(MasterKeys.forSite(List.of(master), 1, 0), true, 0);
         Credential before = owner.credential(1, ticket.claimBytes());
 
         SiteKeys.Builder named = SiteKeys.newBuilder()
                 .setVersion(2)
                 .addKeys(TicketKey.newBuilder().setId(2));
-        owner.onKeys(named.build(), true, 0, 0);
+        owner.onKeys(named.build(), true, 0);
         Keyring next = new Keyring(0, () -> 1);
         next.onNote(owner.note(), false);
         assertThat(next.credential(1, ticket.claimBytes())).isNotNull().isEqualTo(before);
 
-        owner.onKeys(named.setVersion(3).clearKeys().build(), true, 0, 0);
+        owner.onKeys(named.setVersion(3).clearKeys().build(), true, 0);
         assertThat(owner.credential(1, ticket.claimBytes())).isNull();
     }
 
     @Test
     void anOwnerThatReadsTheNoteLateFindsALostKeyThereUnlessItHasBeenRetired() {
         List<TicketKey> masters = List.of(MasterKeys.generate(2, () -> 7), MasterKeys.generate(3, () -> 8));
-        owner.onKeys(MasterKeys.forSite(masters, 1, 0), true, 0, 0);
+        owner.onKeys(MasterKeys.forSite(masters, 1, 0), true, 0);
         SiteKeys.Builder named = MasterKeys.forSite(List.of(MasterKeys.generate(9, () -> 9)), 2, 0).toBuilder()
                 .addKeys(TicketKey.newBuilder().setId(3));
 
         Keyring rebooted = new Keyring(0, () -> 1);
-        rebooted.onKeys(named.build(), true, 0, 0);
+        rebooted.onKeys(named.build(), true, 0);
         rebooted.onNote(owner.note(), true);
         Keyring next = new Keyring(0, () -> 1);
         next.onNote(rebooted.note(), false);
@@ -101,8 +101,8 @@ class KeyringTest {
     @Test
     void sealedSettingsAreNotGivenUpForThoseOfALeaderThatHasLostThem() {
         SiteKeys.Builder keys = SiteKeys.newBuilder().setSealed(SealedSiteSettings.getDefaultInstance());
-        owner.onKeys(keys.setVersion(5).build(), true, 0, 10);
-        owner.onKeys(keys.setVersion(4).build(), true, 20, 30);
+        owner.onKeys(keys.setVersion(5).build(), true, 10);
+        owner.onKeys(keys.setVersion(4).build(), true, 30);
         assertThat(owner.kept().getVersion()).isEqualTo(5);
     }
 
@@ -110,15 +110,15 @@ class KeyringTest {
     void aTicketUnderAHigherKeyIsGivenUpOnlyOnceTheLeaderHasLongLeftThatKeyOut() {
         SiteKeys keys = MasterKeys.forSite(List.of(MasterKeys.generate(1, () -> 7)), 1, 0);
         TicketClaims madeUp = TicketClaims.newBuilder().setViewer(1).setKeyId(2).build();
-        owner.onKeys(keys, true, 0, 0);
+        owner.onKeys(keys, true, 0);
         assertThat(owner.mayLack(madeUp)).isTrue();
-        owner.onKeys(keys, true, 0, 600_000);
-        owner.onKeys(keys, false, 0, 700_000);
+        owner.onKeys(keys, true, 600_000);
+        owner.onKeys(keys, false, 700_000);
         assertThat(owner.mayLack(madeUp))
                 .as("after a cut-off, and a follower's word")
                 .isTrue();
 
-        owner.onKeys(keys, true, 0, 700_000);
+        owner.onKeys(keys, true, 700_000);
         assertThat(owner.mayLack(madeUp)).isFalse();
         assertThat(owner.mayLack(madeUp.toBuilder().setViewer(2).build()))
                 .as("one that may be newer")

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """After a restore, a site is moved to an agent with another forwarder, as the manual says. Tickets of a key that was made
-after the backup stop working, though nobody retired it. --control rotates the key before the backup."""
+after the backup must go on working, since nobody retired it. --control rotates the key before the backup."""
 import signal
 import time
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A viewer watches on under a retired ticket key, as promised. Its site is then moved to an agent with another forwarder,
-as the manual says, and it is shut out. --control keeps the forwarder."""
+as the manual says, and it must still be served. --control keeps the forwarder."""
 import signal
 import time
 
