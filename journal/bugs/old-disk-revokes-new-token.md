@@ -19,3 +19,5 @@
 **Cost.** The older bug is open again: a restore brings a token back after 500 later revocations.
 
 **Test.** `RestoredTokensTest.aTokenGrantedOnAnOldDiskIsNotTakenForALostOneThatWasRevoked`, which failed before the undoing. The tests of the runs went with them, and `RevokedTokensTest` is back as an expected failure.
+
+**How it ended.** In 0.6.0 a site whose list is full [vouches for no token](../token-lease.md).

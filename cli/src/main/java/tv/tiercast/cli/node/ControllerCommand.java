@@ -108,7 +108,7 @@ public final class ControllerCommand implements Runnable {
             headroom.expect(
                     HEAP_BYTES_PER_SITE * node.operator().settings().getConfig().getSitesCount());
             WarmStart.begin(ControllerNode.class, ClusterSettings.class);
-            ApiServer.start(node, credentials, bind == null ? listed : new Address(bind, listed.port()));
+            ApiServer.start(node, credentials, keys, bind == null ? listed : new Address(bind, listed.port()));
             spec.commandLine().getOut().println("controller ready: API at " + listed);
         } catch (RuntimeException e) {
             platform.fail("the API did not start", e);

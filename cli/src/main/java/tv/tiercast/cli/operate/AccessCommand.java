@@ -113,7 +113,14 @@ public final class AccessCommand {
                     client.call(
                             Endpoints.TOKEN_REVOKE,
                             TokenName.newBuilder().setName(name).build()),
-                    AccessCommand::printTokens);
+                    (left, screen) -> {
+                        printTokens(left, screen);
+                        if (left.getUnheardCount() > 0) {
+                            screen.gap()
+                                    .line("Controllers " + left.getUnheardList() + " have not heard of it. They refuse the token"
+                                            + " too, unless their key folders have it.");
+                        }
+                    });
         }
     }
 

@@ -56,7 +56,7 @@ public final class RestoreCommand implements Runnable {
             names = "--keep",
             paramLabel = "NAME",
             split = ",",
-            description = "API tokens of the backup that must work even if they were revoked since.")
+            description = "API tokens of the backup that must work at once, even if they were revoked since.")
     private List<String> keptTokens = new ArrayList<>();
 
     @Spec

@@ -1,5 +1,6 @@
 package tv.tiercast.api.server;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ final class ApiAuthorizer {
 
     private final Supplier<Access> access;
     private final Runnable confirm;
+    private final Consumer<TokenHash> lease;
     private final LongSupplier nowNanos;
     private final String warmUpToken = BearerTokens.generate();
     private final ByteString warmUpHash = BearerTokens.hash(warmUpToken);
@@ -36,10 +38,14 @@ final class ApiAuthorizer {
 
     private record Caller(String name, Endpoint.Kind kind) {}
 
-    /** @param confirm brings {@code access} up to date, or throws */
-    ApiAuthorizer(Supplier<Access> access, Runnable confirm, LongSupplier nowNanos) {
+    /**
+     * @param confirm brings {@code access} up to date, or throws
+     * @param lease does so if it is too old to vouch for this token
+     */
+    ApiAuthorizer(Supplier<Access> access, Runnable confirm, Consumer<TokenHash> lease, LongSupplier nowNanos) {
         this.access = access;
         this.confirm = confirm;
+        this.lease = lease;
         this.nowNanos = nowNanos;
         for (Endpoint.Kind kind : Endpoint.Kind.values()) {
             room.put(kind, new Semaphore(kind.callsAtOnce));
@@ -84,11 +90,13 @@ final class ApiAuthorizer {
         if (kind == Endpoint.Kind.BUDGET && hash.equals(warmUpHash)) {
             return WARM_UP;
         }
-        TokenHash token = find(hash)
+        find(hash)
                 .or(() -> {
                     confirm.run();
                     return find(hash);
                 })
+                .ifPresent(lease);
+        TokenHash token = find(hash)
                 .orElseThrow(() -> new ApiException(401, "the token is not one of this cluster's, or was revoked"));
         if (!kind.roles.contains(token.getRole())) {
             throw new ApiException(

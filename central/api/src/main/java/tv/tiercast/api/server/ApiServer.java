@@ -1,5 +1,9 @@
 package tv.tiercast.api.server;
 
+import tv.tiercast.api.setup.KeyFolderTokens;
+import tv.tiercast.api.service.TokenLease;
+import java.time.Duration;
+import java.nio.file.Path;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.javalin.Javalin;
@@ -61,10 +65,14 @@ public final class ApiServer implements AutoCloseable {
     private final Supplier<Metrics> metrics;
     private final Javalin javalin;
 
-    private ApiServer(ControllerNode node, Credentials credentials, Address address) {
+    private ApiServer(ControllerNode node, Credentials credentials, Path keys, Address address) {
         backend = new Backend(node);
         settings = new SettingsGate(backend, credentials::identity);
-        gate = new ApiAuthorizer(backend::access, settings::confirmForStranger, System::nanoTime);
+        TokenLease lease = new TokenLease(
+                backend,
+                Suppliers.memoizeWithExpiration(() -> KeyFolderTokens.hashesIn(keys), Duration.ofSeconds(CERTIFICATE_CHECK_S)));
+        lease.keepRenewing(timer);
+        gate = new ApiAuthorizer(backend::access, settings::confirmForStranger, lease::require, System::nanoTime);
         FleetQueries fleet = new FleetQueries(backend);
         StatusCalls status = new StatusCalls(backend, fleet, credentials);
         routes = Routes.of(backend, fleet, status, new AuditLog(backend, timer), credentials);
@@ -75,9 +83,9 @@ public final class ApiServer implements AutoCloseable {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // refresh() catches what it can throw
-    public static ApiServer start(ControllerNode node, Credentials credentials, Address address) {
+    public static ApiServer start(ControllerNode node, Credentials credentials, Path keys, Address address) {
         JavalinLogger.startupInfo = false;
-        ApiServer server = new ApiServer(node, credentials, address);
+        ApiServer server = new ApiServer(node, credentials, keys, address);
         server.ticker.scheduleWithFixedDelay(server.pauses::tick, 0, PauseWatch.TICK_MS, TimeUnit.MILLISECONDS);
         try {
             server.javalin.start();

@@ -1,5 +1,6 @@
 package tv.tiercast.api.service;
 
+import tv.tiercast.protocol.ticket.RevokedTokens;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,7 +17,7 @@ import tv.tiercast.runtime.BadInputException;
 public final class RestoredAccess {
     private RestoredAccess() {}
 
-    /** Marks where the trail's gap begins, leaves out the revoked tokens, and lets the sites disown any but the kept ones. */
+    /** Marks where the trail's gap begins, leaves out the revoked tokens, and has any but the kept ones wait for the sites. */
     public static Settings of(
             Settings backedUp, long backupWallMs, Collection<String> revoked, Collection<String> kept) {
         List<TokenHash> tokens = new ArrayList<>(Backend.accessOf(backedUp).getTokensList());
@@ -34,12 +35,17 @@ public final class RestoredAccess {
             }
             entries.add(entry(backupWallMs, "token revoke", name + ", left out by the restore"));
         }
+        if (RevokedTokens.mayBeIncomplete(backedUp.getRevokedTokensList())
+                && tokens.stream().noneMatch(token -> token.getRole() == Role.OPERATOR && kept.contains(token.getName()))) {
+            throw new BadInputException("so many tokens have been revoked that the sites cannot tell which still hold."
+                    + " Name those in --keep, with an operator's among them; the backup has " + names(backedUp));
+        }
         entries.add(entry(
                 backupWallMs,
                 "incomplete",
                 "entries from here to the restore are lost, but for the budgets that sites still held"));
         tokens.replaceAll(token ->
-                token.toBuilder().setKept(kept.contains(token.getName())).build());
+                token.toBuilder().setKept(kept.contains(token.getName())).setAwaitsSites(!kept.contains(token.getName())).build());
         return SettingsWriter.withAccess(
                 AuditEntries.addedTo(backedUp, entries),
                 access -> access.clearTokens().addAllTokens(tokens).setRestoredFromWallMs(backupWallMs));
@@ -49,7 +55,8 @@ public final class RestoredAccess {
     public static List<String> warnings(Settings restored) {
         return List.of(
                 "These API tokens are restored, and no later one will work: " + names(restored)
-                        + ". One that was revoked since the backup stops again as soon as a site has reported.",
+                        + ". Until every site has reported, only those in --keep or in the controller's key folder work."
+                        + " One that a site knows as revoked is revoked again.",
                 "Each site hands back its viewers, budgets, uplink and priority overrides, and what it knows of retired"
                         + " ticket keys, revoked certificates, and later channels, devices and policy.",
                 "A later change that no site had heard of is lost. Once 'tiercast status' lists no site as unreported,"

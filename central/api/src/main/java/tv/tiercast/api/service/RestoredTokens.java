@@ -1,5 +1,7 @@
 package tv.tiercast.api.service;
 
+import tv.tiercast.protocol.ticket.RevokedTokens;
+import tv.tiercast.controller.operator.SiteOrigins;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,13 +15,16 @@ import tv.tiercast.api.model.TokenHash;
 import tv.tiercast.api.wire.BearerTokens;
 import tv.tiercast.controller.operator.Settings;
 
-/** Once the controllers have lost history, revokes again each token that a site knows to have been revoked. */
+/** Once the controllers have lost history, revokes again each token that the sites know, or may have known, as revoked. */
 public final class RestoredTokens {
     private static final Logger LOG = LoggerFactory.getLogger(RestoredTokens.class);
     private static final long LOOK_EVERY_MS = 200;
+    /** The controller that heard a site commits what it said of tokens at its own next look, so the others wait for that. */
+    private static final int LOOKS_BEFORE_RELEASE = 10;
 
     private final Backend backend;
     private final Set<Long> warnedOf = new HashSet<>();
+    private int looksSinceReports;
 
     private RestoredTokens(Backend backend) {
         this.backend = backend;
@@ -42,10 +47,12 @@ public final class RestoredTokens {
                         .filter(TokenHash.Builder::getKept)
                         .forEach(token -> token.clearKept().setKeptWallMs(wallMs)));
         for (TokenHash token : Backend.accessOf(next).getTokensList()) {
-            if (revoked.contains(BearerTokens.mark(token))) {
+            if (isDisowned(token, revoked)) {
                 Settings without = TokenCalls.without(token, next);
-                AuditEntry entry =
-                        AuditEntries.of(AuditEntries.NOBODY, "token revoke", token.getName() + ", as the sites had it");
+                String why = revoked.contains(BearerTokens.mark(token))
+                        ? ", as the sites had it"
+                        : ", as the sites have forgotten older revocations";
+                AuditEntry entry = AuditEntries.of(AuditEntries.NOBODY, "token revoke", token.getName() + why);
                 next = settings.getRecovered() && !hasOperator(without)
                         ? next
                         : AuditEntries.addedTo(without, List.of(entry));
@@ -60,9 +67,10 @@ public final class RestoredTokens {
         }
         Set<Long> revoked = backend.tokensRevokedAtSites();
         List<TokenHash> due = backend.access().getTokensList().stream()
-                .filter(token -> token.getKept() || revoked.contains(BearerTokens.mark(token)))
+                .filter(token -> token.getKept() || isDisowned(token, revoked))
                 .toList();
         if (due.isEmpty()) {
+            releaseOnceReported();
             return;
         }
         Settings saved = SettingsWriter.update(backend, settings -> revised(settings, revoked, backend.wallMs()));
@@ -74,12 +82,37 @@ public final class RestoredTokens {
                         token.getName());
             } else if (!spared && !token.getKept()) {
                 LOG.warn(
-                        "The token '{}' had been revoked, and is revoked again. If you have no other, restore anew with"
+                        "The token '{}' was or may have been revoked, and is revoked now. If you have no other, restore anew with"
                                 + " --keep {}",
                         token.getName(),
                         token.getName());
             }
         }
+    }
+
+    private void releaseOnceReported() {
+        boolean ready = backend.access().getTokensList().stream().anyMatch(TokenHash::getAwaitsSites)
+                && haveReported(backend.settings());
+        looksSinceReports = ready ? looksSinceReports + 1 : 0;
+        if (looksSinceReports >= LOOKS_BEFORE_RELEASE) {
+            SettingsWriter.update(
+                    backend,
+                    settings -> SettingsWriter.withAccess(
+                            settings,
+                            access -> access.getTokensBuilderList().forEach(TokenHash.Builder::clearAwaitsSites)));
+        }
+    }
+
+    /** Sites that an operator has given up count as having reported, if any other has. */
+    static boolean haveReported(Settings settings) {
+        return SiteOrigins.inDoubt(settings).size() == 0
+                && settings.getSiteOriginsList().stream()
+                        .anyMatch(origin -> origin.getAwaitedIn() >= settings.getGeneration() && !origin.hasUnheard());
+    }
+
+    private static boolean isDisowned(TokenHash token, Set<Long> revoked) {
+        return revoked.contains(BearerTokens.mark(token))
+                || (token.getAwaitsSites() && RevokedTokens.mayBeIncomplete(revoked));
     }
 
     private static boolean hasOperator(Settings settings) {

@@ -1,5 +1,12 @@
 package tv.tiercast.api.service;
 
+import tv.tiercast.replication.Directory;
+import tv.tiercast.replication.Member;
+import tv.tiercast.protocol.vitals.NodeVitals;
+import java.util.Map;
+import java.time.Duration;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.base.Stopwatch;
 import java.util.List;
 import tv.tiercast.api.model.Access;
 import tv.tiercast.api.model.Role;
@@ -16,6 +23,9 @@ import tv.tiercast.runtime.BadInputException;
 /** Who may call the API. */
 public final class TokenCalls {
     private static final int MAX_TOKENS = 200;
+    private static final Duration LOOK_EVERY = Duration.ofMillis(20);
+    /** A tenth more than a lease, for a clock that is being slewed. */
+    private static final Duration LEASES_END = Duration.ofMillis(TokenLease.LASTS_MS * 11 / 10);
 
     private final Backend backend;
     private final AuditLog audit;
@@ -57,6 +67,7 @@ public final class TokenCalls {
         return request.toBuilder().setToken(token).build();
     }
 
+    /** It answers once every controller has heard, or can no longer have a {@link TokenLease}. */
     public TokenList revoke(TokenName request, String who) {
         String name = request.getName();
         Settings after = audit.change(who, "token revoke", name, settings -> {
@@ -70,7 +81,24 @@ public final class TokenCalls {
             }
             return next;
         });
-        return list(Backend.accessOf(after));
+        Stopwatch waited = Stopwatch.createStarted();
+        List<Integer> unheard = controllersAt(after.getRevision());
+        while (!unheard.isEmpty() && waited.elapsed().compareTo(LEASES_END) < 0) {
+            Uninterruptibles.sleepUninterruptibly(LOOK_EVERY);
+            unheard = controllersAt(after.getRevision());
+        }
+        return list(Backend.accessOf(after)).toBuilder().addAllUnheard(unheard).build();
+    }
+
+    /** Those that are not known to have settings later than this revision. */
+    private List<Integer> controllersAt(long revision) {
+        Map<Integer, NodeVitals> vitals = backend.operator().vitals();
+        Directory directory = backend.directory();
+        return directory.members().stream()
+                .map(Member::id)
+                .filter(id -> !directory.gone().contains(id)
+                        && vitals.getOrDefault(id, NodeVitals.getDefaultInstance()).getSettingsRevision() <= revision)
+                .toList();
     }
 
     static Settings with(TokenHash token, Settings settings) {

@@ -98,15 +98,17 @@ public final class ClusterKeys {
         return folder.resolve(controllerName(id));
     }
 
-    /** A controller that has whole keys keeps them. */
+    /** A controller that has whole keys keeps them. It gets the profiles, whose tokens it then accepts without a quorum. */
     public Path enrolController(Member member) {
         String name = controllerName(member.id());
-        return locked(() -> damage(name) == null
+        Path own = locked(() -> damage(name) == null
                 ? folder.resolve(name)
                 : issue(
                         new Identity(Identity.Role.CONTROLLER, name, SiteSet.ALL),
                         MemberAddresses.hosts(member),
                         DEFAULT_DAYS));
+        profiles().forEach(file -> ClientProfile.load(file).save(own.resolve(file.getFileName())));
+        return own;
     }
 
     /** A removed controller's number is not given again, as its certificate is still valid. */

@@ -21,6 +21,7 @@ class ApiAuthorizerTest {
                     .addTokens(BearerTokens.record("o", Role.OPERATOR, "operator"))
                     .build(),
             () -> {},
+            token -> {},
             nowNanos::get);
 
     @Test

@@ -48,7 +48,6 @@ class RestoredClusterTest {
     }
 
     @Test
-    @KnownBug("until a site is in touch, no running node knows of a revocation that came after the backup")
     void aTokenThatWasRevokedAfterTheBackupStaysRevoked(@TempDir Path folder) throws Exception {
         try (ThreeControllers cluster = new ThreeControllers(folder)) {
             String token = grant(cluster);

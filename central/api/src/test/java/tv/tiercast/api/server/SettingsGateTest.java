@@ -1,5 +1,8 @@
 package tv.tiercast.api.server;
 
+import tv.tiercast.api.wire.JsonFiles;
+import tv.tiercast.api.model.TokenName;
+import tv.tiercast.api.model.Profile;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -110,5 +113,37 @@ class SettingsGateTest {
                         .path("may_lack")
                         .asText())
                 .contains("tokens", "budgets of the sites in shards 0-2");
+    }
+
+    @Test
+    @Order(4)
+    void aRevokedTokenDoesNotWorkAtAControllerThatNeverHearsOfIt(@TempDir Path folder) throws Exception {
+        try (ThreeControllers three = new ThreeControllers(folder)) {
+            String leaver = grant(three, "leaver");
+            String stayer = grant(three, "stayer");
+            assertThat(three.call(leaver, "GET", "/v1/sites", "").status()).isEqualTo(200);
+            three.isolate(0);
+            try (OperatorClient others =
+                    new OperatorClient(three.profile().withControllers(three.members.subList(1, 3)))) {
+                ThreeControllers.await(() -> catchThrowable(() -> others.call(Endpoints.TOKENS)) == null);
+                TokenName name = TokenName.newBuilder().setName("leaver").build();
+                assertThat(others.call(Endpoints.TOKEN_REVOKE, name).getUnheardList())
+                        .containsExactly(0);
+            }
+
+            for (String path : List.of("/v1/sites", "/metrics", "/v1/backup?without_quorum=true")) {
+                assertThat(three.call(leaver, "GET", path, "").status()).as(path).isEqualTo(503);
+            }
+            Profile profile = three.profile().contents().toBuilder().setToken(stayer).build();
+            JsonFiles.write(three.keys.controllerKeys(0).resolve("stayer.json"), profile);
+            ThreeControllers.await(() -> three.call(stayer, "GET", "/v1/sites", "").status() == 200);
+        }
+    }
+
+    private static String grant(ThreeControllers three, String name) {
+        return three.call("POST", "/v1/tokens", "{'name': '" + name + "', 'role': 'operator'}")
+                .json()
+                .get("token")
+                .asText();
     }
 }

@@ -95,7 +95,7 @@ final class ThreeControllers implements AutoCloseable {
             platforms.add(platform);
             ControllerNode node = new ControllerNode(
                     platform, new ControllerSettings(ClusterSettings.of(member.id(), data), null, new Queries()));
-            servers.add(ApiServer.start(node, credentials, member.apiAddress()));
+            servers.add(ApiServer.start(node, credentials, keys.controllerKeys(member.id()), member.apiAddress()));
         }
         try (OperatorClient client = new OperatorClient(profile())) {
             await(client::ready);
@@ -137,6 +137,12 @@ final class ThreeControllers implements AutoCloseable {
 
     LinkGuard guardOf(int id) {
         return platforms.get(id).network().guard();
+    }
+
+    /** The others shut it out, and it does not learn why. */
+    void isolate(int id) {
+        List<String> revocation = List.of(keys.revoke("controller-" + id, false).toText());
+        members.stream().filter(other -> other.id() != id).forEach(other -> guardOf(other.id()).revoke(revocation));
     }
 
     void stop(int id) {

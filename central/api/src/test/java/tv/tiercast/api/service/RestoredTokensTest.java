@@ -1,5 +1,11 @@
 package tv.tiercast.api.service;
 
+import tv.tiercast.controller.operator.UnheardOverrides;
+import tv.tiercast.controller.operator.SiteOrigin;
+import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.protocol.ticket.RevokedTokens;
+import java.util.stream.LongStream;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -48,6 +54,33 @@ class RestoredTokensTest {
 
         assertThat(names(RestoredTokens.revised(told, Set.copyOf(lost.getRevokedTokensList()), 2)))
                 .containsExactly("first", "second");
+    }
+
+    @Test
+    void aRevocationThatTheSitesHaveForgottenBringsNoTokenBack() {
+        List<Long> later = LongStream.range(0, RevokedTokens.MOST_KEPT).boxed().toList();
+        Set<Long> atSites = Set.copyOf(RevokedTokens.merged(List.copyOf(FIRST_REVOKED), later));
+        assertThat(names(restore(with(FIRST, SECOND), atSites, "second"))).containsExactly("second");
+
+        Settings full = later.stream().reduce(with(FIRST), SettingsEdits::withRevokedToken, (one, other) -> other);
+        assertThatThrownBy(() -> restore(full, atSites)).hasMessageContaining("--keep");
+    }
+
+    @Test
+    void restoredTokensWaitForEverySiteThatIsNotGivenUpAndForOneAtLeast() {
+        SiteOrigin heard = SiteOrigin.newBuilder().setAwaitedIn(9).build();
+        SiteOrigin awaited = heard.toBuilder()
+                .setSite(1)
+                .setUnheard(UnheardOverrides.getDefaultInstance())
+                .build();
+        SiteOrigin givenUp = awaited.toBuilder().setConfigVersion(10).build();
+
+        assertThat(List.of(List.of(heard, awaited), List.of(givenUp), List.of(heard, givenUp)))
+                .map(origins -> RestoredTokens.haveReported(Settings.newBuilder()
+                        .setGeneration(9)
+                        .addAllSiteOrigins(origins)
+                        .build()))
+                .containsExactly(false, false, true);
     }
 
     private static Settings restore(Settings backedUp, Set<Long> revokedAtSites, String... kept) {

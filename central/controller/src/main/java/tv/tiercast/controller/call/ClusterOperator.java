@@ -188,6 +188,7 @@ public final class ClusterOperator implements Operator {
                 .toList();
         return Vitals.describe(cluster.status(), health()).toBuilder()
                 .addAllConcerns(ExpiryConcern.of(shutOut, now))
+                .setSettingsRevision(settings().getRevision())
                 .build();
     }
 

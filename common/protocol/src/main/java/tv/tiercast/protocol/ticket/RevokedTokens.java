@@ -1,5 +1,6 @@
 package tv.tiercast.protocol.ticket;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -14,5 +15,10 @@ public final class RevokedTokens {
         List<Long> all = Stream.concat(earlier.stream().filter(mark -> !later.contains(mark)), later.stream())
                 .toList();
         return all.subList(Math.max(0, all.size() - MOST_KEPT), all.size());
+    }
+
+    /** Whether older marks may have made room for these. */
+    public static boolean mayBeIncomplete(Collection<Long> marks) {
+        return marks.size() >= MOST_KEPT;
     }
 }
