@@ -16,16 +16,12 @@ import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.controller.restore.Seals;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.SourceQuota;
-import tv.tiercast.core.lineup.BuiltIn;
-import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.AgentFrame;
-import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
-import tv.tiercast.testing.KnownBug;
 
 /** The controllers go back to a state that a site has left. */
 class LostHistoryTest {
@@ -177,9 +173,6 @@ class LostHistoryTest {
         assertThat(config.getPolicy().equals(catalog.getPolicy())).isEqualTo(handedBack);
         assertThat(agent.ledger.configVersion()).isEqualTo(config.getVersion());
     }
-
-
-
 
     @Test
     void aLedgerDoesNotWaitForACatalogThatAnEarlierRestoreOnlyNumberedAnew() {

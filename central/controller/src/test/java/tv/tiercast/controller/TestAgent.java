@@ -18,7 +18,6 @@ import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.FromSite;
-import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.ToSite;
@@ -210,7 +209,6 @@ final class TestAgent implements LinkHandler {
         }
         frame.getMessagesList().forEach(this::onMessage);
     }
-
 
     @Override
     public void onClose(Link link) {

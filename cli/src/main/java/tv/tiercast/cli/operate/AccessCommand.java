@@ -117,7 +117,8 @@ public final class AccessCommand {
                         printTokens(left, screen);
                         if (left.getUnheardCount() > 0) {
                             screen.gap()
-                                    .line("Controllers " + left.getUnheardList() + " have not heard of it. They refuse the token"
+                                    .line("Controllers " + left.getUnheardList()
+                                            + " have not heard of it. They refuse the token"
                                             + " too, unless their key folders have it.");
                         }
                     });

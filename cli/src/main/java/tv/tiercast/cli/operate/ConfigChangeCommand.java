@@ -44,8 +44,9 @@ abstract class ConfigChangeCommand extends ClientCommand {
 
         @Option(
                 names = "--give-up-unreported",
-                description = "After a restore or a recovery, do not wait for the sites. This network replaces any later"
-                        + " one that they hold, which may park their viewers.")
+                description =
+                        "After a restore or a recovery, do not wait for the sites. This network replaces any later"
+                                + " one that they hold, which may park their viewers.")
         private boolean giveUpUnreported;
 
         @Option(
@@ -58,8 +59,10 @@ abstract class ConfigChangeCommand extends ClientCommand {
 
         @Override
         final int run(OperatorClient client) {
-            ConfigChange.Builder change =
-                    change(client).setComment(comment == null ? "" : comment).setAllowParking(allowParking).setGiveUpUnreported(giveUpUnreported);
+            ConfigChange.Builder change = change(client)
+                    .setComment(comment == null ? "" : comment)
+                    .setAllowParking(allowParking)
+                    .setGiveUpUnreported(giveUpUnreported);
             ConfigPreview preview = preview(client, change);
             if (!json) {
                 show(preview, ConfigChangeCommand::print);

@@ -122,8 +122,7 @@ final class AgentRig {
     private Machine startAgent(String name, LaneSettings lane, StartingRole role) {
         Machine machine = machine(name, Role.AGENT);
         world.network().setRoundTrip(machine, cluster, Duration.ofMillis(10));
-        AgentSettings settings = new AgentSettings(
-                controllers.addresses.subList(0, 3), List.of(lane), role);
+        AgentSettings settings = new AgentSettings(controllers.addresses.subList(0, 3), List.of(lane), role);
         machine.start(platform -> new AgentNode(platform, settings));
         return machine;
     }

@@ -4,19 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.SITE;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tv.tiercast.forwarder.ForwarderNode;
-import tv.tiercast.forwarder.ForwarderSettings;
-import tv.tiercast.forwarder.plane.ByteCounters;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.runtime.Address;
-import tv.tiercast.runtime.Identity.Role;
 import tv.tiercast.simulator.Machine;
 
 /** The site goes to an agent with a forwarder of its own, which has never seen the site's note. */

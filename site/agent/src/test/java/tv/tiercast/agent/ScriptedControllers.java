@@ -1,6 +1,5 @@
 package tv.tiercast.agent;
 
-import tv.tiercast.protocol.site.KeyNote;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -31,6 +30,7 @@ import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.KeyNote;
 import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.Presence;
 import tv.tiercast.protocol.site.ShardPresence;
@@ -197,7 +197,9 @@ final class ScriptedControllers {
         boolean owner = message.getClockId() == ledger.owner().getClockId();
         keysVersionHeard = owner ? message.getKeysVersion() : keysVersionHeard;
         if (owner && message.hasKeyNote()) {
-            keyNote = message.getKeyNote().toBuilder().setEpoch(ledger.owner().getEpoch()).build();
+            keyNote = message.getKeyNote().toBuilder()
+                    .setEpoch(ledger.owner().getEpoch())
+                    .build();
         }
         if (owner && message.hasDigest()) {
             lastDigest = message.getDigest();
@@ -267,7 +269,10 @@ final class ScriptedControllers {
                 link,
                 since(message.getHaveVersion())
                         .setKeys(MasterKeys.forSite(masters, masters.size(), SITE).toBuilder()
-                                .addAllKeys(lostKeys.stream().map(id -> TicketKey.newBuilder().setId(id).build()).toList())
+                                .addAllKeys(lostKeys.stream()
+                                        .map(id ->
+                                                TicketKey.newBuilder().setId(id).build())
+                                        .toList())
                                 .setOverrides(overrides)));
         if (keyNote != null && keyNote.getEpoch() < ledger.owner().getEpoch()) {
             send(link, ToSite.newBuilder().setKeyNote(keyNote));

@@ -11,7 +11,6 @@ import tv.tiercast.forwarder.ForwarderSettings;
 import tv.tiercast.forwarder.plane.ByteCounters;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.runtime.Address;
-import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.SimNetwork;
 

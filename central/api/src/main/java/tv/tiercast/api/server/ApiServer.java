@@ -1,9 +1,5 @@
 package tv.tiercast.api.server;
 
-import tv.tiercast.api.setup.KeyFolderTokens;
-import tv.tiercast.api.service.TokenLease;
-import java.time.Duration;
-import java.nio.file.Path;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.javalin.Javalin;
@@ -13,6 +9,8 @@ import io.javalin.http.HandlerType;
 import io.javalin.http.HttpResponseException;
 import io.javalin.util.JavalinBindException;
 import io.javalin.util.JavalinLogger;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -30,6 +28,8 @@ import tv.tiercast.api.service.FleetQueries;
 import tv.tiercast.api.service.Metrics;
 import tv.tiercast.api.service.RestoredTokens;
 import tv.tiercast.api.service.StatusCalls;
+import tv.tiercast.api.service.TokenLease;
+import tv.tiercast.api.setup.KeyFolderTokens;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.query.QueryWarmUp;
@@ -70,7 +70,8 @@ public final class ApiServer implements AutoCloseable {
         settings = new SettingsGate(backend, credentials::identity);
         TokenLease lease = new TokenLease(
                 backend,
-                Suppliers.memoizeWithExpiration(() -> KeyFolderTokens.hashesIn(keys), Duration.ofSeconds(CERTIFICATE_CHECK_S)));
+                Suppliers.memoizeWithExpiration(
+                        () -> KeyFolderTokens.hashesIn(keys), Duration.ofSeconds(CERTIFICATE_CHECK_S)));
         lease.keepRenewing(timer);
         gate = new ApiAuthorizer(backend::access, settings::confirmForStranger, lease::require, System::nanoTime);
         FleetQueries fleet = new FleetQueries(backend);

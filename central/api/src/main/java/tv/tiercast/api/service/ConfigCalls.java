@@ -20,7 +20,6 @@ import tv.tiercast.config.network.NetworkDiff;
 import tv.tiercast.config.network.TierAddresses;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
-import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
@@ -146,15 +145,14 @@ public final class ConfigCalls {
         return describe(after.getConfig(), after);
     }
 
-
-
     /** A new generation is a new version too, so this holds for as long as the version does. */
     private static void requireReported(ConfigChange change, Settings settings) {
         SiteSet inDoubt = SiteOrigins.inDoubt(settings);
         if (inDoubt.size() > 0 && !change.getGiveUpUnreported()) {
-            throw ApiException.conflict("not applied: sites " + inDoubt + " have not reported since the controllers lost"
-                    + " history, and may hold a later network. Wait for them, or give --give-up-unreported, which is"
-                    + " 'give_up_unreported' in the API");
+            throw ApiException.conflict(
+                    "not applied: sites " + inDoubt + " have not reported since the controllers lost"
+                            + " history, and may hold a later network. Wait for them, or give --give-up-unreported, which is"
+                            + " 'give_up_unreported' in the API");
         }
     }
 

@@ -1,6 +1,5 @@
 package tv.tiercast.api.service;
 
-import tv.tiercast.protocol.ticket.RevokedTokens;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,6 +10,7 @@ import tv.tiercast.api.model.Role;
 import tv.tiercast.api.model.TokenHash;
 import tv.tiercast.api.wire.JsonWriter;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.protocol.ticket.RevokedTokens;
 import tv.tiercast.runtime.BadInputException;
 
 /** What a restore does to the tokens and the audit trail. Every founder gets the same result. */
@@ -36,7 +36,8 @@ public final class RestoredAccess {
             entries.add(entry(backupWallMs, "token revoke", name + ", left out by the restore"));
         }
         if (RevokedTokens.mayBeIncomplete(backedUp.getRevokedTokensList())
-                && tokens.stream().noneMatch(token -> token.getRole() == Role.OPERATOR && kept.contains(token.getName()))) {
+                && tokens.stream()
+                        .noneMatch(token -> token.getRole() == Role.OPERATOR && kept.contains(token.getName()))) {
             throw new BadInputException("so many tokens have been revoked that the sites cannot tell which still hold."
                     + " Name those in --keep, with an operator's among them; the backup has " + names(backedUp));
         }
@@ -44,8 +45,10 @@ public final class RestoredAccess {
                 backupWallMs,
                 "incomplete",
                 "entries from here to the restore are lost, but for the budgets that sites still held"));
-        tokens.replaceAll(token ->
-                token.toBuilder().setKept(kept.contains(token.getName())).setAwaitsSites(!kept.contains(token.getName())).build());
+        tokens.replaceAll(token -> token.toBuilder()
+                .setKept(kept.contains(token.getName()))
+                .setAwaitsSites(!kept.contains(token.getName()))
+                .build());
         return SettingsWriter.withAccess(
                 AuditEntries.addedTo(backedUp, entries),
                 access -> access.clearTokens().addAllTokens(tokens).setRestoredFromWallMs(backupWallMs));

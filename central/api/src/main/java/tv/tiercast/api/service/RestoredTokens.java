@@ -1,7 +1,5 @@
 package tv.tiercast.api.service;
 
-import tv.tiercast.protocol.ticket.RevokedTokens;
-import tv.tiercast.controller.operator.SiteOrigins;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +12,8 @@ import tv.tiercast.api.model.Role;
 import tv.tiercast.api.model.TokenHash;
 import tv.tiercast.api.wire.BearerTokens;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SiteOrigins;
+import tv.tiercast.protocol.ticket.RevokedTokens;
 
 /** Once the controllers have lost history, revokes again each token that the sites know, or may have known, as revoked. */
 public final class RestoredTokens {

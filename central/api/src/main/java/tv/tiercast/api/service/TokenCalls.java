@@ -1,13 +1,10 @@
 package tv.tiercast.api.service;
 
-import tv.tiercast.replication.Directory;
-import tv.tiercast.replication.Member;
-import tv.tiercast.protocol.vitals.NodeVitals;
-import java.util.Map;
-import java.time.Duration;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import tv.tiercast.api.model.Access;
 import tv.tiercast.api.model.Role;
 import tv.tiercast.api.model.Token;
@@ -18,6 +15,9 @@ import tv.tiercast.api.wire.BearerTokens;
 import tv.tiercast.api.wire.JsonWriter;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.replication.Directory;
+import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.BadInputException;
 
 /** Who may call the API. */
@@ -97,7 +97,9 @@ public final class TokenCalls {
         return directory.members().stream()
                 .map(Member::id)
                 .filter(id -> !directory.gone().contains(id)
-                        && vitals.getOrDefault(id, NodeVitals.getDefaultInstance()).getSettingsRevision() <= revision)
+                        && vitals.getOrDefault(id, NodeVitals.getDefaultInstance())
+                                        .getSettingsRevision()
+                                <= revision)
                 .toList();
     }
 

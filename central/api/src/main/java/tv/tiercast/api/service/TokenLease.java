@@ -19,7 +19,8 @@ public final class TokenLease {
 
     private static final long RENEW_MS = 1_500;
     private static final long PATIENCE_MS = 3_000;
-    private static final String REMEDY = ", so it accepts only the tokens of its key folder. To add one, copy its profile there";
+    private static final String REMEDY =
+            ", so it accepts only the tokens of its key folder. To add one, copy its profile there";
 
     /** The steady clock stands still while a machine sleeps, and the time of day may be set back. */
     private record Moment(long steadyMs, long wallMs) {
@@ -61,11 +62,14 @@ public final class TokenLease {
         }
         if (confirmed.ageMs() >= LASTS_MS
                 && !Backend.await(renew().completeOnTimeout(false, PATIENCE_MS, TimeUnit.MILLISECONDS))) {
-            throw ApiException.unanswerable("controller " + backend.id() + " has no quorum to confirm the tokens" + REMEDY);
+            throw ApiException.unanswerable(
+                    "controller " + backend.id() + " has no quorum to confirm the tokens" + REMEDY);
         }
         if (token.getAwaitsSites()) {
             throw new ApiException(
-                    401, "controller " + backend.id() + " was restored, and not every site has said which tokens were revoked" + REMEDY);
+                    401,
+                    "controller " + backend.id()
+                            + " was restored, and not every site has said which tokens were revoked" + REMEDY);
         }
     }
 

@@ -1,8 +1,5 @@
 package tv.tiercast.api.server;
 
-import tv.tiercast.api.wire.JsonFiles;
-import tv.tiercast.api.model.TokenName;
-import tv.tiercast.api.model.Profile;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -19,9 +16,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import tv.tiercast.api.client.OperatorClient;
+import tv.tiercast.api.model.Profile;
 import tv.tiercast.api.model.SignedRevocation;
+import tv.tiercast.api.model.TokenName;
 import tv.tiercast.api.server.ThreeControllers.Response;
 import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.api.wire.JsonFiles;
 import tv.tiercast.runtime.Address;
 
 /** The tests share a cluster, and each leaves less of it. */
@@ -132,11 +132,15 @@ class SettingsGateTest {
             }
 
             for (String path : List.of("/v1/sites", "/metrics", "/v1/backup?without_quorum=true")) {
-                assertThat(three.call(leaver, "GET", path, "").status()).as(path).isEqualTo(503);
+                assertThat(three.call(leaver, "GET", path, "").status())
+                        .as(path)
+                        .isEqualTo(503);
             }
-            Profile profile = three.profile().contents().toBuilder().setToken(stayer).build();
+            Profile profile =
+                    three.profile().contents().toBuilder().setToken(stayer).build();
             JsonFiles.write(three.keys.controllerKeys(0).resolve("stayer.json"), profile);
-            ThreeControllers.await(() -> three.call(stayer, "GET", "/v1/sites", "").status() == 200);
+            ThreeControllers.await(
+                    () -> three.call(stayer, "GET", "/v1/sites", "").status() == 200);
         }
     }
 

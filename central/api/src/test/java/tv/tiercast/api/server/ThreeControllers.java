@@ -142,7 +142,9 @@ final class ThreeControllers implements AutoCloseable {
     /** The others shut it out, and it does not learn why. */
     void isolate(int id) {
         List<String> revocation = List.of(keys.revoke("controller-" + id, false).toText());
-        members.stream().filter(other -> other.id() != id).forEach(other -> guardOf(other.id()).revoke(revocation));
+        members.stream()
+                .filter(other -> other.id() != id)
+                .forEach(other -> guardOf(other.id()).revoke(revocation));
     }
 
     void stop(int id) {

@@ -1,21 +1,21 @@
 package tv.tiercast.api.service;
 
-import tv.tiercast.controller.operator.UnheardOverrides;
-import tv.tiercast.controller.operator.SiteOrigin;
-import tv.tiercast.controller.operator.SettingsEdits;
-import tv.tiercast.protocol.ticket.RevokedTokens;
-import java.util.stream.LongStream;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.api.model.Access;
 import tv.tiercast.api.model.Role;
 import tv.tiercast.api.model.TokenHash;
 import tv.tiercast.api.wire.BearerTokens;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.operator.SiteOrigin;
+import tv.tiercast.controller.operator.UnheardOverrides;
+import tv.tiercast.protocol.ticket.RevokedTokens;
 
 class RestoredTokensTest {
     private static final TokenHash FIRST = BearerTokens.record("first", Role.OPERATOR, "one");

@@ -1,9 +1,9 @@
 package tv.tiercast.controller.operator;
 
-import com.google.protobuf.UnknownFieldSet;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -44,7 +44,8 @@ public final class SettingsEdits {
         NetworkConfig next = config.toBuilder()
                 .setVersion(settings.getConfig().getVersion() + 1)
                 .build();
-        return keepingForRollback(SiteOrigins.onConfig(SiteOrigins.dated(settings), next).build())
+        return keepingForRollback(
+                        SiteOrigins.onConfig(SiteOrigins.dated(settings), next).build())
                 .setUnknownFields(UnknownFieldSet.getDefaultInstance()) // 0.5.0 may have left a whole network there
                 .setConfig(next)
                 .setDatedVersion(next.getVersion())
@@ -58,7 +59,6 @@ public final class SettingsEdits {
                 .setParkingAllowedIn(settings.getConfig().getVersion())
                 .build();
     }
-
 
     /** The present configuration and the earlier ones, newest first. */
     public static Stream<NetworkConfig> keptConfigs(Settings settings) {

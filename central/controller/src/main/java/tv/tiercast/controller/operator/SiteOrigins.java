@@ -100,8 +100,7 @@ public final class SiteOrigins {
     /** The sites that may hold a later network than the controllers have. An apply would overrule it, and so gives them up. */
     public static SiteSet inDoubt(Settings settings) {
         return SiteSet.of(settings.getSiteOriginsList().stream()
-                .filter(origin ->
-                        origin.hasUnheard() && origin.getConfigVersion() < settings.getGeneration())
+                .filter(origin -> origin.hasUnheard() && origin.getConfigVersion() < settings.getGeneration())
                 .mapToInt(SiteOrigin::getSite));
     }
 

@@ -1,25 +1,19 @@
 package tv.tiercast.controller.restore;
 
-import com.google.common.base.Joiner;
-import com.google.common.collect.Sets;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.operator.SiteOverrides;
 import tv.tiercast.controller.operator.TakenBack;
-import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
-import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SiteSettings;
 import tv.tiercast.protocol.site.ViewerOverrides;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
@@ -104,7 +98,11 @@ final class HandBack {
             note(next, "config apply", describeConfig(), next.getConfig().getVersion());
         }
         if (!unnamed.isEmpty()) {
-            note(next, "left out", "the names of sites " + setOf(unnamed) + ": a later version gave them to other sites", 0);
+            note(
+                    next,
+                    "left out",
+                    "the names of sites " + setOf(unnamed) + ": a later version gave them to other sites",
+                    0);
         }
         if (!changedSites.isEmpty() || !unnamed.isEmpty()) {
             next.setTicketKeysVersion(next.getTicketKeysVersion() + 1);
@@ -114,7 +112,6 @@ final class HandBack {
         }
         return SettingsEdits.trimmed(keys.addTo(next.build(), random));
     }
-
 
     static Settings.Builder note(Settings.Builder settings, String action, String detail, long configVersion) {
         if (settings.getUnauditedCount() >= MOST_UNAUDITED) {

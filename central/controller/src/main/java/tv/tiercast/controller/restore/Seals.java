@@ -11,8 +11,8 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
@@ -88,11 +88,11 @@ public final class Seals {
         return Bytes.concat("tiercast catalog ".getBytes(US_ASCII), catalog.toByteArray());
     }
 
-
     private static byte[] statement(ByteString site, ViewerOverrides overrides) {
         byte[] both = Bytes.concat(Ints.toByteArray(site.size()), site.toByteArray(), overrides.toByteArray());
         return Bytes.concat(
-                "tiercast site ".getBytes(US_ASCII), Hashing.sha256().hashBytes(both).asBytes());
+                "tiercast site ".getBytes(US_ASCII),
+                Hashing.sha256().hashBytes(both).asBytes());
     }
 
     /** A retired key may have leaked. So it counts only while the cluster is taking back, and only for what it may have lost. */

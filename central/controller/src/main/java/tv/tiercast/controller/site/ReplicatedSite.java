@@ -1,6 +1,5 @@
 package tv.tiercast.controller.site;
 
-import tv.tiercast.protocol.site.KeyNote;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +21,7 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.AppliedBudget;
 import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.KeyNote;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.vitals.NodeVitals;
 

@@ -16,7 +16,6 @@ import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.operator.TakenBack;
 import tv.tiercast.core.lineup.BuiltIn;
-import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TicketKey;
@@ -27,7 +26,6 @@ import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Placement;
-import tv.tiercast.testing.KnownBug;
 
 class OffersTest {
     private static final TicketKey FIRST_KEY = MasterKeys.generate(1, () -> 7);
@@ -111,10 +109,6 @@ class OffersTest {
                 .extracting(SiteConfig::getUplinkKbps)
                 .containsExactly(5_000L, 8_000L, 6_000L);
     }
-
-
-
-
 
     @Test
     void aSiteComesBackUnderARetiredKeyThoughAnOperatorHasAppliedANetwork() {
@@ -279,16 +273,6 @@ class OffersTest {
         assertThat(told.getOverridesList()).isEmpty();
     }
 
-
-
-
-
-
-
-
-
-
-
     @Test
     void aNameThatTwoSitesClaimGoesToTheLaterOne() {
         Settings lost = SettingsEdits.withConfig(backedUp, named("", "north"));
@@ -309,7 +293,6 @@ class OffersTest {
         assertThat(half.getConfig().getSitesList()).isEqualTo(named("", "north").getSitesList());
         assertThat(contents(withSiteOf(lost, 0, half))).isEqualTo(contents(lost));
     }
-
 
     @Test
     void theNewestCatalogCountsWholeInAnyOrderAndAfterASecondLoss() {

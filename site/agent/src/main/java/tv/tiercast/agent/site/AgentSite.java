@@ -1,6 +1,5 @@
 package tv.tiercast.agent.site;
 
-import tv.tiercast.protocol.site.KeyNote;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -31,6 +30,7 @@ import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.KeyNote;
 import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.standby.AgentRoster;
@@ -415,7 +415,10 @@ public final class AgentSite implements Standing {
         audience.addresses().onTable(table);
         observe(table.getSnapshot().getOwner());
         observeEpoch(table.getEpoch());
-        onNote(table.getNote(), table.getSnapshot().getVersion(), table.getSnapshot().getOwner());
+        onNote(
+                table.getNote(),
+                table.getSnapshot().getVersion(),
+                table.getSnapshot().getOwner());
         onCapacity(table.getCapacity());
         // With no owner about, as when the site is cut off, any agent that knows better mends the table, under its
         // epoch.

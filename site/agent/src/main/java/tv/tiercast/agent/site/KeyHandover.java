@@ -25,7 +25,10 @@ final class KeyHandover {
     /** As the owner: what the controllers should be sent now, if anything. */
     @Nullable
     KeyNote due(long epoch, long linkOpenedMs, long nowMs) {
-        if (keyring.version() == sentVersion && epoch == sentEpoch && linkOpenedMs < sentMs && nowMs - sentMs < EVERY_MS) {
+        if (keyring.version() == sentVersion
+                && epoch == sentEpoch
+                && linkOpenedMs < sentMs
+                && nowMs - sentMs < EVERY_MS) {
             return null;
         }
         sentVersion = keyring.version();

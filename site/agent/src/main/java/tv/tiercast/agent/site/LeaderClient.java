@@ -1,6 +1,5 @@
 package tv.tiercast.agent.site;
 
-import tv.tiercast.protocol.site.KeyNote;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +13,7 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.KeyNote;
 import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.SiteKeys;
 

@@ -26,7 +26,6 @@ public final class Keyring {
     /** What a forwarder keeps. */
     private static final int MAX_NOTE_BYTES = 64 << 10;
 
-
     final MemberFacts members;
     final RetiredKeys retired;
 

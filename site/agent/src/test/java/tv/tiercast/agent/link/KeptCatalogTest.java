@@ -63,7 +63,6 @@ class KeptCatalogTest {
                 .toList();
     }
 
-
     private void hear(ControllerFrame.Builder frame) {
         kept.onFrame(
                 frame.build(),

@@ -108,9 +108,14 @@ final class Chores {
                 node -> {
                     Settings now = node.operator().settings();
                     NetworkConfig next = KeptChanges.withAdditionsIn(now.getConfig(), network);
-                    boolean refused = now.getRevision() == 0 || SiteOrigins.inDoubt(now).size() > 0;
+                    boolean refused =
+                            now.getRevision() == 0 || SiteOrigins.inDoubt(now).size() > 0;
                     long version = now.getConfig().getVersion();
-                    return refused || now.getConfig().equals(next.toBuilder().setVersion(version).build())
+                    return refused
+                                    || now.getConfig()
+                                            .equals(next.toBuilder()
+                                                    .setVersion(version)
+                                                    .build())
                             ? CompletableFuture.completedFuture(!refused)
                             : node.operator()
                                     .updateSettings(
