@@ -52,3 +52,5 @@ We kept the design, since the old bugs were worse. They took only 20 lost packet
 
 All three were given a fix, and the model tester `loss-fixes4` tried those. The fixes for old reports and uneven loss brought worse bugs and were undone, so those two bugs are open. The climb needed [a second fix](bugs/paced-viewers-still-climb.md).
 Both failed fixes leaned on the state of doubt, one by lengthening it and one by forbidding raises in it. Doubt is safe only while it is short or harmless.
+
+Release 0.6.0 replaced this design with [a measurement](measured-upstream-loss.md).

@@ -9,3 +9,5 @@
 **Open.** No fix was built, for lack of time to have it tested. By reading, it is not enough to keep the doubt for the same channel: a paced viewer whose overflow is in doubt would then be offered a trial, which a survey forbids.
 
 **Test.** `UpstreamLossTest.askingForItsOwnChannelBlamesNobodyForLossInDoubt` is expected to fail.
+
+**How it ended.** [Measuring upstream loss](../measured-upstream-loss.md) fixed it, since a request now looks loss up just as a survey does. The test is `UpstreamLossTest.askingForItsOwnChannelBlamesAViewerOnlyForItsOwnLoss`.

@@ -16,3 +16,5 @@ Nor was it whole: loss under 0.1% still counted as none.
 **Tests.** `UpstreamLossTest.oldReportsOfNeighboursRaiseNoViewerWhoseLossMatters` and `oldReportsOfNeighboursGainAViewerWithSlightLossNothing` are expected to fail.
 The second shows the planner's input for a viewer that loses 0.05%, and no move: the ceiling is the same either way.
 A new fix must also pass `thoseWhoSeldomReportALossAreOfferedTheirGoal`.
+
+**How it ended.** [Measuring upstream loss](../measured-upstream-loss.md) fixed it, since no neighbour is waited for any more. The test is `UpstreamLossTest.noStateOffersALossyViewerMoreAsIfItLostNothing`.

@@ -15,3 +15,5 @@ A quiet second or a restart of the agent lost the note, which [a second fix](pac
 
 **Test.** `UpstreamLossTest.sharedLossEndsTrialsOnlyIfItCameWithARaise`. The tester's script passes, with all viewers stopping on 4,000.
 `pacedViewersLeaveATierThatOverflowsAllTheirLines` shows that they stay there, and is expected to fail.
+
+**How it ended.** [Measuring upstream loss](../measured-upstream-loss.md) shows that such an overflow is the lines' own, so the viewers leave that tier. The note of earlier loss is deleted.

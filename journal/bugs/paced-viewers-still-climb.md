@@ -23,3 +23,5 @@ The new agent sees the same as for viewers that wait for the rest of their budge
 
 **Tests.** `UpstreamLossTest.aLosslessSecondDoesNotRestartTrials` and `PacedRestartTest.aTrialThatOverflowedIsTheLastUntilTheTierFits` failed before the fix.
 `PacedRestartTest.aRecoveryThatOverflowedEndsTrialsToo` is expected to fail. The tester's script passes with and without `--restart`.
+
+**How it ended.** [Measuring upstream loss](../measured-upstream-loss.md) fixed the rest. No overflow is tried higher now, which needs no memory. `PacedRestartTest` has both reasons for a raise.

@@ -22,3 +22,5 @@ Each lasts for good under a steady loss, while this bug needs one that varies, a
 
 **Tests.** `UpstreamLossTest.unevenSharedLossLowersNobodyWhoSeldomReports` and `norAnyoneWhoSeldomReports` are expected to fail.
 The second shows the random 0.3%. Even with the fix in place, 311 of its 400 viewers were blamed, and none if they reported every second.
+
+**How it ended.** [Measuring upstream loss](../measured-upstream-loss.md) fixed it, by comparing each report with the same second at the site. The tests are `UpstreamLossTest.unevenUpstreamLossLowersNobodyWhoSeldomReports` and `randomUpstreamLossLowersNobody`.

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.client.receive.StreamPiece.ClockReading;
 import tv.tiercast.client.receive.StreamPiece.Cue;
 import tv.tiercast.client.receive.StreamPiece.Opaque;
+import tv.tiercast.protocol.ts.PacketReader;
 import tv.tiercast.protocol.ts.TsPackets;
 
 /** Takes one group's datagrams apart into the pieces of one program, and of the tables that belong to no program. */

@@ -1,14 +1,12 @@
 package tv.tiercast.client.receive;
 
+import static tv.tiercast.protocol.ts.PacketReader.PACKETS_PER_DATAGRAM;
+
 import tv.tiercast.client.Measurement;
+import tv.tiercast.protocol.ts.PacketReader;
 
-/**
- * Measures one group's rate and loss. RTP numbers its datagrams. Bare MPEG-TS only counts each PID's packets modulo 16,
- * and padding not at all, so there a long burst reads as a shorter one.
- */
-final class LossMeter {
-    static final int PACKETS_PER_DATAGRAM = 7;
-
+/** Measures one group's rate and loss. */
+final class LossMeter implements PacketReader.Meter {
     private long sinceMs;
     private long bytes;
     private long counted;
@@ -19,8 +17,8 @@ final class LossMeter {
         sinceMs = nowMs;
     }
 
-    /** Of one datagram: its bytes of stream, the packets that count towards loss, and those missing before them. */
-    void count(int streamBytes, int packets, int missing) {
+    @Override
+    public void count(int streamBytes, int packets, int missing) {
         bytes += streamBytes;
         counted += packets;
         lost += missing;

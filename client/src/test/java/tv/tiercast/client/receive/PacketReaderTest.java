@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.client.Measurement;
 import tv.tiercast.client.receive.Broadcast.Datagram;
+import tv.tiercast.protocol.ts.PacketReader;
 
 class PacketReaderTest {
     private final List<Datagram> sent = Broadcast.lettered('A', 0).datagrams();

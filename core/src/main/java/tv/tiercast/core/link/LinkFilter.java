@@ -55,9 +55,6 @@ public final class LinkFilter extends LossWindow {
     /** A move down this soon after a move up is a failed try, and a strike. */
     private static final long TRY_MS = 15_000;
 
-    /** A report that is measured this long after a move up shows the new tier alone. */
-    private static final long SETTLE_MS = 3_000;
-
     /** A paced viewer tries one tier at a time for this long after a hold-down, and its goal at once otherwise. */
     private static final long CAUTION_MS = 300_000;
 
@@ -82,9 +79,6 @@ public final class LinkFilter extends LossWindow {
 
     /** The last move was up. A move down for any other cause than the link ends the try, with no verdict. */
     private static final Column TRYING = LAYOUT.add(1);
-
-    /** The loss level above what it lost before its last move, if that was up and may have overflowed its line; or 0. */
-    private static final Column GROWN_LOSS_LEVEL = LAYOUT.add(6);
 
     private static final Column TIER_KBPS = LAYOUT.add(Integer.SIZE);
 
@@ -163,14 +157,11 @@ public final class LinkFilter extends LossWindow {
     /** Call for every change of the viewer's place that is installed, joins and channel changes too. 0 is no tier. */
     public void moved(int fromKbps, int toKbps, Reason reason, long nowMs) {
         set(TIER_KBPS, toKbps);
+        changedGroup(nowMs);
         boolean forLink = reason == Reason.OWN_LINK || reason == Reason.LOSS;
         if (reason != Reason.REQUESTED && toKbps > fromKbps) {
             setCell(RAISED_MS, nowMs);
             set(TRYING, true);
-        }
-        if (toKbps != fromKbps) {
-            boolean raised = reason != Reason.REQUESTED && fromKbps > 0 && toKbps > fromKbps;
-            set(GROWN_LOSS_LEVEL, raised ? mostLossLevel(count(nowMs)) + 1 : 0);
         }
         if (toKbps < fromKbps) {
             if (forLink) {
@@ -186,11 +177,6 @@ public final class LinkFilter extends LossWindow {
             set(TRYING, false);
         }
         set(RAISED_FOR_LOSS_LEVEL, forLink && toKbps > fromKbps ? get(LOSS_LEVEL) : 0);
-    }
-
-    /** Call after {@link #moved} if a trial that this filter never saw gave the viewer its tier, which may not fit. */
-    public void foundOnTrial() {
-        set(GROWN_LOSS_LEVEL, 1);
     }
 
     private void dropped(int fromKbps, boolean forLoss, long nowMs) {
@@ -291,17 +277,13 @@ public final class LinkFilter extends LossWindow {
     int state(int[] ladderKbps, int presentKbps, int count, long nowMs) {
         set(TIER_KBPS, presentKbps);
         set(LINE_LOAD_KBPS, 0);
-        boolean settled = count > 0 && isEnough(count) && measuredMs(count - 1) > cell(RAISED_MS) + SETTLE_MS;
-        if (settled && !overflowsSinceRaise(count)) {
-            set(GROWN_LOSS_LEVEL, 0); // the tier fits, so a later loss has another cause
-        }
         int state = count == 0 ? LinkState.NONE : freshState(ladderKbps, count, nowMs);
         set(LOSS_LEVEL, LinkState.isFresh(state) ? LinkState.lossLevel(state) : get(LOSS_LEVEL));
         return state;
     }
 
     private int freshState(int[] ladderKbps, int count, long nowMs) {
-        if (!has(0, CAPACITY) && (!isEnough(count) || mayOverflow(count))) {
+        if ((!has(0, CAPACITY) && !isEnough(count)) || awaitsVerdict(count)) {
             return LinkState.of(keepOrRise(ladderKbps, 0), 0, LinkState.THIN);
         }
         if (!isEnough(count)) {
@@ -310,6 +292,10 @@ public final class LinkFilter extends LossWindow {
         }
         if (isStarved(count, ladderKbps[0], nowMs)) {
             return starvedState(ladderKbps, count);
+        }
+        // No trial is offered to a stream that overflows, so an overflow soon after a raise came with that raise.
+        if (overflowsUpstream(isTrying(nowMs))) {
+            return LinkState.of(snap(ladderKbps, Math.min(tierKbps() - 1, mostKbps(count))), 0);
         }
         if (hasSteppedDown(count, ladderKbps[0])) {
             return LinkState.of(snap(ladderKbps, mostKbps(2)), 0);
@@ -321,23 +307,13 @@ public final class LinkFilter extends LossWindow {
         }
         int allowed = allowedKbps(count, nowMs);
         if (!has(0, CAPACITY)) {
-            return held(ladderKbps, trialKbps(ladderKbps, count, nowMs), allowed, lossPpm, count);
+            return held(ladderKbps, trialKbps(ladderKbps, true, count, nowMs), allowed, lossPpm, count);
         }
         double offerKbps = offerKbps(count);
         int state = held(ladderKbps, corroborated(ladderKbps, offerKbps, count), allowed, lossPpm, count);
         // A lone report's one step is not the viewer's goal, so room must be kept for more.
         boolean isStep = count == 1 && snap(ladderKbps, Math.min(offerKbps, allowed)) > LinkState.ceilingKbps(state);
         return isStep ? state | LinkState.THIN : state;
-    }
-
-    /** Whether its stream is short of packets, and it is too soon to say whether its own line is the cause. */
-    private boolean mayOverflow(int count) {
-        return isLossInDoubt() && anyHas(count, OVERFLOW) && !anyOverflowsOwnLine(count);
-    }
-
-    /** Whether its last move up made its stream lose more. Neighbours on like lines share that, but it is not upstream. */
-    private boolean overflowsSinceRaise(int count) {
-        return get(GROWN_LOSS_LEVEL) > 0 && anyHas(count, OVERFLOW) && mostLossLevel(count) >= get(GROWN_LOSS_LEVEL);
     }
 
     /** The state for a join or channel change. The viewer is placed anyway, so the best guess beats caution. */
@@ -348,12 +324,11 @@ public final class LinkFilter extends LossWindow {
             return LinkState.NONE;
         }
         set(SILENT_MS, 0);
-        endDoubt();
         if (!sameChannel && isBelowTier(count)) {
             return starvedState(ladderKbps, count);
         }
-        int lossPpm = is(DROPPED_FOR_LOSS) ? ownEventsPpm(count) : 0; // any other loss may be upstream
-        double offerKbps = has(0, CAPACITY) ? bestGuessKbps(nowMs) : trialKbps(ladderKbps, count, nowMs);
+        int lossPpm = is(DROPPED_FOR_LOSS) ? ownEventsPpm(count) : 0; // any other loss has not lasted
+        double offerKbps = has(0, CAPACITY) ? bestGuessKbps(nowMs) : trialKbps(ladderKbps, sameChannel, count, nowMs);
         int allowed = sameChannel ? allowedKbps(count, nowMs) : allowedOnAnyChannelKbps(nowMs);
         return held(ladderKbps, offerKbps, allowed, lossPpm, count);
     }
@@ -439,11 +414,13 @@ public final class LinkFilter extends LossWindow {
         return ladderKbps[next];
     }
 
-    /** A paced stream cannot show spare capacity, so the viewer is offered a tier to try. */
-    private int trialKbps(int[] ladderKbps, int count, long nowMs) {
+    /**
+     * A paced stream cannot show spare capacity, so the viewer is offered a tier to try. While its channel is short of
+     * packets upstream, a higher tier would look worse, and could not be judged.
+     */
+    private int trialKbps(int[] ladderKbps, boolean sameChannel, int count, long nowMs) {
         if (anyHas(count, CAPACITY)
-                || anyOverflowsOwnLine(count)
-                || overflowsSinceRaise(count)
+                || (sameChannel ? anyHas(count, OVERFLOW) : anyOverflowsOwnLine(count))
                 || (tierKbps() > 0 && mostKbps(count) == 0)) {
             return tierKbps();
         }

@@ -1,27 +1,25 @@
 package tv.tiercast.core.link;
 
 /**
- * Turns the {@link LinkFilter}s of one site into {@link LinkState}s. For each digest, call {@link #begin}, then
- * {@link #count} for every admitted viewer, then {@link #survey} for each, then {@link #oldestMeasurementMs}.
- *
- * <p>Loss from upstream is left out of the states: all loss while the site's uplink is in doubt, and at other times as
- * much as most of a channel or a site lose together.
+ * Turns the {@link LinkFilter}s of one site into {@link LinkState}s, which leave out the {@link UpstreamLoss}. For each
+ * digest, call {@link #begin}, then {@link #survey} for every admitted viewer, then {@link #oldestMeasurementMs}.
  */
 public final class LinkSurvey {
-    private final LossWitnesses witnesses = new LossWitnesses();
+    private final UpstreamLoss upstream;
 
     private long nowMs = Long.MIN_VALUE / 2;
     private long aheadMs;
     private long oldestMs;
     private int servedMs;
     private int countedMs;
-    private long doubtedFromMs = Long.MIN_VALUE / 2;
-    private long doubtedUntilMs = Long.MIN_VALUE / 2;
 
-    /** The uplink may be dropping packets now. Call it often for as long as that lasts. */
-    public void doubtUplink(long nowMs) {
-        doubtedFromMs = nowMs - doubtedUntilMs > LinkFilter.WINDOW_MS ? nowMs : doubtedFromMs;
-        doubtedUntilMs = nowMs;
+    /** For a site that loses nothing upstream. */
+    public LinkSurvey() {
+        this(new UpstreamLoss());
+    }
+
+    public LinkSurvey(UpstreamLoss upstream) {
+        this.upstream = upstream;
     }
 
     /** The site has been served for a period. The next survey counts that towards its viewers' silences. */
@@ -38,16 +36,9 @@ public final class LinkSurvey {
         this.aheadMs = aheadMs;
         countedMs = servedMs;
         servedMs = 0;
-        witnesses.clear();
+        upstream.review(nowMs - aheadMs);
         this.nowMs = nowMs;
         oldestMs = nowMs;
-    }
-
-    /** Notes how much the viewer loses, so that the survey can tell how much loss is shared. */
-    public void count(LinkFilter viewer, int channel, int presentKbps) {
-        if (presentKbps > 0 && viewer.isWitness(nowMs)) {
-            witnesses.add(channel, viewer.mostLossLevel(viewer.count(nowMs)), nowMs - viewer.measuredMs(0));
-        }
     }
 
     /**
@@ -59,28 +50,8 @@ public final class LinkSurvey {
     public int survey(LinkFilter viewer, int channel, int[] ladderKbps, int presentKbps) {
         int fresh = viewer.countForSurvey(nowMs, aheadMs);
         oldestMs = Math.min(oldestMs, viewer.oldestMs(fresh, nowMs));
-        viewer.endDoubt();
-        if (viewer.mostLossLevel(fresh) > 0 && viewer.isWitness(nowMs)) {
-            shareLoss(viewer, channel, fresh);
-        } else {
-            viewer.shareNothing();
-        }
+        viewer.attribute(upstream, channel, presentKbps, fresh);
         return viewer.timeSilence(viewer.state(ladderKbps, presentKbps, fresh, nowMs), fresh, countedMs);
-    }
-
-    private void shareLoss(LinkFilter viewer, int channel, int fresh) {
-        int sharedLevel = witnesses.sharedLevel(channel);
-        viewer.share(sharedLevel, witnesses.recentLevel(channel), nowMs);
-        if (viewer.losesMoreThanShared(fresh)) {
-            viewer.awaitWitnesses(witnesses.possibleLevel(channel, nowMs - viewer.lossSinceMs(fresh)), fresh);
-        }
-        if (nowMs - doubtedUntilMs <= LinkFilter.WINDOW_MS + LossWindow.REPORT_COVERS_MS) {
-            viewer.doubtUplink(doubtedFromMs, doubtedUntilMs, fresh);
-        }
-        if (fresh > 0 && sharedLevel > 0) {
-            oldestMs =
-                    Math.min(oldestMs, nowMs - LinkFilter.WINDOW_MS); // the state rests on its neighbours' reports too
-        }
     }
 
     /** No measurement behind any state since {@link #begin} is older; the time given to it if there is none. */
@@ -89,18 +60,26 @@ public final class LinkSurvey {
     }
 
     /**
-     * The state to send with a join or channel change, at any time. It rests on the viewer's own reports alone, the
-     * oldest of which is at {@link LinkFilter#oldestMeasurementMs}.
+     * The state to send with a join or channel change, at any time. The oldest report behind it is at
+     * {@link LinkFilter#oldestMeasurementMs}.
      *
+     * @param presentChannel 0 for a join
      * @param ladderKbps of the channel asked for
      * @param presentKbps the tier that the viewer holds on its present channel; 0 for a join
      */
-    public int forRequest(LinkFilter viewer, int[] ladderKbps, int presentKbps, long nowMs) {
+    public int forRequest(LinkFilter viewer, int presentChannel, int[] ladderKbps, int presentKbps, long nowMs) {
+        attribute(viewer, presentChannel, presentKbps, nowMs);
         return viewer.stateForRequest(ladderKbps, presentKbps, false, nowMs);
     }
 
     /** The same for a request for the channel that the viewer has, which ends none of its hold-downs. */
-    public int forRepeatedChannel(LinkFilter viewer, int[] ladderKbps, int presentKbps, long nowMs) {
+    public int forRepeatedChannel(LinkFilter viewer, int channel, int[] ladderKbps, int presentKbps, long nowMs) {
+        attribute(viewer, channel, presentKbps, nowMs);
         return viewer.stateForRequest(ladderKbps, presentKbps, true, nowMs);
+    }
+
+    private void attribute(LinkFilter viewer, int channel, int kbps, long nowMs) {
+        upstream.review(nowMs);
+        viewer.attribute(upstream, channel, kbps, viewer.count(nowMs));
     }
 }

@@ -1,124 +1,89 @@
 package tv.tiercast.core.link;
 
-/**
- * Which of the loss in a viewer's reports is its own. Its site's {@link LinkSurvey} says how much its neighbours share, as a
- * {@link LinkState#levelOf level}. A report's loss is its own if it is more than one level, a factor of two, above that.
- * Only fresh reports set that level. Older ones can put a verdict off, and no more.
- */
+/** Which of the loss in a viewer's reports is its own: what is left when the {@link UpstreamLoss} is taken off. */
 abstract class LossWindow extends ReportWindow {
     /** A paced stream that loses this much, and arrives below its rate, does not fit. */
     static final int OVERFLOW_LOSS_PPM = 20_000;
 
-    /** A paced viewer that loses more is lowered whoever shares it. If the uplink has no reading, nothing else makes it fit. */
-    private static final int MOST_SHARED_OVERFLOW_PPM = 250_000;
+    /** A paced viewer whose group keeps losing more is lowered. Without a reading, nothing else makes an uplink fit. */
+    private static final int MOST_UPSTREAM_OVERFLOW_PPM = 50_000;
 
     /** The second before a report, and what its date may be off by. */
     static final long REPORT_COVERS_MS = 1_200;
 
-    /** For how long a slow viewer is expected to report again. */
-    private static final int SLOW_TURN_MS = 30_000;
+    /** A player's second is not the forwarder's, and holds other packets, so it may show this many times the loss. */
+    private static final double MARGIN = 1.25;
 
-    /** For how long before the newest report the loss has not jumped; at most {@link #SLOW_TURN_MS}. */
-    private static final Column STEADY_MS = LAYOUT.add(Short.SIZE);
+    private static final long PPM = 1_000_000;
+    private static final int UPSTREAM_UNIT_PPM = 16;
 
-    private static final Column SHARED_LEVEL = LAYOUT.add(6);
+    /** The fresh reports' loss is of a time for which nothing can be taken off. */
+    private static final Column UNEXPLAINED = LAYOUT.add(1);
 
-    /** What the neighbours shared when it last measured, or since, by reports of any age. */
-    private static final Column RECENT_LEVEL = LAYOUT.add(6);
+    /** Its only report shows loss, and the forwarder's figure for it is still to come. */
+    private static final Column AWAITS_FIGURE = LAYOUT.add(1);
 
-    /** The neighbours have yet to say whether they share its loss. */
-    private static final Column UNWITNESSED = LAYOUT.add(1);
+    // A report of its present group is of an overflow, and the forwarder has measured one for seconds.
+    private static final Column LASTING_OVERFLOW = LAYOUT.add(1);
+    private static final Column LASTING_DEEP_OVERFLOW = LAYOUT.add(1);
 
-    private static final Column UPLINK_DOUBTED = LAYOUT.add(1);
+    /** What was lost upstream for each fresh report, in 16 bits, the newest lowest. */
+    private static final int UPSTREAM = LAYOUT.addCells(1);
 
-    /** When the neighbours were first seen to lose less than the recent level. */
-    private static final int RECENT_UNTIL_MS = LAYOUT.addCells(1);
+    private static final int MOVED_MS = LAYOUT.addCells(1);
 
     LossWindow(long[] cells, int at) {
         super(cells, at);
     }
 
-    @Override
-    final void beforeAdding(long measuredMs, int lossPpm) {
-        boolean steady = lossPpm(0) >= LinkState.LEAST_LOSS_PPM && !exceeds(lossPpm, LinkState.levelOf(lossPpm(0)));
-        set(STEADY_MS, steady ? (int) Math.min(SLOW_TURN_MS, get(STEADY_MS) + measuredMs - measuredMs(0)) : 0);
+    /** Reports up to a second from now may be of another group. */
+    final void changedGroup(long nowMs) {
+        setCell(MOVED_MS, nowMs);
     }
 
-    /** Whether it has reported lately enough, for its habits, to be one of those that may share a loss. */
-    final boolean isWitness(long nowMs) {
-        return count(nowMs - (isSlow() ? SLOW_TURN_MS - MAX_AGE_MS : SLOW_GAP_MS)) > 0;
-    }
-
-    /** The most that its fresh reports show, or its last one if none is fresh. */
-    final int mostLossLevel(int count) {
-        int mostPpm = lossPpm(0);
-        for (int i = 1; i < count; i++) {
-            mostPpm = Math.max(mostPpm, lossPpm(i));
-        }
-        return LinkState.levelOf(mostPpm);
-    }
-
-    /** When it began to lose what every fresh report shows. A neighbour that has not measured since may lose as much. */
-    final long lossSinceMs(int count) {
-        return Math.min(measuredMs(0) - get(STEADY_MS), measuredMs(Math.max(0, count - 1)));
-    }
-
-    /** Takes the level of loss that its neighbours' fresh reports share, and the level that their last ones do. */
-    final void share(int sharedLevel, int recentLevel, long nowMs) {
-        set(SHARED_LEVEL, sharedLevel);
-        // A slow viewer's report of a shared loss outlives its neighbours', so only a later one is held to a lower
-        // level.
-        int level = Math.max(sharedLevel, recentLevel);
-        long untilMs = Math.min(cell(RECENT_UNTIL_MS), nowMs);
-        if (level >= get(RECENT_LEVEL) || measuredMs(0) >= untilMs) {
-            set(RECENT_LEVEL, level);
-            untilMs = Long.MAX_VALUE;
-        }
-        setCell(RECENT_UNTIL_MS, untilMs);
-    }
-
-    /** Whether every fresh report shows more loss than its neighbours share. */
-    final boolean losesMoreThanShared(int count) {
-        return count > 0 && exceeds(leastLossPpm(count), get(SHARED_LEVEL));
-    }
-
-    /** Takes the level that they may have reached since {@link #lossSinceMs}. */
-    final void awaitWitnesses(int possibleLevel, int count) {
-        set(UNWITNESSED, !exceeds(leastLossPpm(count), Math.max(possibleLevel, get(RECENT_LEVEL))));
-    }
-
-    /** The uplink was in doubt for this period. Loss counts once two reports from outside it show as much as any. */
-    final void doubtUplink(long fromMs, long untilMs, int count) {
-        int mostLevel = mostLossLevel(count);
-        int outside = 0;
+    /** Looks up what was lost upstream of the fresh reports. Call it before asking about their loss. */
+    final void attribute(UpstreamLoss upstream, int channel, int kbps, int count) {
+        int mostPpm = 0;
+        long units = 0;
+        boolean overflows = false;
         for (int i = 0; i < count; i++) {
-            boolean isOutside = measuredMs(i) < fromMs || measuredMs(i) - REPORT_COVERS_MS > untilMs;
-            outside += isOutside && LinkState.levelOf(lossPpm(i)) + 1 >= mostLevel ? 1 : 0;
+            if (lossPpm(i) > 0) {
+                long atMs = measuredMs(i);
+                boolean ofThisGroup = atMs - REPORT_COVERS_MS > cell(MOVED_MS);
+                long ppm = ofThisGroup ? upstream.worstPpm(channel, kbps, atMs) : upstream.worstPpm(atMs);
+                units |= ((ppm + UPSTREAM_UNIT_PPM - 1) / UPSTREAM_UNIT_PPM) << (i * Short.SIZE);
+                mostPpm = Math.max(mostPpm, lossPpm(i));
+                overflows |= ofThisGroup && has(i, OVERFLOW);
+            }
         }
-        set(UPLINK_DOUBTED, outside < Math.min(2, count));
+        setCell(UPSTREAM, units);
+        set(LASTING_OVERFLOW, overflows && upstream.keepsLosing(channel, kbps, OVERFLOW_LOSS_PPM));
+        set(LASTING_DEEP_OVERFLOW, overflows && upstream.keepsLosing(channel, kbps, MOST_UPSTREAM_OVERFLOW_PPM + 1));
+        set(AWAITS_FIGURE, mostPpm > 0 && count == 1 && upstream.lags(newestArrivedMs()));
+        set(UNEXPLAINED, mostPpm > 0 && (is(AWAITS_FIGURE) || !isConfirmed(upstream, mostPpm, count)));
     }
 
-    /** For a viewer that loses nothing. */
-    final void shareNothing() {
-        set(SHARED_LEVEL, 0);
-        set(RECENT_LEVEL, 0);
+    /** Whether two reports from times with figures show about as much loss as any. */
+    private boolean isConfirmed(UpstreamLoss upstream, int mostPpm, int count) {
+        int known = 0;
+        int confirming = 0;
+        for (int i = 0; i < count; i++) {
+            if (!upstream.isUnknownAt(measuredMs(i))) {
+                known++;
+                confirming += 2L * lossPpm(i) >= mostPpm ? 1 : 0;
+            }
+        }
+        return known == count || confirming >= 2;
     }
 
-    /** Loss that is not known to be shared is its own again. */
-    final void endDoubt() {
-        set(UNWITNESSED, false);
-        set(UPLINK_DOUBTED, false);
+    /** Whether its tier must wait for a verdict on its loss. */
+    final boolean awaitsVerdict(int count) {
+        return is(AWAITS_FIGURE) || (is(UNEXPLAINED) && !has(0, CAPACITY) && anyHas(count, OVERFLOW));
     }
 
-    /** Whether nobody can say yet whose its loss is. */
-    final boolean isLossInDoubt() {
-        return is(UNWITNESSED) || is(UPLINK_DOUBTED);
-    }
-
-    /** Whether a report is of a stream that did not fit the viewer's own line. */
-    final boolean overflowsOwnLine(int index) {
-        return has(index, OVERFLOW)
-                && (isOwn(index) || (lossPpm(index) > MOST_SHARED_OVERFLOW_PPM && !is(UPLINK_DOUBTED)));
+    /** Whether its stream keeps overflowing upstream, by so much that a lower tier must be tried. */
+    final boolean overflowsUpstream(boolean afterRaise) {
+        return !is(UNEXPLAINED) && is(afterRaise ? LASTING_OVERFLOW : LASTING_DEEP_OVERFLOW);
     }
 
     final boolean anyOverflowsOwnLine(int count) {
@@ -134,7 +99,8 @@ abstract class LossWindow extends ReportWindow {
     final int ownEventsPpm(int count) {
         int least = Integer.MAX_VALUE;
         for (int i = 0; i < count; i++) {
-            least = Math.min(least, isOwn(i) ? eventsPpm(i) : 0);
+            // What a stream loses by not fitting its line says nothing about how a lower tier would fare.
+            least = Math.min(least, has(i, OVERFLOW) ? 0 : ownPpm(i) / burstPackets(i));
         }
         return least;
     }
@@ -142,23 +108,22 @@ abstract class LossWindow extends ReportWindow {
     /** Whether one of the newest reports shows loss, whoever's it is. */
     final boolean showsLoss(int count) {
         for (int i = 0; i < count; i++) {
-            if (eventsPpm(i) >= LinkState.LEAST_LOSS_PPM || has(i, OVERFLOW)) {
+            if (lossPpm(i) / burstPackets(i) >= LinkState.LEAST_LOSS_PPM || has(i, OVERFLOW)) {
                 return true;
             }
         }
         return false;
     }
 
-    /** What a stream loses by not fitting its link says nothing about how a lower tier would fare. */
-    final int eventsPpm(int index) {
-        return has(index, OVERFLOW) ? 0 : lossPpm(index) / burstPackets(index);
+    final boolean overflowsOwnLine(int index) {
+        return has(index, OVERFLOW) && ownPpm(index) > 0;
     }
 
-    private boolean isOwn(int index) {
-        return !isLossInDoubt() && exceeds(lossPpm(index), get(SHARED_LEVEL));
-    }
-
-    private static boolean exceeds(int lossPpm, int level) {
-        return LinkState.levelOf(lossPpm) > (level == 0 ? 0 : level + 1);
+    /** The share that it lost of the packets that reached the site. */
+    private int ownPpm(int index) {
+        long upstreamPpm = (cell(UPSTREAM) >>> (index * Short.SIZE) & 0xFFFF) * UPSTREAM_UNIT_PPM;
+        return is(UNEXPLAINED) || lossPpm(index) <= MARGIN * upstreamPpm
+                ? 0
+                : (int) ((lossPpm(index) - upstreamPpm) * PPM / (PPM - upstreamPpm));
     }
 }

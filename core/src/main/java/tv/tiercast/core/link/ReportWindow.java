@@ -20,7 +20,7 @@ abstract class ReportWindow extends PackedRow {
     private static final long MIN_SPACING_MS = 700;
 
     /** A viewer whose last three reports each came after such a gap is slow: its window may never hold three. */
-    static final long SLOW_GAP_MS = 1_400;
+    private static final long SLOW_GAP_MS = 1_400;
 
     /** With less delay than this, the window of a viewer that reports every second still holds three reports. */
     private static final long HARMLESS_DELAY_MS = 600;
@@ -57,7 +57,6 @@ abstract class ReportWindow extends PackedRow {
         if (measuredMs <= cell(NEWEST_MS)) {
             return false;
         }
-        beforeAdding(measuredMs, lossPpm);
         int kept = count(measuredMs);
         if (kept < 2 || measuredMs(0) - measuredMs(1) >= MIN_SPACING_MS) {
             setCell(REPORTS + 3, kept > 2 ? packed(2) : 0);
@@ -76,9 +75,6 @@ abstract class ReportWindow extends PackedRow {
         set(ARRIVAL_AGE_MS, (int) (nowMs - measuredMs));
         return true;
     }
-
-    /** Called for each report that is taken, while index 0 still has the one before. */
-    abstract void beforeAdding(long measuredMs, int lossPpm);
 
     /** Starts a survey that is dated {@code aheadMs} into the future, and returns how many reports are fresh then. */
     final int countForSurvey(long datedMs, long aheadMs) {
@@ -126,6 +122,10 @@ abstract class ReportWindow extends PackedRow {
 
     final long measuredMs(int index) {
         return cell(NEWEST_MS) - beforeNewestMs(packed(index));
+    }
+
+    final long newestArrivedMs() {
+        return cell(NEWEST_MS) + get(ARRIVAL_AGE_MS);
     }
 
     final boolean has(int index, long mark) {
@@ -180,15 +180,6 @@ abstract class ReportWindow extends PackedRow {
             most = Math.max(most, kbps(i));
         }
         return next;
-    }
-
-    /** The loss that every one of the newest reports shows. */
-    final int leastLossPpm(int count) {
-        int least = Integer.MAX_VALUE;
-        for (int i = 0; i < count; i++) {
-            least = Math.min(least, lossPpm(i));
-        }
-        return least;
     }
 
     /** 1 if there is a report, and it is at most {@code spareMs} older than the newest; else 0. */

@@ -178,6 +178,7 @@ class DampingTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void lossThatASiteSharesMovesNobody(boolean paced) {
+        site.upstreamLoss = second -> Figures.of(0, 0, second >= 30 && second < 90 ? 50_000 : 0);
         List<Tv> tvs = IntStream.range(0, 20)
                 .mapToObj(i -> site.join(1 + i, (second, tier) -> {
                     int lossPercent = second >= 30 && second < 90 ? 5 : 0;
@@ -194,6 +195,7 @@ class DampingTest {
 
     @Test
     void lossThatAChannelSharesMovesNobodyButAViewersOwnLossStillCounts() {
+        site.upstreamLoss = second -> Figures.of(1, 0, second >= 30 && second < 90 ? 50_000 : 0);
         ScriptedSite.Line lossy = (second, tier) -> Reading.of(WIDE_KBPS, second >= 30 && second < 90 ? 5 : 0);
         List<Tv> sharing =
                 IntStream.range(0, 10).mapToObj(i -> site.join(1, lossy)).toList();

@@ -79,9 +79,9 @@ class HoldDownTest {
         heir.restoreHolds(filter.saveHolds(nowMs), 900_000);
         heir.report(903_000, 903_000, 50_000, ABSENT, 0, 0);
 
-        assertThat(LinkState.ceilingKbps(survey.forRequest(heir, LADDER, 2500, 903_999)))
+        assertThat(LinkState.ceilingKbps(survey.forRequest(heir, 1, LADDER, 2500, 903_999)))
                 .isBetween(2500, 4499);
-        assertThat(LinkState.ceilingKbps(survey.forRequest(heir, LADDER, 2500, 904_000)))
+        assertThat(LinkState.ceilingKbps(survey.forRequest(heir, 1, LADDER, 2500, 904_000)))
                 .isEqualTo(9000);
     }
 
@@ -95,7 +95,7 @@ class HoldDownTest {
         watch(1);
 
         assertThat(LinkState.ceilingKbps(state)).isEqualTo(2500);
-        assertThat(LinkState.ceilingKbps(survey.forRepeatedChannel(filter, LADDER, 2500, nowMs)))
+        assertThat(LinkState.ceilingKbps(survey.forRepeatedChannel(filter, 1, LADDER, 2500, nowMs)))
                 .isEqualTo(2500);
     }
 
@@ -118,6 +118,6 @@ class HoldDownTest {
     }
 
     private int ceilingOn(int[] ladder) {
-        return LinkState.ceilingKbps(survey.forRequest(filter, ladder, kbps, nowMs));
+        return LinkState.ceilingKbps(survey.forRequest(filter, 1, ladder, kbps, nowMs));
     }
 }

@@ -26,7 +26,7 @@ class LinkFilterTest {
                 .as("with no rate")
                 .isFalse();
 
-        assertThat(LinkState.ceilingKbps(survey.forRequest(filter, LADDER, 0, 2500)))
+        assertThat(LinkState.ceilingKbps(survey.forRequest(filter, 1, LADDER, 0, 2500)))
                 .isEqualTo(2500);
         assertThat(filter.report(2600, 9000, 500, ABSENT, 0, 0)).as("stale").isFalse();
     }
@@ -147,7 +147,7 @@ class LinkFilterTest {
             filter.report(nowMs, nowMs, nowMs == 3000 ? 500_000 : 1000, ABSENT, 0, 0);
         }
 
-        assertThat(LinkState.ceilingKbps(survey.forRequest(filter, LADDER, 800, 4100)))
+        assertThat(LinkState.ceilingKbps(survey.forRequest(filter, 1, LADDER, 800, 4100)))
                 .isBetween(800, 1499);
     }
 
@@ -160,9 +160,9 @@ class LinkFilterTest {
             paced.report(nowMs, nowMs, ABSENT, 900, 600_000, 0);
         }
 
-        assertThat(LinkState.ceilingKbps(survey.forRequest(filter, LADDER, 2500, 4100)))
+        assertThat(LinkState.ceilingKbps(survey.forRequest(filter, 1, LADDER, 2500, 4100)))
                 .isEqualTo(800);
-        assertThat(LinkState.ceilingKbps(survey.forRequest(paced, LADDER, 2500, 4100)))
+        assertThat(LinkState.ceilingKbps(survey.forRequest(paced, 1, LADDER, 2500, 4100)))
                 .isEqualTo(800);
     }
 

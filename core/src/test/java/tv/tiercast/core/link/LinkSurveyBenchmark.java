@@ -80,8 +80,6 @@ class LinkSurveyBenchmark {
     private static long survey(LinkSurvey survey, List<Viewer> viewers, int from, long nowMs) {
         long states = 0;
         survey.begin(nowMs);
-        viewers.subList(from, from + VIEWERS)
-                .forEach(viewer -> survey.count(viewer.filter, viewer.channel, viewer.kbps));
         for (int i = from; i < from + VIEWERS; i++) {
             Viewer viewer = viewers.get(i);
             viewer.state = survey.survey(viewer.filter, viewer.channel, LADDER_KBPS, viewer.kbps);

@@ -11,12 +11,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.Reason;
 
-/** Eight viewers report each at its own moment. From the twentieth second, some of them lose 2% of their packets for 20 s. */
+/** Eight viewers report each at its own moment. From the twentieth second, one of them, or their feed, loses 2% for 20 s. */
 class LinkSurveyTest {
     private static final int[] LADDER = {600, 6000};
     private static final long LOSS_FROM_MS = 20_000;
 
-    private final LinkSurvey survey = new LinkSurvey();
+    private final UpstreamLoss upstream = new UpstreamLoss();
+    private final LinkSurvey survey = new LinkSurvey(upstream);
     private final List<LinkFilter> viewers =
             Stream.generate(LinkFilter::new).limit(8).toList();
 
@@ -45,9 +46,12 @@ class LinkSurveyTest {
         viewers.forEach(viewer -> viewer.moved(0, 6000, Reason.REQUESTED, 0));
         for (long nowMs = 5_000; nowMs < 55_000; nowMs += 25) {
             long measuredMs = nowMs - lateMs;
+            if (nowMs % 100 == 0) {
+                upstream.onMeasured(Figures.of(1, 6000, lossy == viewers.size() ? lossPpm(nowMs) : 0), nowMs);
+            }
             for (int i = 0; i < viewers.size(); i++) {
                 if (measuredMs % everyMs == i * everyMs / viewers.size()) {
-                    int lossPpm = i < lossy && measuredMs >= LOSS_FROM_MS && measuredMs < 2 * LOSS_FROM_MS ? 20_000 : 0;
+                    int lossPpm = i < lossy ? lossPpm(measuredMs) : 0;
                     viewers.get(i).report(measuredMs, nowMs, 50_000, ABSENT, lossPpm, 0);
                 }
             }
@@ -58,9 +62,12 @@ class LinkSurveyTest {
         return -1;
     }
 
+    private static int lossPpm(long atMs) {
+        return atMs >= LOSS_FROM_MS && atMs < 2 * LOSS_FROM_MS ? 20_000 : 0;
+    }
+
     private boolean blamesAnyone(long nowMs) {
         survey.begin(nowMs);
-        viewers.forEach(viewer -> survey.count(viewer, 1, 6000));
         return viewers.stream()
                 .mapToInt(viewer -> survey.survey(viewer, 1, LADDER, 6000))
                 .anyMatch(state -> LinkState.isFresh(state) && LinkState.lossLevel(state) > 0);

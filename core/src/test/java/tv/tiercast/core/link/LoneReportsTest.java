@@ -34,7 +34,6 @@ class LoneReportsTest {
             }
             survey.countPeriod(1_000);
             survey.begin(1_000 * nowS, 0);
-            survey.count(filter, 1, 2_500);
             lapsed += survey.survey(filter, 1, LADDER, 2_500) == LinkState.LAPSED ? 1 : 0;
         }
         return lapsed;

@@ -2,6 +2,7 @@ package tv.tiercast.core.link;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
@@ -11,6 +12,7 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.core.plan.Work;
+import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
@@ -61,12 +63,16 @@ final class ScriptedSite {
     private final Ledger ledger = new Ledger(0);
     private final SitePlanner planner = new SitePlanner();
     private final Measurements measurements = new Measurements();
-    private final LinkSurvey survey = new LinkSurvey();
+    private final UpstreamLoss upstream = new UpstreamLoss();
+    private final LinkSurvey survey = new LinkSurvey(upstream);
     private final List<Tv> tvs = new ArrayList<>();
     private long nowMs;
 
     /** Whether all its TVs are behind one port. */
     boolean oneLine;
+
+    /** What its forwarder measures in each second. The lines' readings must include it. */
+    IntFunction<MeasuredLoss> upstreamLoss = second -> MeasuredLoss.getDefaultInstance();
 
     ScriptedSite(Lineup lineup) {
         this.lineup = lineup;
@@ -93,7 +99,7 @@ final class ScriptedSite {
         tv.priority = priority;
         tvs.add(tv);
         report(tv);
-        tv.state = survey.forRequest(tv.filter, rates(tv), 0, nowMs);
+        tv.state = survey.forRequest(tv.filter, 0, rates(tv), 0, nowMs);
         plan(Work.of(List.of(SiteRequest.newBuilder()
                 .setSeq(tvs.size())
                 .setViewer(tvs.size())
@@ -117,6 +123,7 @@ final class ScriptedSite {
     void runUntil(int second) {
         while (nowMs < second * 1000L) {
             nowMs += 100;
+            upstream.onMeasured(upstreamLoss.apply((int) (nowMs / 1000)), nowMs);
             for (int i = (int) (nowMs / 100 % 10); i < tvs.size(); i += 10) {
                 report(tvs.get(i));
             }
@@ -134,7 +141,6 @@ final class ScriptedSite {
     private void digest() {
         Digest.Builder digest = Digest.newBuilder().setSeq(nowMs).setFull(true);
         survey.begin(nowMs);
-        tvs.forEach(tv -> survey.count(tv.filter, tv.channel, tv.kbps));
         tvs.forEach(tv -> tv.state = survey.survey(tv.filter, tv.channel, rates(tv), tv.kbps));
         List<LineScreen> screens = screens();
         if (oneLine) {

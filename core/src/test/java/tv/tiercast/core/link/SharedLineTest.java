@@ -115,10 +115,14 @@ class SharedLineTest {
     }
 
     @Test
-    void lossThatAllShareKeepsNoPacedScreenLow() {
-        Line lossy = (second, tier) -> Reading.paced(second >= 30 && second < 40 ? 1000 : tier * 97 / 100, tier);
+    void upstreamLossIsNotTakenForTheLinesOverflow() {
+        site.upstreamLoss = second -> Figures.of(0, 0, second < 50 ? 30_000 : 0);
+        Line lossy = (second, tier) ->
+                Reading.paced(second >= 30 && second < 40 ? 1000 : second < 50 ? tier * 97 / 100 : tier, tier);
         List<Tv> tvs = List.of(site.join(1, lossy), site.join(1, lossy), site.join(1, lossy));
 
+        site.runUntil(30);
+        assertThat(tvs).allSatisfy(tv -> assertThat(tv.moves).isEmpty());
         site.runUntil(40);
         assertThat(tvs).allSatisfy(tv -> assertThat(tv.kbps).isLessThan(1000));
         site.runUntil(120);

@@ -25,6 +25,7 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.protocol.forwarder.Watch;
 import tv.tiercast.protocol.ledger.Priority;
@@ -166,6 +167,13 @@ final class AgentRig {
     void setCapacity(long kbps) {
         toForwarder(ForwarderCall.newBuilder()
                 .setSetCapacity(LinkCapacity.newBuilder().setKbps(kbps)));
+    }
+
+    /** What the forwarder measures upstream from now on, for one channel or, with 0, for all. */
+    void setLoss(int channel, int lossPpm) {
+        MeasuredLoss.Builder loss = MeasuredLoss.newBuilder();
+        loss.addGroupsBuilder().setChannel(channel).setLossPpm(lossPpm);
+        toForwarder(ForwarderCall.newBuilder().setSetLoss(loss));
     }
 
     void run(long ms) {

@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.testing.KnownBug;
 
-/** A new agent finds a channel's four paced viewers losing 2.5%. Only the ledger says how they came to their tier. */
+/** A new agent finds a channel's four paced viewers losing 2.5%. It needs to know nothing of how they came to their tier. */
 class PacedRestartTest {
     private static final int LOSS_PPM = 25_000;
 
@@ -19,9 +20,22 @@ class PacedRestartTest {
             LongStream.rangeClosed(1, 4).mapToObj(id -> rig.watching(id, 5)).toList();
     private final int joinKbps = viewers.get(0).assignment.getKbps();
 
-    @Test
-    void aTrialThatOverflowedIsTheLastUntilTheTierFits() {
-        raiseIntoLossAndRestart(Reason.TRIAL);
+    @ParameterizedTest
+    @EnumSource(names = {"TRIAL", "RECOVERY"})
+    void aTierThatOverflowsAllLinesIsLeft(Reason reason) {
+        raiseIntoLossAndRestart(reason);
+        assertThat(ceilingKbps()).isLessThan(joinKbps);
+
+        lose(0);
+        rig.run(6_000);
+        assertThat(ceilingKbps()).isGreaterThan(joinKbps);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TRIAL", "RECOVERY"})
+    void aRaiseThatOverflowedUpstreamIsTheLastUntilTheTierFits(Reason reason) {
+        rig.setLoss(5, LOSS_PPM);
+        raiseIntoLossAndRestart(reason);
         assertThat(ceilingKbps()).isEqualTo(joinKbps);
 
         lose(0);
@@ -30,20 +44,13 @@ class PacedRestartTest {
     }
 
     @Test
-    void thoseWhomTheBudgetLoweredAreOfferedMore() {
+    void thoseWhomTheBudgetLoweredAreOfferedMoreUnderALesserLossUpstream() {
         move(800, Reason.BUDGET);
-        lose(LOSS_PPM);
+        rig.setLoss(5, 15_000);
+        lose(15_000);
         restart();
 
         assertThat(ceilingKbps()).isGreaterThan(joinKbps);
-    }
-
-    @Test
-    @KnownBug("a new agent cannot tell whether a shared loss came with a raise that the budget limited")
-    void aRecoveryThatOverflowedEndsTrialsToo() {
-        raiseIntoLossAndRestart(Reason.RECOVERY);
-
-        assertThat(ceilingKbps()).isEqualTo(joinKbps);
     }
 
     private void raiseIntoLossAndRestart(Reason reason) {

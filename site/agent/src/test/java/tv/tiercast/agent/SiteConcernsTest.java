@@ -6,16 +6,13 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tv.tiercast.core.link.SharedLoss;
+import tv.tiercast.core.link.LossSpells;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.forwarder.plane.Holdings;
 import tv.tiercast.protocol.config.NetworkConfig;
-import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.ledger.TicketTerm;
-import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.LossSpell;
@@ -24,58 +21,47 @@ class SiteConcernsTest {
     private AgentRig rig = new AgentRig();
 
     @Test
-    void lossThatMostViewersShareIsRememberedAfterItEnds() {
-        List<Player> viewers = gather(1, 2, 3, 4);
-        viewers.get(0).lossPpm = 300_000;
-        viewers.get(1).lossPpm = 300_000;
-        rig.run(10_000);
-        assertThat(concerns("shared_loss")).as("half of them").isEmpty();
-
-        // With too little room for its tier, a viewer's loss is no part of its link state.
-        viewers.get(2).bandwidthKbps = 100;
+    void upstreamLossIsRememberedAfterItEnds() {
+        gather(1, 2);
+        rig.setLoss(0, 300_000);
         rig.run(3_000);
-        viewers.forEach(viewer -> viewer.lossPpm = 0);
+        rig.setLoss(0, 0);
         rig.run(120_000);
         assertThat(concerns("shared_loss")).singleElement().satisfies(concern -> {
-            assertThat(concern.getDetail()).contains("lost packets together", "uplink");
+            assertThat(concern.getDetail()).contains("all channels were lost", "uplink");
             assertThat(concern.getSpellsList())
                     .extracting(LossSpell::getChannel)
-                    .containsExactly(0);
+                    .containsOnly(0);
         });
-        rig.run(SharedLoss.KEPT_MS);
+        rig.run(LossSpells.KEPT_MS);
         assertThat(concerns("shared_loss")).isEmpty();
     }
 
     @Test
     void lossOnOneChannelIsItsFeeds() {
-        gather(7, 7, 7, 1, 2, 3).subList(0, 3).forEach(viewer -> viewer.lossPpm = 10_000);
+        gather(7, 1);
+        rig.setLoss(7, 2_000);
         rig.run(10_000);
         assertThat(concerns("shared_loss"))
                 .singleElement()
                 .extracting(Concern::getDetail)
                 .asString()
-                .contains("channel 7 are losing");
+                .contains("channel 7 are lost", "feed");
     }
 
     @Test
-    void theScreensOfOneHouseholdShareOnlyItsLine() {
-        for (int viewer = 1; viewer <= 4; viewer++) {
-            Player screen = new Player(
-                    rig,
-                    SiteKey.derive(rig.master, ScriptedControllers.SITE)
-                            .issue(viewer, Priority.STANDARD, TicketTerm.getDefaultInstance(), "line1"));
-            screen.lossPpm = 10_000;
-            assertThat(screen.tune(7).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
-        }
+    void linesThatAllLoseAlikeAreNoLossUpstream() {
+        rig.setLoss(0, 0);
+        gather(7, 7, 7, 7).forEach(viewer -> viewer.lossPpm = 10_000);
         rig.run(15_000);
         assertThat(concerns("shared_loss")).isEmpty();
     }
 
     @Test
     void aCutThatTheMonitorReportsIsNoNews() {
-        List<Player> viewers = gather(1, 2, 3, 4);
+        gather(1, 2, 3, 4);
         rig.setCapacity(100);
-        viewers.forEach(viewer -> viewer.lossPpm = 600_000);
+        rig.setLoss(0, 600_000);
         rig.run(10_000);
         assertThat(concerns("shared_loss")).isEmpty();
     }

@@ -2,12 +2,11 @@ package tv.tiercast.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.simulator.SimNetwork;
 
-/** An overfull uplink drops only the lowest precedences, so its loss need not be shared by a site or a channel. */
+/** Loss is not a viewer's own if the forwarder has measured it, or if the uplink may be overfull. */
 class UplinkLossTest {
     private static final int LOSS_PPM = 600_000;
 
@@ -42,14 +41,26 @@ class UplinkLossTest {
     }
 
     @Test
-    void aNeighbourWhoseRequestWaitsStillSharesTheLoss() {
-        Player asker = rig.watching(2, 5);
-        List.of(viewer, asker, rig.watching(3, 5)).forEach(one -> one.lossPpm = 10_000);
-        expectNoLossFor(6_000);
+    void whatTheForwarderMeasuresIsNotTheViewersOwn() {
+        rig.setLoss(5, 10_000);
+        viewer.lossPpm = 10_000;
+        expectNoLossFor(10_000);
 
-        rig.controllers.withholding = true;
-        asker.ask(6);
-        expectNoLossFor(4_000);
+        rig.setLoss(6, 10_000);
+        rig.run(5_000);
+        assertThat(lossPpm()).as("another channel's loss explains nothing").isPositive();
+    }
+
+    @Test
+    void underAForwarderThatNoLongerMeasuresLossCountsAgain() {
+        rig.setLoss(5, 10_000);
+        viewer.lossPpm = 10_000;
+        expectNoLossFor(5_000);
+
+        rig.forwarder.restart();
+        rig.run(10_000);
+
+        assertThat(lossPpm()).isPositive();
     }
 
     private void expectNoLossFor(long ms) {

@@ -53,6 +53,9 @@ final class FakeSwitch implements MulticastSwitch {
     /** One that sends whatever the site says. */
     Flow intruder;
 
+    /** Of the channels that lose datagrams upstream, one in how many. Each flow is one datagram of RTP a millisecond. */
+    final Map<Integer, Integer> losesOneIn = new HashMap<>();
+
     Runnable onAdded = () -> {};
 
     private final World world;
@@ -62,6 +65,7 @@ final class FakeSwitch implements MulticastSwitch {
     private final Map<Entry, Long> endsAtMs = new HashMap<>();
     private final Set<Entry> entering = new HashSet<>();
     private Listener listener;
+    private Tap tap;
 
     FakeSwitch(World world) {
         this.world = world;
@@ -126,6 +130,12 @@ final class FakeSwitch implements MulticastSwitch {
             if (listener != null && isKeyFrame(world.nowMs() - lateMs(flow))) {
                 listener.onKeyFrame(real, 0);
             }
+            Integer oneIn = losesOneIn.get(flow.group() >> 16 & 0xFF);
+            if (tap != null && oneIn != null && world.nowMs() % oneIn != 0) {
+                byte[] datagram = TestStreams.rtp((int) world.nowMs());
+                tap.onDatagram(
+                        Integer.toUnsignedLong(flow.group()) << 16 | 5_000, SOURCE, datagram, datagram.length, true);
+            }
         }
         if (intruder != null) {
             bytes.merge(intruder, 100L, Long::sum);
@@ -138,6 +148,11 @@ final class FakeSwitch implements MulticastSwitch {
     @Override
     public void listen(Listener next) {
         listener = next;
+    }
+
+    @Override
+    public void tap(Tap next) {
+        tap = next;
     }
 
     @Override

@@ -57,6 +57,22 @@ class MulticastPlaneTest {
         assertThat(moments).noneMatch(moment -> moment.kbps().isEmpty());
     }
 
+    @Test
+    void agentsAreToldWhatEachGroupLosesUpstream() {
+        device.losesOneIn.putAll(Map.of(7, 50, 8, Integer.MAX_VALUE));
+        agent.open(0);
+        commit(10_000, place(1, 7, 2_500, REQUESTED), place(2, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofSeconds(3));
+
+        assertThat(agent.last(ForwarderEvent::hasLoss, ForwarderEvent::getLoss).getGroupsList())
+                .singleElement()
+                .matches(group -> group.getChannel() == 7 && group.getKbps() == 2_500 && group.getLossPpm() == 20_000);
+        assertThat(agent.last(ForwarderEvent::hasCounters, ForwarderEvent::getCounters)
+                        .getVitals()
+                        .getMeasuresLoss())
+                .isTrue();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {5_000, 10_000})
     void withoutRoomForTwoTheSwapComesJustBeforeAKeyFrame(long budgetKbps) {

@@ -24,8 +24,9 @@ record PlaceExplanation(
 
     String words() {
         String place = place();
-        return blame.upstream(ledger.channel(slot), wallMs)
-                .filter(loss -> ledger.kbps(slot) > 0 && !place.contains(loss))
+        return blame.anyLoss(ledger.channel(slot), wallMs)
+                .filter(loss -> ledger.kbps(slot) > 0
+                        && upstream().filter(place::contains).isEmpty())
                 .map(loss -> place + " Its picture suffers from " + loss + ".")
                 .orElse(place);
     }
@@ -81,10 +82,10 @@ record PlaceExplanation(
         if (ViewerFit.reaches(fit.goal(), Math.max(ifFaster, ifClean))) {
             return "because its channel has no better tier for its device.";
         }
-        if (upstream().isPresent()) {
+        boolean lossy = ifClean > ifFaster || LinkState.has(link, LinkState.LOSSY);
+        if (!lossy && upstream().isPresent()) {
             return "because of " + upstream().get() + ". It tries higher tiers again by itself.";
         }
-        boolean lossy = ifClean > ifFaster || LinkState.has(link, LinkState.LOSSY);
         boolean heldDown = LinkState.has(link, LinkState.HELD_DOWN);
         if (doubt().isPresent() && (lossy || heldDown || !(isThin() || LinkState.has(link, LinkState.TRIAL)))) {
             String reported = lossy
@@ -111,7 +112,7 @@ record PlaceExplanation(
 
     private Optional<String> upstream() {
         int channel = ledger.channel(slot);
-        return blame.upstream(channel, wallMs).or(() -> blame.upstream(channel, loweredWallMs));
+        return blame.heavyLoss(channel, wallMs).or(() -> blame.heavyLoss(channel, loweredWallMs));
     }
 
     /** A hold-down rests on what was measured when the viewer was lowered. */

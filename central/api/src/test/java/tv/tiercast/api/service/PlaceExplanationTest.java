@@ -28,7 +28,7 @@ class PlaceExplanationTest {
     private static final int HELD = LinkState.of(400, 0, LinkState.HELD_DOWN);
     private static final int FAST = LinkState.of(LinkState.NO_CEILING, 0);
 
-    private Blame blame = new Blame(SITE, List.of(), 0, 0);
+    private Blame blame = new Blame(SITE, List.of(), true, 0, 0);
     private final Lineup lineup = Lineup.builtIn();
     private final Ladder ladder = requireNonNull(lineup.ladder(1));
 
@@ -107,22 +107,33 @@ class PlaceExplanationTest {
     }
 
     @Test
+    void upstreamLossIsNotBlamedForWhatALineDoes() {
+        lost(1, false, LOWERED_MS - 9_000, NOW_MS);
+        assertThat(words(100_000, "tv", 400, HELD)).contains("own line has been failing", "suffers from loss in its");
+
+        shared(1, LOWERED_MS - 9_000, NOW_MS);
+        assertThat(words(100_000, "tv", 400, LinkState.of(400, 60_000, LinkState.LOSSY)))
+                .contains("own line loses packets", "suffers from loss in its");
+    }
+
+    @Test
     void noLineIsBlamedWhereTheSiteCannotKnow() {
         SiteSummary real = SITE;
         Map<String, Blame> cases = Map.of(
                 "steers no video",
-                new Blame(real.toBuilder().setSimulated(true).build(), List.of(), 0, 0),
+                new Blame(real.toBuilder().setSimulated(true).build(), List.of(), true, 0, 0),
                 "monitor is silent",
                 new Blame(
                         real,
                         List.of(Concern.newBuilder().setName("monitor_silent").build()),
+                        true,
                         0,
                         0),
                 "more than they declare",
                 new Blame(
-                        real, List.of(Concern.newBuilder().setName("over_rate").build()), 0, 0),
-                "too few viewers",
-                new Blame(real.toBuilder().setViewers(2).build(), List.of(), 0, 0));
+                        real, List.of(Concern.newBuilder().setName("over_rate").build()), true, 0, 0),
+                "does not measure what is lost upstream",
+                new Blame(real, List.of(), false, 0, 0));
         cases.forEach((cause, each) -> {
             blame = each;
             for (int link : List.of(HELD, LinkState.of(400, 0), LinkState.of(400, 60_000, LinkState.LOSSY))) {
@@ -135,7 +146,7 @@ class PlaceExplanationTest {
 
     @Test
     void aNewOwnerBlamesNoLineForWhatCameBeforeIt() {
-        blame = new Blame(SITE, List.of(), 0, LOWERED_MS + 1);
+        blame = new Blame(SITE, List.of(), true, 0, LOWERED_MS + 1);
         ViewerEvent.Builder move =
                 ViewerEvent.newBuilder().setChannel(1).setKbps(400).setReason(Reason.OWN_LINK);
 
@@ -148,13 +159,18 @@ class PlaceExplanationTest {
     }
 
     private void shared(int channel, long fromWallMs, long untilWallMs) {
+        lost(channel, true, fromWallMs, untilWallMs);
+    }
+
+    private void lost(int channel, boolean heavy, long fromWallMs, long untilWallMs) {
         long aheadMs = -500_000;
         Concern.Builder concern = Concern.newBuilder();
         concern.addSpellsBuilder()
                 .setChannel(channel)
+                .setHeavy(heavy)
                 .setFromMs(fromWallMs + aheadMs)
                 .setUntilMs(untilWallMs + aheadMs);
-        blame = new Blame(SITE, List.of(concern.build()), aheadMs, 0);
+        blame = new Blame(SITE, List.of(concern.build()), true, aheadMs, 0);
     }
 
     private String words(long budgetKbps, String device, int kbps, int link) {

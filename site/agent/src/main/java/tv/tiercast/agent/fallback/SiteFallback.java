@@ -137,7 +137,7 @@ public final class SiteFallback {
         if (fallback != null) {
             standing = noticeOf(fallback, standing == null ? nowMs : standing.getSinceMs());
             // The uplink was over its link until a moment ago, which may have been too short for the site to see.
-            audience.doubtUplink(nowMs);
+            audience.loss().onOverfull(nowMs);
         } else if (standing != null) {
             passed.onAnswered(standing.getSinceMs());
             standing = null;

@@ -199,6 +199,11 @@ public final class AgentSite implements Standing {
             }
             case COUNTERS -> {
                 digests.onCounters(event.getCounters());
+                audience.loss().onCounters(event.getCounters());
+                return;
+            }
+            case LOSS -> {
+                audience.loss().onMeasured(event.getLoss(), lane.clock().nowMs());
                 return;
             }
             case ROSTER -> onRoster(event.getRoster());
@@ -212,7 +217,7 @@ public final class AgentSite implements Standing {
                         event.getBriefing(), ownership.owned(), lane.clock().nowMs());
                 return;
             }
-            case DELIVERY, LOSS, BODY_NOT_SET -> {}
+            case DELIVERY, BODY_NOT_SET -> {}
         }
         wake();
     }
@@ -249,7 +254,7 @@ public final class AgentSite implements Standing {
         // A site that is cut off cannot know whether its budget has been cut too.
         long uplinkKbps = Math.min(digests.capacityKbps(), backlog.budgetKbps());
         if (shard.cutOff(nowMs) || backlog.delivered().loadKbps() > uplinkKbps) {
-            audience.doubtUplink(nowMs);
+            audience.loss().onOverfull(nowMs);
         }
         if (nowMs >= surveyAtMs) {
             // However many periods a pause has swallowed, it counts as one.

@@ -20,6 +20,9 @@ final class SiteConcerns {
 
     private static final long EXPIRY_SHOWN_MS = 600_000;
     private static final int FEWEST_VIEWERS = 5;
+    /** Spells of loss that end this close together are named together. */
+    private static final long TOGETHER_MS = 2_000;
+
     private static final int ONE_IN = 4;
 
     private final int site;
@@ -78,7 +81,7 @@ final class SiteConcerns {
         if (expiry != null) {
             concerns.add(expiry);
         }
-        List<LossSpell> spells = audience.loss().review(nowMs);
+        List<LossSpell> spells = audience.loss().spells(nowMs);
         if (!spells.isEmpty()) {
             concerns.add(sharedLoss(spells, nowMs));
         }
@@ -100,14 +103,22 @@ final class SiteConcerns {
     }
 
     private static Concern sharedLoss(List<LossSpell> spells, long nowMs) {
-        LossSpell last = spells.get(spells.size() - 1);
-        long agoS = (nowMs - last.getUntilMs()) / 1_000;
-        String detail =
-                "most " + (last.getChannel() == 0 ? "of its viewers" : "viewers of channel " + last.getChannel())
-                        + (agoS == 0 ? " are losing packets together" : " lost packets together " + agoS + " s ago")
-                        + (last.getChannel() == 0
-                                ? ", so its uplink carries less than its budget, or the fault is further upstream"
-                                : ", so the fault is in that channel's feed");
+        long lastMs = spells.get(spells.size() - 1).getUntilMs();
+        List<Integer> channels = spells.stream()
+                .filter(spell -> lastMs - spell.getUntilMs() < TOGETHER_MS)
+                .map(LossSpell::getChannel)
+                .distinct()
+                .sorted()
+                .toList();
+        boolean isOne = channels.size() == 1 && channels.get(0) != 0;
+        long agoS = (nowMs - lastMs) / 1_000;
+        String detail = "packets of "
+                + (channels.get(0) == 0 ? "all channels" : (isOne ? "channel " : "channels ") + Concerns.few(channels))
+                + (agoS == 0 ? " are lost" : " were lost " + agoS + " s ago")
+                + ", on their way to it, so "
+                + (isOne
+                        ? "the fault is in that channel's feed, or on the uplink"
+                        : "its uplink carries less than its budget, or the fault is further upstream");
         return concern(Concerns.SHARED_LOSS, false, detail).toBuilder()
                 .addAllSpells(spells)
                 .build();

@@ -22,7 +22,7 @@ public final class Audience {
     private final StandbyAnnouncer standbyAnnouncer;
     private final ViewerBriefs briefs;
     private final SilenceWatch silence;
-    private final LossWatch loss;
+    private final LossWatch loss = new LossWatch();
     private final AddressGuard addresses;
     private final Ladders ladders;
     /** Earlier owners have told the moves up to this version. */
@@ -32,7 +32,6 @@ public final class Audience {
         announcer = new AssignmentAnnouncer(site::wake, lane.repeats());
         sessions = new Sessions(announcer);
         fallback = new FallbackTelling(sessions, announcer, lane.bursts());
-        loss = new LossWatch(sessions.table);
         ladders = lane.ladders().viewForSite();
         addresses = new AddressGuard(lane.ladders(), ladders);
         queue = new AgentRequestQueue(announcer, site, addresses);
@@ -49,7 +48,7 @@ public final class Audience {
                 keyring,
                 site);
         priorities = new PriorityKeeper(sessions, queue, keyring, ladders);
-        surveyor = new Surveyor(lane, ladders, lines, briefs::repeat);
+        surveyor = new Surveyor(lane, ladders, lines, loss.upstream, briefs::repeat);
     }
 
     public ViewerMessageHandler reception() {
@@ -228,12 +227,6 @@ public final class Audience {
             }
         }
         return Long.MAX_VALUE;
-    }
-
-    /** The uplink may be dropping packets now, so what viewers lose says nothing about their own links. */
-    public void doubtUplink(long nowMs) {
-        surveyor.doubtUplink(nowMs);
-        loss.doubtUplink(nowMs);
     }
 
     /** Returns whether the machine has slept since the last call. If so, what was measured before is forgotten. */

@@ -1,34 +1,36 @@
 package tv.tiercast.agent.viewer;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import tv.tiercast.core.link.SharedLoss;
+import tv.tiercast.core.link.LossSpells;
+import tv.tiercast.core.link.UpstreamLoss;
+import tv.tiercast.protocol.forwarder.Counters;
+import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.vitals.LossSpell;
 
-/** Looks through a site's viewers for loss that they share. */
+/** Keeps what a site knows of loss before it: the last few seconds for its surveys, and longer spells for its operator. */
 public final class LossWatch {
-    private final SessionTable sessions;
-    private final SharedLoss shared = new SharedLoss();
+    final UpstreamLoss upstream = new UpstreamLoss();
+    private final LossSpells spells = new LossSpells();
 
-    LossWatch(SessionTable sessions) {
-        this.sessions = sessions;
+    public void onMeasured(MeasuredLoss loss, long nowMs) {
+        upstream.onMeasured(loss, nowMs);
+        spells.onMeasured(loss, nowMs);
     }
 
-    void doubtUplink(long nowMs) {
-        shared.doubtUplink(nowMs);
-    }
-
-    /** Call it twice a second. */
-    public List<LossSpell> review(long nowMs) {
-        Set<String> lines = new HashSet<>();
-        for (int slot = 0; slot < sessions.size(); slot++) {
-            SessionRow row = sessions.row(slot);
-            // The screens of one household lose packets together when its line does, so one speaks for all.
-            if (row.isMember() && (!row.hasPort() || lines.add(sessions.all().get(slot).port))) {
-                shared.count(row.filter(), row.channel(), row.kbps(), nowMs);
-            }
+    public void onCounters(Counters counters) {
+        if (!counters.getVitals().getMeasuresLoss()) {
+            upstream.onUnmeasured();
         }
-        return shared.review(nowMs);
+    }
+
+    /** The site sends more than its uplink carries, or cannot know, so what viewers lose says nothing about their links. */
+    public void onOverfull(long nowMs) {
+        upstream.onOverfull(nowMs);
+        spells.onOverfull(nowMs);
+    }
+
+    /** In the order in which they ended. */
+    public List<LossSpell> spells(long nowMs) {
+        return spells.remembered(nowMs);
     }
 }

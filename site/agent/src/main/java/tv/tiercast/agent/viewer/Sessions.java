@@ -324,9 +324,6 @@ final class Sessions {
             session.filter().changedChannel();
         }
         session.filter().moved(fromKbps, ledger.kbps(slot), arrives ? Reason.REQUESTED : ledger.reason(slot), nowMs);
-        if ((arrives || fromDisk) && ledger.reason(slot) == Reason.TRIAL) {
-            session.filter().foundOnTrial();
-        }
         session.raisedMs = arrives || ledger.kbps(slot) > session.kbps() ? nowMs : session.raisedMs;
         session.setTier(ledger.channel(slot), ledger.kbps(slot));
         session.address = ledger.address(slot);

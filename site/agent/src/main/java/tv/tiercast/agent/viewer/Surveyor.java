@@ -6,6 +6,7 @@ import java.util.function.LongSupplier;
 import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.link.LinkSurvey;
+import tv.tiercast.core.link.UpstreamLoss;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.SiteRequest;
 
@@ -14,22 +15,19 @@ final class Surveyor {
     /** A standby's count of a silence is behind by less than this. */
     private static final int BRIEF_EVERY_MS = 5_000;
 
-    private final LinkSurvey survey = new LinkSurvey();
+    private final LinkSurvey survey;
     private final Ladders ladders;
     private final PortLines lines;
     private final LongSupplier sleptUntilMs;
     private final Consumer<Session> briefAgain;
     private long forgottenBeforeMs;
 
-    Surveyor(ViewerLane lane, Ladders ladders, PortLines lines, Consumer<Session> briefAgain) {
+    Surveyor(ViewerLane lane, Ladders ladders, PortLines lines, UpstreamLoss upstream, Consumer<Session> briefAgain) {
+        this.survey = new LinkSurvey(upstream);
         this.briefAgain = briefAgain;
         this.ladders = ladders;
         this.sleptUntilMs = lane.sleptUntilMs();
         this.lines = lines;
-    }
-
-    void doubtUplink(long nowMs) {
-        survey.doubtUplink(nowMs);
     }
 
     void countPeriod(long periodMs) {
@@ -51,10 +49,6 @@ final class Surveyor {
     void listChanges(SessionTable sessions, boolean blind, long nowMs, long aheadMs, Digest.Builder digest) {
         survey.begin(nowMs + aheadMs, aheadMs);
         lines.clear();
-        for (int slot = 0; slot < sessions.size(); slot++) {
-            SessionRow row = sessions.row(slot);
-            survey.count(row.filter(), row.channel(), row.kbps());
-        }
         for (int slot = 0; slot < sessions.size(); slot++) {
             survey(sessions, slot, blind, nowMs, digest);
         }
@@ -120,8 +114,11 @@ final class Surveyor {
         if (ladder != null) {
             int link = ask.channel == session.channel()
                     ? session.withoutUndatedRaise(
-                            survey.forRepeatedChannel(session.filter(), ladder, session.kbps(), nowMs), ladder, nowMs)
-                    : survey.forRequest(session.filter(), ladder, session.kbps(), nowMs);
+                            survey.forRepeatedChannel(
+                                    session.filter(), session.channel(), ladder, session.kbps(), nowMs),
+                            ladder,
+                            nowMs)
+                    : survey.forRequest(session.filter(), session.channel(), ladder, session.kbps(), nowMs);
             request.setLink(lines.forRequest(ask, link, nowMs))
                     .setOldestMeasurementMs(lines.oldestMeasurementMs(session, nowMs));
         }

@@ -3,8 +3,10 @@ package tv.tiercast.forwarder.linux;
 import com.sun.jna.LastErrorException;
 import com.sun.jna.Native;
 import com.sun.jna.NativeLong;
+import com.sun.jna.Pointer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.real.NativeCalls;
 
@@ -15,6 +17,8 @@ final class KernelSocket implements AutoCloseable {
 
     private static final int SOCK_CLOEXEC = 0x80000;
     private static final int MSG_DONTWAIT = 0x40;
+    private static final int PROT_READ_WRITE = 3;
+    private static final int MAP_SHARED = 1;
     private static final int EPERM = 1;
     private static final int EINTR = 4;
     private static final int EAGAIN = 11;
@@ -31,6 +35,13 @@ final class KernelSocket implements AutoCloseable {
 
         static native int setsockopt(int fd, int level, int name, byte[] value, int length) throws LastErrorException;
 
+        static native int getsockopt(int fd, int level, int name, byte[] value, int[] length) throws LastErrorException;
+
+        static native Pointer mmap(Pointer at, NativeLong size, int access, int flags, int fd, NativeLong offset)
+                throws LastErrorException;
+
+        static native int munmap(Pointer at, NativeLong size);
+
         static native int ioctl(int fd, NativeLong request, byte[] result) throws LastErrorException;
 
         static native NativeLong sendto(int fd, ByteBuffer data, NativeLong size, int flags, byte[] to, int length)
@@ -42,6 +53,7 @@ final class KernelSocket implements AutoCloseable {
     }
 
     private final int fd;
+    private @Nullable ByteBuffer mapped;
 
     KernelSocket(int family, int type, int protocol) {
         try {
@@ -65,6 +77,18 @@ final class KernelSocket implements AutoCloseable {
 
     void setOption(int level, int name, ByteBuffer value) {
         LibC.setsockopt(fd, level, name, value.array(), value.capacity());
+    }
+
+    void getOption(int level, int name, ByteBuffer result) {
+        LibC.getsockopt(fd, level, name, result.array(), new int[] {result.capacity()});
+    }
+
+    /** The memory that the socket shares with the kernel, in the machine's byte order. It is gone once that is closed. */
+    ByteBuffer map(int bytes) {
+        mapped = LibC.mmap(Pointer.NULL, new NativeLong(bytes), PROT_READ_WRITE, MAP_SHARED, fd, new NativeLong(0))
+                .getByteBuffer(0, bytes)
+                .order(ByteOrder.nativeOrder());
+        return mapped;
     }
 
     void control(long request, ByteBuffer result) {
@@ -92,6 +116,9 @@ final class KernelSocket implements AutoCloseable {
 
     @Override
     public void close() {
+        if (mapped != null) {
+            LibC.munmap(Native.getDirectBufferPointer(mapped), new NativeLong(mapped.capacity()));
+        }
         LibC.close(fd);
     }
 }

@@ -38,6 +38,7 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
     private final NftSets sets;
     private final HandoffSets handoffs;
     private final UplinkTap tap;
+    private final PacketRing ring;
     /** A survey of a thousand ports takes milliseconds, which a cut must not wait for. */
     private final ScheduledExecutorService surveyor =
             Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
@@ -72,6 +73,7 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
             keeper.close();
             throw new OperationFailedException("the bridge is not ready: " + String.join("; ", survey.faults()));
         }
+        ring = new PacketRing(survey.uplinkIndex());
         tap = new UplinkTap(survey.uplinkIndex(), passed);
         table = new MdbTable();
         sets = new NftSets(bridge);
@@ -112,6 +114,11 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
     @Override
     public void listen(Listener listener) {
         tap.listen(listener);
+    }
+
+    @Override
+    public void tap(Tap reader) {
+        ring.showTo(reader);
     }
 
     /** The last whole reading, if this one fails. The survey reads the same table, and names a lasting failure. */
@@ -183,6 +190,7 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
     public synchronized void close() {
         surveyor.shutdownNow();
         tap.close();
+        ring.close();
         sets.close();
         handoffs.close();
         table.close();
@@ -209,6 +217,7 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
     private void tendUplink() {
         if (survey.uplinkIndex() != 0) {
             tap.bindTo(survey.uplinkIndex());
+            ring.bindTo(survey.uplinkIndex());
         }
         tap.reporter.setOwnAddress(addressOf(bridge));
         tap.reporter.setVersion(keeper.upstreamVersion());

@@ -1,6 +1,7 @@
 package tv.tiercast.forwarder.linux;
 
 import java.nio.ByteBuffer;
+import tv.tiercast.protocol.ts.TsPackets;
 
 /** A classic BPF program over IPv4 packets, so that the kernel copies out only the few that matter. */
 public final class PacketFilter {
@@ -20,6 +21,9 @@ public final class PacketFilter {
     private static final int ETHER_TYPE = -0x1000;
     private static final int WHOLE = 0xFFFF;
     private static final int TS_BYTES = 188;
+    private static final int LONGEST_IP_HEADER_BYTES = 60;
+    private static final int UDP_AND_RTP_BYTES = 20;
+    private static final int PLAIN_RTP = 0x80;
     private static final int MOST_TS_PACKETS = 7;
 
     private final ByteBuffer code = KernelSocket.struct(1_024);
@@ -32,6 +36,19 @@ public final class PacketFilter {
     /** The IP header of each multicast packet. */
     public static PacketFilter multicastHeaders() {
         return new PacketFilter().op(KEEP, 20);
+    }
+
+    /** UDP, without the fragments that have no header. RTP numbers whole datagrams, so only its start is kept. */
+    static PacketFilter datagrams() {
+        PacketFilter filter = new PacketFilter();
+        filter.op(LOAD_BYTE, 9).dropUnless(17);
+        filter.op(LOAD_HALF, 6).op(AND, 0x1FFF).dropUnless(0);
+        filter.op(HEADER_LENGTH_TO_X, 0).op(LOAD_HALF_PAST_X, 4).op(MODULO, TS_BYTES);
+        filter.skipUnless(IF_EQUAL, UDP_AND_RTP_BYTES, 5);
+        filter.op(LOAD_BYTE_PAST_X, 8).skipUnless(IF_EQUAL, PLAIN_RTP, 3);
+        filter.op(LOAD_BYTE_PAST_X, UDP_AND_RTP_BYTES).skipUnless(IF_EQUAL, TsPackets.SYNC, 1);
+        filter.op(KEEP, LONGEST_IP_HEADER_BYTES + UDP_AND_RTP_BYTES + TS_BYTES);
+        return filter.op(KEEP, WHOLE);
     }
 
     /** IGMP, and the datagrams in which a TS packet starts a unit and has the random access indicator. */

@@ -9,6 +9,8 @@ import java.time.temporal.ChronoUnit;
 
 /** Sees the IPv4 packets that arrive at an interface, before a bridge takes them, and sends multicast from it. */
 public final class PacketSocket implements AutoCloseable {
+    static final int SOL_PACKET = 263;
+
     private static final int AF_PACKET = 17;
     private static final int SOCK_DGRAM = 2;
     private static final int ETH_P_ALL = 3;
@@ -16,13 +18,12 @@ public final class PacketSocket implements AutoCloseable {
     private static final int SO_RCVBUF = 8;
     private static final int SO_RCVTIMEO = 20;
     private static final int SO_ATTACH_FILTER = 26;
-    private static final int SOL_PACKET = 263;
     private static final int PACKET_IGNORE_OUTGOING = 23;
     private static final long SIOCGSTAMP = 0x8906;
     private static final int BUFFER_BYTES = 8 << 20;
     private static final long WAIT_US = 200_000;
 
-    private final KernelSocket socket = new KernelSocket(AF_PACKET, SOCK_DGRAM, 0);
+    final KernelSocket socket = new KernelSocket(AF_PACKET, SOCK_DGRAM, 0);
     private volatile int interfaceIndex;
 
     public PacketSocket(int interfaceIndex, PacketFilter filter) {

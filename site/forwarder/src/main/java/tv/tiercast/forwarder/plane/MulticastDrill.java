@@ -80,6 +80,9 @@ public final class MulticastDrill implements Holdings {
         public void listen(Listener listener) {}
 
         @Override
+        public void tap(Tap tap) {}
+
+        @Override
         public Set<Entry> entries() {
             return Set.of();
         }

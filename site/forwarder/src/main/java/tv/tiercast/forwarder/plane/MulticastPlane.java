@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Loop;
 
@@ -34,6 +35,7 @@ public final class MulticastPlane implements DataPlane {
     private final Loop loop;
     private final LongSupplier clockUs;
     private final UplinkMeter meter;
+    private final UplinkLossMeter loss = new UplinkLossMeter();
     private final UpstreamMemberships upstream;
     private final UpstreamAudit audit;
     private final PortEntries entries;
@@ -106,6 +108,16 @@ public final class MulticastPlane implements DataPlane {
     }
 
     @Override
+    public boolean measuresLoss() {
+        return true;
+    }
+
+    @Override
+    public MeasuredLoss takeLoss() {
+        return loss.take(upstream.memberships());
+    }
+
+    @Override
     public List<Concern> concerns() {
         return concerns;
     }
@@ -124,6 +136,7 @@ public final class MulticastPlane implements DataPlane {
         audit.answer(0, clockUs.getAsLong());
         switcher.onListening(clockUs.getAsLong());
         device.listen(new UplinkListener());
+        device.tap(loss);
         loop.every(1, SECONDS, this::tend);
     }
 

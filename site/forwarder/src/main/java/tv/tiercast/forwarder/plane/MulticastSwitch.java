@@ -20,7 +20,23 @@ public interface MulticastSwitch {
         void onQuery(int group);
     }
 
+    /** Is shown what the uplink brings, in order, on any one thread. */
+    interface Tap {
+        /**
+         * One datagram's payload, which is valid only during the call.
+         *
+         * @param address as in {@link Feed}
+         * @param whole false if this is only its start
+         */
+        void onDatagram(long address, int source, byte[] data, int length, boolean whole);
+
+        /** Datagrams have come that it was not shown. */
+        void onSkipped();
+    }
+
     void listen(Listener listener);
+
+    void tap(Tap tap);
 
     /** All that the switch forwards by, whoever made it. */
     Set<Entry> entries();

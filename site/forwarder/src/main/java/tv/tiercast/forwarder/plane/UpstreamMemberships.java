@@ -11,6 +11,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.forwarder.plane.UplinkLossMeter.Membership;
 
 /**
  * The flows that a site draws over its uplink. One that it has left costs its rate for the upstream switch's leave time,
@@ -28,6 +30,10 @@ final class UpstreamMemberships {
 
     private static final class Demand {
         final Flow flow;
+        /** Null for one that is only inherited. */
+        @Nullable
+        Feed feed;
+
         int kbps;
         int rank = Integer.MAX_VALUE;
         int viewers;
@@ -71,6 +77,7 @@ final class UpstreamMemberships {
     void want(Feed feed, int rank) {
         Demand demand = demands.computeIfAbsent(feed.flow(), Demand::new);
         wantedKbps += feed.kbps() - (demand.viewers++ == 0 ? 0 : demand.kbps);
+        demand.feed = feed;
         demand.kbps = feed.kbps();
         demand.rank = Math.min(demand.rank, rank);
         if (demand.joined) {
@@ -195,6 +202,16 @@ final class UpstreamMemberships {
                 .filter(demand -> demand.joined && demand.joinedUs <= beforeUs)
                 .map(demand -> demand.flow)
                 .toList();
+    }
+
+    List<Membership> memberships() {
+        List<Membership> joined = new ArrayList<>(demands.size());
+        for (Demand demand : demands.values()) {
+            if (demand.joined && demand.feed != null) {
+                joined.add(new Membership(demand.feed, demand.joinedUs));
+            }
+        }
+        return joined;
     }
 
     /** When the site left this flow, if that was in the last few seconds. */

@@ -16,12 +16,20 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.forwarder.TestStreams;
+import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.forwarder.plane.UplinkLossMeter;
+import tv.tiercast.forwarder.plane.UplinkLossMeter.Membership;
+import tv.tiercast.protocol.forwarder.GroupLoss;
 
 /** The driver against the real kernel. Its checks run in a second JVM, which has a network of its own. */
 @Tag("linux")
@@ -48,6 +56,7 @@ class LinuxBridgeIT {
                     Thread.sleep(200); // the new querier's response interval
                     keepsEntriesBeyondItsOwnLife(bridge);
                     checks.findsKeyFramesAndCounts(bridge);
+                    countsWhatIsLostUpstream(bridge);
                     carriesNoViewersMulticast(bridge);
                     ignoresViewersJoins(bridge);
                     checks.joinsAndLeavesUpstream(bridge);
@@ -89,6 +98,61 @@ class LinuxBridgeIT {
             assertThat(heard.poll(1, MINUTES)).isEqualTo(ONE_SOURCE);
             await(() -> bridge.receivedBytes().containsKey(ONE_SOURCE));
             assertThat(bridge.receivedBytes()).containsEntry(ONE_SOURCE, 1_316L + 12 + 42);
+        }
+
+        private static void countsWhatIsLostUpstream(LinuxBridge bridge) throws Exception {
+            CountDownLatch unseen = new CountDownLatch(198);
+            Semaphore mayRead = new Semaphore(198);
+            CountDownLatch skipped = new CountDownLatch(1);
+            UplinkLossMeter meter = new UplinkLossMeter();
+            List<Membership> joined = List.of(
+                    new Membership(new Feed(1, 400, 0xEF010102L << 16 | 5000, 0), 0),
+                    new Membership(new Feed(2, 400, 0xE8010102L << 16 | 50_000, HEAD_END), 0));
+            bridge.join(joined.stream().map(each -> each.feed().flow()).toList());
+            assertThat(meter.take(joined).getGroupsList()).isEmpty();
+            Thread.sleep(100); // for earlier datagrams to leave the ring
+            bridge.tap(new MulticastSwitch.Tap() {
+                @Override
+                public void onDatagram(long address, int source, byte[] data, int length, boolean whole) {
+                    mayRead.acquireUninterruptibly();
+                    meter.onDatagram(address, source, data, length, whole);
+                    unseen.countDown();
+                }
+
+                @Override
+                public void onSkipped() {
+                    meter.onSkipped();
+                    skipped.countDown();
+                }
+            });
+            sendTwoStreams(IntStream.range(0, 100).filter(i -> i != 50));
+            assertThat(unseen.await(1, MINUTES)).isTrue();
+            for (int reading = 0; reading < 11; reading++) {
+                assertThat(meter.take(joined).getGroupsList())
+                        .extracting(GroupLoss::getLossPpm)
+                        .containsExactly(10_000, 10_000);
+            }
+
+            // The reader is held up until the ring has overflowed, and what it misses is no loss.
+            sendTwoStreams(IntStream.of(100));
+            await(mayRead::hasQueuedThreads);
+            sendTwoStreams(IntStream.range(0, 30_000).map(i -> 101));
+            mayRead.release(100_000);
+            assertThat(skipped.await(1, MINUTES)).isTrue();
+            int permits = mayRead.availablePermits();
+            sendTwoStreams(IntStream.range(200, 300));
+            await(() -> mayRead.availablePermits() <= permits - 200);
+            assertThat(meter.take(joined).getGroupsList()).isEmpty();
+        }
+
+        private static void sendTwoStreams(IntStream numbers) throws Exception {
+            try (DatagramChannel feed = DatagramChannel.open(StandardProtocolFamily.INET)) {
+                feed.setOption(StandardSocketOptions.IP_MULTICAST_IF, NetworkInterface.getByName("feed"));
+                for (int number : numbers.toArray()) {
+                    feed.send(ByteBuffer.wrap(TestStreams.bare(number)), new InetSocketAddress("239.1.1.2", 5000));
+                    feed.send(ByteBuffer.wrap(TestStreams.rtp(number)), new InetSocketAddress("232.1.1.2", 50_000));
+                }
+            }
         }
 
         private static void carriesNoViewersMulticast(LinuxBridge bridge) throws Exception {

@@ -19,6 +19,7 @@ import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.protocol.forwarder.Watch;
 import tv.tiercast.runtime.Address;
@@ -51,6 +52,7 @@ final class ForwarderWatch implements LinkHandler {
     private final NavigableMap<Long, List<ForwarderCall>> script = new TreeMap<>();
 
     private final Map<Integer, ForwarderCall> readings = new HashMap<>();
+    private final Map<Integer, ForwarderCall> losses = new TreeMap<>();
     private volatile @Nullable Link link;
     private volatile boolean beating;
     private int silentBeats;
@@ -89,6 +91,16 @@ final class ForwarderWatch implements LinkHandler {
         loop.execute(() -> playDue(startUs));
     }
 
+    /** Byte counters see no packets, so they are told what is lost upstream. Any thread may call it. */
+    void showLoss(int site, MeasuredLoss loss) {
+        ForwarderCall call =
+                ForwarderCall.newBuilder().setSite(site).setSetLoss(loss).build();
+        loop.execute(() -> {
+            losses.put(site, call);
+            send(List.of(call));
+        });
+    }
+
     /** Whether pictures flow: a forwarder that is dead or paused delivers nothing. Any thread may ask. */
     boolean flowing() {
         return link != null && beating;
@@ -101,7 +113,7 @@ final class ForwarderWatch implements LinkHandler {
         }
         link = opened;
         onSignOfLife();
-        List<ForwarderCall> calls = new ArrayList<>();
+        List<ForwarderCall> calls = new ArrayList<>(losses.values());
         for (SimSite site : sites.values()) {
             calls.add(readings.get(site.number));
             calls.add(ForwarderCall.newBuilder()

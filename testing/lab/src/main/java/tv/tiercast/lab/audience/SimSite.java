@@ -23,6 +23,8 @@ import tv.tiercast.protocol.ticket.Ticket;
 
 /** One site as the lab plays it: its viewers, what its forwarder delivers to them, and its true uplink. */
 final class SimSite {
+    private static final long SHOW_LOSS_EVERY_US = 100_000;
+
     final AudienceLane lane;
     final int number;
     final AgentPort port;
@@ -31,6 +33,8 @@ final class SimSite {
     final TrueUplink uplink;
     /** By device. */
     final LastMileEvents[] lastMile;
+
+    FeedLosses feedLosses = FeedLosses.NONE;
 
     /** What comes with a newcomer's ticket: where the site's viewers were last sent. */
     KnownAgents agents;
@@ -42,6 +46,7 @@ final class SimSite {
 
     private final DeliveryTable.Observer observer = this::onHolding;
     private long lastIssuedUs = ViewerProfile.FIRST_TICKET.getIssuedUs();
+    private boolean followsOverload;
     private long lastExpiryS = Instant.parse("2100-01-01T00:00:00Z").getEpochSecond();
 
     SimSite(AudienceLane lane, int number, SiteKey key, AgentPort port, ForwarderWatch watch) {
@@ -101,7 +106,31 @@ final class SimSite {
 
     void changeUplink(BudgetSchedule.Step step, long dueUs) {
         uplink.apply(step, dueUs);
+        followOverload();
         recordUplink(dueUs);
+    }
+
+    void lose(FeedLosses losses) {
+        feedLosses = losses;
+        showLoss();
+    }
+
+    /** A real forwarder would count what an overfull uplink drops, even before its site has heard of the cut. */
+    private void followOverload() {
+        long nowUs = lane.pacer.nowUs();
+        if (!followsOverload && uplink.overloadedBefore(nowUs)) {
+            followsOverload = true;
+            lane.pacer.at(nowUs + SHOW_LOSS_EVERY_US, () -> {
+                followsOverload = false;
+                followOverload();
+                showLoss();
+            });
+        }
+    }
+
+    private void showLoss() {
+        double dropped = followsOverload ? uplink.worstLossBefore(lane.pacer.nowUs()) : 0;
+        watch.showLoss(number, feedLosses.asMeasured(dropped));
     }
 
     void onForwarder(boolean up) {
@@ -111,6 +140,7 @@ final class SimSite {
     void onDelivery(Delivery delivery) {
         table.apply(delivery, observer);
         uplink.onLoadOrCapacity(lane.pacer.nowUs());
+        followOverload();
         record(event().setDelivery(delivery));
     }
 

@@ -286,6 +286,10 @@ final class SimViewer {
         int loadKbps = sharesLine ? lineLoadKbps() : heldKbps;
         int receivedKbps = loadKbps <= bandwidthKbps ? heldKbps : (int) ((long) heldKbps * bandwidthKbps / loadKbps);
         int lossPpm = ViewerLink.lossOnTierPpm(heldKbps == 0 ? 0 : loadKbps, bandwidthKbps, ownLossPpm);
+        double feedLoss = heldKbps == 0 ? 0 : site.feedLosses.share(heldChannel);
+        receivedKbps -= (int) (receivedKbps * feedLoss);
+        lossPpm += (int) ((PPM - lossPpm) * feedLoss);
+        int seenLossPpm = ownLossPpm + (int) ((PPM - ownLossPpm) * feedLoss);
         boolean dropped = false;
         if (heldKbps > 0 && site.uplink.overloadedBefore(atUs)) {
             int precedence = site.table.precedence(heldChannel, heldKbps);
@@ -297,7 +301,7 @@ final class SimViewer {
         session.measured(atUs - sleptUs, reportedKbps, receivedKbps, lossPpm, link.burstPackets());
         int delayMs = AgentPort.LOST;
         if (watched) {
-            site.lane.counts.countSecond(rank, picture(bandwidthKbps - (loadKbps - heldKbps), ownLossPpm, dropped));
+            site.lane.counts.countSecond(rank, picture(bandwidthKbps - (loadKbps - heldKbps), seenLossPpm, dropped));
             int length = session.writeReport(site.lane.buffer);
             if (length > 0) {
                 delayMs = site.port.sendReport(agents.agent(), length, atUs, events.reportDelayMs());

@@ -37,6 +37,10 @@ final class SiteScript implements AudienceScript.Stage<SimViewer> {
                 at(event.atS(), () -> putToSleep(sleep.share(), event.untilS()));
             } else if (action instanceof Action.Renew renew) {
                 at(event.atS(), () -> renewTickets(renew.share()));
+            } else if (action instanceof Action.UpstreamLoss) {
+                site.lose(FeedLosses.NONE); // a real forwarder measures from its start
+                at(event.atS(), () -> site.lose(FeedLosses.at(events, site.number, event.atS())));
+                at(event.untilS(), () -> site.lose(FeedLosses.at(events, site.number, event.untilS())));
             } else if (action instanceof Action.LastMile || action instanceof Action.DelayReports) {
                 at(event.atS(), () -> setConditions(event.atS()));
                 at(event.untilS(), () -> setConditions(event.untilS()));

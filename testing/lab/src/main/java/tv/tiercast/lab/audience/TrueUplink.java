@@ -3,6 +3,7 @@ package tv.tiercast.lab.audience;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.lab.scenario.Action;
 import tv.tiercast.lab.summary.DeliveryTable;
@@ -82,6 +83,14 @@ final class TrueUplink {
     boolean dropsAt(long atUs, int precedence) {
         return overloads.stream()
                 .anyMatch(each -> each.fromUs <= atUs && atUs < each.untilUs && each.lossByPrecedence[precedence] > 0);
+    }
+
+    /** The same as {@link #lossBefore}, for the precedence that lost most. */
+    double worstLossBefore(long atUs) {
+        return IntStream.range(0, Priorities.COUNT)
+                .mapToDouble(precedence -> Math.min(1, lossBefore(atUs, precedence)))
+                .max()
+                .orElse(0);
     }
 
     /** The share of packets dropped in the second before. */

@@ -51,6 +51,14 @@ public sealed interface Action {
         }
     }
 
+    /** Packets of one channel, or of all, are lost before they reach the sites, and no reading says so. */
+    record UpstreamLoss(SiteSet sites, int channel, double lossPercent) implements OnSites {
+        @Override
+        public UpstreamLoss at(SiteSet others) {
+            return new UpstreamLoss(others, channel, lossPercent);
+        }
+    }
+
     record Tune(SiteSet sites, double share, int channel, double overS) implements OnSites {
         @Override
         public Tune at(SiteSet others) {

@@ -44,6 +44,7 @@ final class EventReader {
                 network.getDevicesList().stream().map(DeviceConfig::getName).toList();
         kind("budget", EventReader::budget, "sites", "to_mbps", "to_share_of_need", "by");
         kind("last_mile", this::lastMile, "sites", "devices", "scale", "loss_percent");
+        kind("upstream_loss", this::upstreamLoss, "sites", "channel", "loss_percent");
         kind("tune", this::tune, "sites", "share", "channel", "over_s");
         kind("arrive", event -> flow(event, Way.ARRIVE, 100), "sites", "share", "over_s", "priority", "channel");
         kind("depart", event -> flow(event, Way.DEPART, 1), "sites", "share", "over_s", "priority", "channel");
@@ -122,6 +123,11 @@ final class EventReader {
                 devices(event),
                 event.number("scale", 1, 0, 1000),
                 event.number("loss_percent", 0, 0, 100));
+    }
+
+    private Action upstreamLoss(YamlMap event) {
+        return new Action.UpstreamLoss(
+                sites(event), channel(event), event.require("loss_percent").number(0, 100));
     }
 
     private Action tune(YamlMap event) {

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import tv.tiercast.lab.fleet.FolderOperations;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.population.ViewerProfile;
+import tv.tiercast.lab.scenario.Action;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.runtime.BadInputException;
@@ -48,6 +49,9 @@ public final class VideoNetwork {
                 || scenario.durationS() > MOST_SECONDS) {
             throw new BadInputException("'data_plane: linux' plays at most " + MOST_SITES + " sites and " + MOST_VIEWERS
                     + " viewers, for " + MOST_SECONDS + " s");
+        }
+        if (scenario.events().stream().anyMatch(event -> event.action() instanceof Action.UpstreamLoss)) {
+            throw new BadInputException("'upstream_loss' needs 'data_plane: counters'");
         }
         Clips.check(scenario);
     }

@@ -121,11 +121,12 @@ final class TiercastRule implements GroupingRule {
     public void request(ComparedViewer viewer, long nowMs) {
         LinkFilter filter = seats.get(viewer.profile().id()).filter;
         int channel = viewer.wanted().number();
+        int present = viewer.isAdmitted() ? viewer.ladder().number() : 0;
         requests.add(nextRequest(viewer)
                 .setChannel(channel)
                 .setPriority(viewer.profile().priority())
                 .setDevice(viewer.profile().device())
-                .setLink(survey.forRequest(filter, rates.get(channel), viewer.kbps(), nowMs))
+                .setLink(survey.forRequest(filter, present, rates.get(channel), viewer.kbps(), nowMs))
                 .setOldestMeasurementMs(filter.oldestMeasurementMs(nowMs))
                 .build());
     }
@@ -190,12 +191,6 @@ final class TiercastRule implements GroupingRule {
         survey.countPeriod(nowMs - surveyedMs);
         surveyedMs = nowMs;
         survey.begin(nowMs);
-        for (ComparedViewer viewer : present) {
-            if (viewer.isAdmitted()) {
-                survey.count(
-                        seats.get(viewer.profile().id()).filter, viewer.ladder().number(), viewer.kbps());
-            }
-        }
         for (ComparedViewer viewer : present) {
             if (viewer.isAdmitted()) {
                 Seat seat = seats.get(viewer.profile().id());

@@ -1,20 +1,29 @@
-package tv.tiercast.client.receive;
+package tv.tiercast.protocol.ts;
 
 import static tv.tiercast.protocol.ts.TsPackets.BYTES;
 
 import com.google.common.collect.EvictingQueue;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.ObjIntConsumer;
 import java.util.zip.CRC32C;
-import tv.tiercast.protocol.ts.TsDatagrams;
-import tv.tiercast.protocol.ts.TsPackets;
 
 /**
  * Turns one group's datagrams into transport stream packets, each whole and given once, and tells the meter what is
- * missing. Without RTP, a packet may straddle datagrams.
+ * missing. Without RTP, a packet may straddle datagrams. Viewers and forwarders both count loss with it, so that the same
+ * gaps give the same figure.
  */
-final class PacketReader {
+public final class PacketReader {
+    /** What a datagram of RTP counts as. */
+    public static final int PACKETS_PER_DATAGRAM = 7;
+
+    /** RTP numbers its datagrams. Bare MPEG-TS counts each PID's packets modulo 16, so a long burst reads as a shorter one. */
+    public interface Meter {
+        /** Of one datagram: its bytes of stream, the packets that count towards loss, and those missing before them. */
+        void count(int streamBytes, int packets, int missing);
+    }
+
     /** An RTP number that is further off than this is a sender's restart, as in RFC 3550. */
     private static final int MOST_LOST = 3_000;
 
@@ -26,13 +35,26 @@ final class PacketReader {
     /** Packets are taken to start where this many sync bytes are in step, or as many as the datagram has room for. */
     private static final int SYNCS_IN_STEP = 3;
 
-    private final LossMeter meter;
+    /** The last packet of one PID. */
+    private static final class Track {
+        final int pid;
+        int continuity = -1;
+        int payload;
+
+        Track(int pid) {
+            this.pid = pid;
+        }
+    }
+
+    private final Meter meter;
     private final ObjIntConsumer<byte[]> sink;
-    private final byte[] continuity = new byte[TsPackets.NULL_PID];
-    private final int[] lastPayloads = new int[TsPackets.NULL_PID];
+    private final Map<Integer, Track> tracks = new HashMap<>();
     private final Queue<Integer> lastDatagrams = EvictingQueue.create(DATAGRAMS_REMEMBERED);
     private final CRC32C checksum = new CRC32C();
     private final byte[] straddling = new byte[BYTES];
+    /** Most packets follow one of the same PID. */
+    private Track lastTrack = new Track(TsPackets.NULL_PID);
+
     private int straddled;
     private int sequence = -1;
     private int sender;
@@ -40,13 +62,12 @@ final class PacketReader {
     private int missing;
 
     /** @param sink is shown each packet, as an array and the index where it starts */
-    PacketReader(LossMeter meter, ObjIntConsumer<byte[]> sink) {
+    public PacketReader(Meter meter, ObjIntConsumer<byte[]> sink) {
         this.meter = meter;
         this.sink = sink;
-        Arrays.fill(continuity, (byte) -1);
     }
 
-    void onDatagram(byte[] data, int length) {
+    public void onDatagram(byte[] data, int length) {
         counted = 0;
         missing = 0;
         // The rest of a straddling packet may look like an RTP header.
@@ -78,7 +99,7 @@ final class PacketReader {
         straddled = 0;
         int unused = readPackets(data, length, first);
         int lostDatagrams = gap < 0 || gap > MOST_LOST ? 0 : gap;
-        meter.count(length - first, LossMeter.PACKETS_PER_DATAGRAM, lostDatagrams * LossMeter.PACKETS_PER_DATAGRAM);
+        meter.count(length - first, PACKETS_PER_DATAGRAM, lostDatagrams * PACKETS_PER_DATAGRAM);
     }
 
     /** Padding and filler make equal datagrams too, but their counters follow on from the last. */
@@ -140,24 +161,32 @@ final class PacketReader {
             return;
         }
         if (TsPackets.hasContent(data, at)) {
-            int pid = TsPackets.pid(data, at);
+            Track track = trackOf(data, at);
             int payload = sumOf(data, TsPackets.payloadAt(data, at), at + BYTES);
-            boolean sameCount = continuity[pid] == TsPackets.continuity(data, at);
-            if (sameCount && payload == lastPayloads[pid]) {
+            boolean sameCount = track.continuity == TsPackets.continuity(data, at);
+            if (sameCount && payload == track.payload) {
                 return; // a sender may send a packet twice (ISO/IEC 13818-1, 2.4.3.3)
             }
-            if (continuity[pid] >= 0 && !sameCount && !TsPackets.isDiscontinuous(data, at)) {
+            if (track.continuity >= 0 && !sameCount && !TsPackets.isDiscontinuous(data, at)) {
                 missing += skippedBefore(data, at);
             }
             counted++;
-            continuity[pid] = (byte) TsPackets.continuity(data, at);
-            lastPayloads[pid] = payload;
+            track.continuity = TsPackets.continuity(data, at);
+            track.payload = payload;
         }
         sink.accept(data, at);
     }
 
     private int skippedBefore(byte[] data, int at) {
-        return (TsPackets.continuity(data, at) - continuity[TsPackets.pid(data, at)] - 1) & 0xF;
+        return (TsPackets.continuity(data, at) - trackOf(data, at).continuity - 1) & 0xF;
+    }
+
+    private Track trackOf(byte[] data, int at) {
+        int pid = TsPackets.pid(data, at);
+        if (lastTrack.pid != pid) {
+            lastTrack = tracks.computeIfAbsent(pid, Track::new);
+        }
+        return lastTrack;
     }
 
     private int sumOf(byte[] data, int from, int until) {

@@ -1,0 +1,158 @@
+package tv.tiercast.forwarder.linux;
+
+import com.sun.jna.LastErrorException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Tap;
+import tv.tiercast.runtime.OperationFailedException;
+
+/**
+ * Shows a {@link Tap} every multicast datagram of an uplink, on a thread of its own. The kernel copies them into blocks
+ * of shared memory (TPACKET_V3), so a packet costs no system call. If the thread falls behind, it skips to the present.
+ */
+final class PacketRing implements AutoCloseable {
+    private static final int PACKET_RX_RING = 5;
+    private static final int PACKET_STATISTICS = 6;
+    private static final int PACKET_VERSION = 10;
+    private static final int TPACKET_V3 = 2;
+
+    /** In all, 45 ms of 5 Gbit/s. */
+    private static final int BLOCKS = 128;
+
+    private static final int BLOCK_BYTES = 256 << 10;
+    private static final int FRAME_BYTES = 2 << 10;
+    /** The kernel hands over a block that is not full after this long. */
+    private static final int BLOCK_WAIT_MS = 10;
+
+    // Offsets in tpacket_block_desc and tpacket3_hdr.
+    private static final int BLOCK_STATUS = 8;
+    private static final int BLOCK_PACKETS = 12;
+    private static final int BLOCK_FIRST = 16;
+    private static final int PACKET_NEXT = 0;
+    private static final int PACKET_BYTES = 12;
+    private static final int PACKET_IP = 26;
+    private static final int STATUS_KERNEL = 0;
+    private static final int STATUS_USER = 1;
+
+    private static final int UDP_HEADER_BYTES = 8;
+    private static final VarHandle STATUS = MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
+
+    private final PacketSocket packets;
+    private final KernelSocket socket;
+    private final ByteBuffer ring;
+    /** The same memory, in the network's byte order. */
+    private final ByteBuffer wire;
+
+    private final ByteBuffer statistics = KernelSocket.struct(12);
+    private final byte[] payload = new byte[1 << 16];
+    private volatile @Nullable Tap tap;
+    private volatile boolean closed;
+    private int block;
+
+    PacketRing(int uplinkIndex) {
+        packets = new PacketSocket(uplinkIndex, PacketFilter.datagrams());
+        socket = packets.socket;
+        try {
+            socket.setOption(
+                    PacketSocket.SOL_PACKET,
+                    PACKET_VERSION,
+                    KernelSocket.struct(4).putInt(TPACKET_V3));
+            socket.setOption(
+                    PacketSocket.SOL_PACKET,
+                    PACKET_RX_RING,
+                    KernelSocket.struct(28)
+                            .putInt(BLOCK_BYTES)
+                            .putInt(BLOCKS)
+                            .putInt(FRAME_BYTES)
+                            .putInt(BLOCKS * BLOCK_BYTES / FRAME_BYTES)
+                            .putInt(BLOCK_WAIT_MS));
+            ring = socket.map(BLOCKS * BLOCK_BYTES);
+        } catch (LastErrorException e) {
+            packets.close();
+            throw new OperationFailedException(
+                    "cannot get 32 MiB from the kernel to read the uplink: " + e.getMessage(), e);
+        }
+        wire = ring.duplicate().order(ByteOrder.BIG_ENDIAN);
+        Thread thread = new Thread(this::read, "uplink-ring");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    void showTo(Tap next) {
+        tap = next;
+    }
+
+    /** Follows an uplink that has vanished and returned. */
+    void bindTo(int uplinkIndex) {
+        packets.bindTo(uplinkIndex);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    private void read() {
+        try (packets) {
+            while (!closed) {
+                Tap present = tap;
+                if (!isFilled()) {
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(BLOCK_WAIT_MS / 2));
+                } else if (present == null) {
+                    release();
+                } else if (hasOverflowed()) {
+                    // The gap lies between two of the filled blocks, and nothing says which.
+                    for (int i = 0; i < BLOCKS && isFilled(); i++) {
+                        release();
+                    }
+                    present.onSkipped();
+                } else {
+                    showBlock(present);
+                    release();
+                }
+            }
+        }
+    }
+
+    private boolean isFilled() {
+        return ((int) STATUS.getAcquire(ring, block * BLOCK_BYTES + BLOCK_STATUS) & STATUS_USER) != 0;
+    }
+
+    private void release() {
+        STATUS.setRelease(ring, block * BLOCK_BYTES + BLOCK_STATUS, STATUS_KERNEL);
+        block = (block + 1) % BLOCKS;
+    }
+
+    /** Since the last call. */
+    private boolean hasOverflowed() {
+        socket.getOption(PacketSocket.SOL_PACKET, PACKET_STATISTICS, statistics);
+        return statistics.getInt(4) != 0;
+    }
+
+    private void showBlock(Tap to) {
+        int start = block * BLOCK_BYTES;
+        int at = start + ring.getInt(start + BLOCK_FIRST);
+        for (int left = ring.getInt(start + BLOCK_PACKETS); left > 0; left--) {
+            show(to, at + Short.toUnsignedInt(ring.getShort(at + PACKET_IP)), ring.getInt(at + PACKET_BYTES));
+            at += ring.getInt(at + PACKET_NEXT);
+        }
+    }
+
+    private void show(Tap to, int ip, int bytes) {
+        int udp = ip + (wire.get(ip) & 0xF) * 4;
+        int present = ip + bytes - udp - UDP_HEADER_BYTES;
+        if (present > 0) {
+            int stated = Short.toUnsignedInt(wire.getShort(udp + 4)) - UDP_HEADER_BYTES;
+            int length = Math.max(0, Math.min(present, stated));
+            wire.get(udp + UDP_HEADER_BYTES, payload, 0, length);
+            long address =
+                    Integer.toUnsignedLong(wire.getInt(ip + 16)) << 16 | Short.toUnsignedInt(wire.getShort(udp + 2));
+            to.onDatagram(address, wire.getInt(ip + 12), payload, length, length == stated);
+        }
+    }
+}
