@@ -9,20 +9,21 @@ export function harm({lowered, parked}) {
   return [lowered && `lower ${viewers(lowered)}`, parked && `park ${viewers(parked)}`].filter(Boolean).join(' and ');
 }
 
-/** `ended` is the declaration that the change would replace or withdraw, and `exceededKbps` a normal budget that it would exceed. */
-export function foreseen(impact, {kbps: askedKbps, withdraw}, ended, exceededKbps) {
-  const {lowered, parked, viewers: all, unmeasured, need_kbps: needKbps, budget_kbps: budgetKbps, budget_now_kbps: nowKbps} = impact;
+/** `ended` lists the limits that the change would replace or withdraw, and `exceededKbps` a normal budget that it would exceed. */
+export function foreseen(impact, {budgets: [{kbps: askedKbps, withdraw}], expires_in_s: lastsS}, ended, exceededKbps) {
+  const {lowered, parked, viewers: all, unmeasured, refused, need_kbps: needKbps, budget_kbps: budgetKbps, budget_now_kbps: nowKbps} = impact;
   const rise = budgetKbps > nowKbps;
-  return [parked ? 'parking' : lowered || exceededKbps || (ended && !withdraw) ? 'short' : '', [
+  return [parked ? 'parking' : lowered || exceededKbps || (ended.length && !withdraw) ? 'short' : '', [
     'Nothing has changed yet.',
     rise ? `${withdraw ? 'It' : 'This is no cut: it'} raises the budget from ${rate(nowKbps)}.`
       : `It would lower ${count(lowered)} and park ${count(parked)} of ${viewers(all)}.`,
     parked && 'A parked viewer has no picture.',
-    ended && `It ${withdraw ? 'withdraws' : 'replaces'} ${described(ended)}.`,
+    ended.length && `It ${withdraw ? 'withdraws' : 'replaces'} ${ended.map(described).join(', and ')}.`,
+    !withdraw && (lastsS ? `It would last until ${moment(Date.now() + 1000 * lastsS)}.` : 'It would last until it is withdrawn.'),
     budgetKbps < askedKbps ? `The budget would be ${rate(budgetKbps)}, because a lower limit also holds.`
       : (withdraw || rise) && `The budget would be ${rate(budgetKbps)}.`,
     exceededKbps && `That is above the normal ${rate(exceededKbps)}: TV could take more than its share of the uplink.`,
-    `Everyone at goal needs ${rate(needKbps)}.`,
+    `Everyone at goal needs ${rate(needKbps)}${refused ? `, with ${viewers(refused)} lately refused` : ''}.`,
     unmeasured && `That is an estimate, with no fresh measurement of ${viewers(unmeasured)}.`,
   ].filter(Boolean).join(' ')];
 }

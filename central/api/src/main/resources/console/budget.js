@@ -15,7 +15,7 @@ const UPLINK = 'the uplink';
 export function budgetForm(site, mayChange, changed) {
   const mbps = el('input', {id: 'mbps', type: 'number', min: 0, step: 'any', required: '', 'aria-label': 'Budget in Mbit/s'});
   const minutes = el('input', {id: 'minutes', type: 'number', min: 1, placeholder: 'no end', 'aria-label': 'Minutes until it expires'});
-  const outcome = el('output', {id: 'outcome'});
+  const outcome = el('output', {id: 'outcome', tabindex: -1});
   const confirmation = el('div', {class: 'row'});
   const declarations = el('div', {class: 'stack', id: 'declarations', click: withdrawClicked});
   let latest = {summary: {committed_kbps: 0}, budget: {declarations: []}};
@@ -44,6 +44,7 @@ export function budgetForm(site, mayChange, changed) {
     const before = newestOf(source);
     const request = {source, budgets: [{site, ...figure}], expires_in_s: expiresInS};
     const ended = before?.withdrawn ? undefined : before;
+    const reading = figure.withdraw ? newestOf(`reading ${source}`) : undefined;
     const action = ended && !figure.withdraw ? `${verb} in place of ${rate(ended.kbps)}` : verb;
     forget('Working it out…');
     const mine = proposal = {madeMs: Date.now(), budgetKbps: latest.summary.budget_kbps, source, call: before?.call};
@@ -62,7 +63,7 @@ export function budgetForm(site, mayChange, changed) {
       // A fresh plan moves a few viewers under any budget, but only a smaller one forces anybody down.
       const harmful = total.budget_kbps < total.budget_now_kbps && harm(total);
       const effects = [harmful, aboveNormal && `go above the normal ${rate(latest.summary.normal_kbps)}`].filter(Boolean).join(' and ');
-      say(...foreseen(total, figure, ended, aboveNormal && latest.summary.normal_kbps),
+      say(...foreseen(total, request, [ended, reading].filter(limit => limit && !limit.withdrawn), aboveNormal && latest.summary.normal_kbps),
         ...buttons((harmful && total.parked) || aboveNormal ? 'danger' : 'primary', effects ? `${action}: ${effects}` : action));
     }
     (confirmation.firstChild ?? outcome).scrollIntoView({block: 'nearest'});
@@ -70,6 +71,7 @@ export function budgetForm(site, mayChange, changed) {
 
   async function declare(request) {
     forget('Sending…');
+    outcome.focus({preventScroll: true}); // the button that had it has gone
     try {
       const {sites: [answer]} = await call('/v1/budgets', request);
       if (['in_force', 'pending'].includes(answer.state) && !answer.nothing_to_withdraw) {

@@ -3,7 +3,7 @@
 import {call} from './api.js';
 import {alarmList} from './cluster.js';
 import {badge, card, el, link, meter, muted, show, table, tile} from './dom.js';
-import {applied, condition, CONDITIONS, count, percent, rate, siteName} from './format.js';
+import {applied, condition, CONDITIONS, count, percent, rate, siteName, unserved} from './format.js';
 import {siteMap} from './site-map.js';
 
 const ROWS_AT_A_TIME = 50;
@@ -65,6 +65,7 @@ function totals(all) {
     tile('Viewers', count(all.viewers), 'admitted'),
     tile('Lowered', count(all.lowered), 'for lack of budget', all.lowered ? 'short' : ''),
     tile('Parked', count(all.parked), 'on the slate', all.parked ? 'parking' : ''),
+    ...unserved(all),
     tile('Uplink', rate(all.committed_kbps), `${percent(all.committed_kbps, all.budget_kbps)} of ${rate(all.budget_kbps)}`),
   ];
 }

@@ -1,4 +1,4 @@
-import {badge} from './dom.js';
+import {badge, tile} from './dom.js';
 
 /** A site's conditions, worst first, each with its label and the CSS variable of its colour. */
 export const CONDITIONS = {
@@ -7,7 +7,9 @@ export const CONDITIONS = {
   forwarder_down: ['Forwarder down', '--down'],
   cut_off: ['Cut off', '--down'],
   parking: ['Viewers parked', '--parking'],
+  dark: ['No picture', '--down'],
   short: ['Short of budget', '--short'],
+  refusing: ['Refusing viewers', '--short'],
   recovering: ['Recovering', '--accent'],
   no_agent: ['No agent', '--idle'],
   ok: ['OK', '--ok'],
@@ -18,6 +20,12 @@ export const condition = site => badge(site.condition, CONDITIONS[site.condition
 
 /** A count of viewers that is known only from what the site has applied. */
 export const applied = (site, viewers) => site.unheard ? '?' : count(viewers);
+
+/** Tiles for the viewers of a site, or of all, who get nothing. */
+export const unserved = ({dark, refused}) => [
+  dark && tile('No picture', count(dark), 'though they have a tier', 'dark'),
+  refused && tile('Refused', count(refused), 'in the last few minutes', 'refusing'),
+].filter(Boolean);
 
 export const count = value => value.toLocaleString('en-US');
 

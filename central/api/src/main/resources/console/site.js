@@ -3,8 +3,8 @@
 import {call} from './api.js';
 import {budgetForm} from './budget.js';
 import {loadChart} from './chart.js';
-import {card, el, link, meter, muted, show, table, tile} from './dom.js';
-import {applied, condition, count, percent, rate, siteName} from './format.js';
+import {badge, card, el, link, meter, muted, show, table, tile} from './dom.js';
+import {applied, condition, count, percent, rate, siteName, unserved} from './format.js';
 
 const SHOWN_GROUPS = 25;
 
@@ -37,7 +37,7 @@ export function sitePage(caller, number) {
     show(caveat, now.fallback ? muted('The tables below are from before the fallback.')
       : now.unheard && muted('The tables below show what is committed, which is not known to be what viewers hold.'));
     show(cohorts, card('By priority', cohortTable(site.by_priority)), card('By device', cohortTable(site.by_device)));
-    show(groups, groupTable(now.site, site.groups.sort((a, b) => b.members - a.members).slice(0, shownGroups)));
+    show(groups, groupTable(now.site, site.groups.sort((a, b) => b.silent - a.silent || b.members - a.members).slice(0, shownGroups)));
     allGroups.hidden = site.groups.length <= shownGroups;
   }
 
@@ -57,26 +57,29 @@ export function sitePage(caller, number) {
   return page;
 }
 
-function figures({summary: now, sent_bytes: sentBytes}) {
+function figures({summary: now, sent_bytes: sentBytes, need_kbps: needKbps}) {
   return [
     tile('Budget', rate(now.budget_kbps), `${now.budget_kbps > now.normal_kbps ? 'above the normal' : 'normally'} ${rate(now.normal_kbps)}`,
       now.budget_kbps === now.normal_kbps ? '' : 'short'),
     tile('Committed', rate(now.committed_kbps), `${percent(now.committed_kbps, now.budget_kbps)} of budget, ${count(now.groups)} groups`),
+    needKbps && tile('Need', rate(needKbps), `for everyone at goal${now.refused ? ', the refused too' : ''}`),
     now.fallback && tile('Fallback', rate(now.fallback.load_kbps),
       `${count(now.fallback.moved)} moved by the site ${Math.floor(now.fallback.lasted_ms / 1000)} s ago`, 'critical'),
     now.simulated ? tile('Forwarder', 'no video', 'it runs without --bridge') : tile('Forwarder', rate(now.sent_kbps),
       ['cut_off', 'budget_pending'].includes(now.condition) ? 'when last heard' : `${count(Math.round(sentBytes / 1e6))} MB sent`),
     tile('Viewers', count(now.viewers), `${applied(now, now.lowered)} lowered for budget`),
     tile('Parked', applied(now, now.parked), 'on the slate', now.parked ? 'parking' : ''),
+    ...unserved(now),
   ].filter(Boolean);
 }
 
 function cohortTable(cohorts) {
-  return table(['', '>Viewers', '>At goal', '', '>Parked', '>Mean score'], cohorts, cohort => [
+  return table(['', '>Viewers', '>At goal', '', '>Below minimum', '>Parked', '>Mean score'], cohorts, cohort => [
     cohort.name,
     count(cohort.viewers),
     percent(cohort.at_goal, cohort.viewers),
-    meter(cohort.at_goal, cohort.viewers, cohort.at_goal >= 0.9 * cohort.viewers ? 'ok' : 'short'),
+    meter(cohort.at_goal, cohort.viewers, cohort.below_minimum <= 0.1 * cohort.viewers ? 'ok' : 'short'),
+    count(cohort.below_minimum),
     count(cohort.parked),
     cohort.mean_score.toFixed(2),
   ]);
@@ -86,7 +89,7 @@ function groupTable(site, groups) {
   return table(['Channel', '>Rate', 'Address', '>Members', 'Drop precedence', '>A viewer'], groups, group => [
     group.channel_name,
     group.kbps ? rate(group.kbps) : 'slate',
-    group.address,
+    [group.address, group.silent && ' ', group.silent && badge('dark', 'Silent')],
     count(group.members),
     group.precedence,
     link(`#/viewer/${group.sample_viewer}/${site}`, group.sample_viewer),

@@ -4,34 +4,49 @@ import {call} from './api.js';
 import {card, el, link, meter, muted, show, table, tile} from './dom.js';
 import {condition, moment, rate, siteName} from './format.js';
 
-export function viewerPage(caller, number, site) {
-  const heading = el('div', {class: 'row'}, el('h1', {}, `Viewer ${number}`));
+const SEARCH_EVERY_MS = 5000;
+
+export function viewerPage(caller, number, chosenSite) {
+  const heading = el('h1', {}, `Viewer ${number}`);
+  const home = el('div', {class: 'row'});
   const tiles = el('div', {class: 'tiles'});
   const why = el('div', {id: 'why'});
   const detail = el('div', {class: 'wide-narrow'});
 
+  let site = chosenSite;
+  let searchedMs = 0;
+
   async function refresh() {
+    if (!chosenSite && Date.now() - searchedMs > SEARCH_EVERY_MS) {
+      [site, searchedMs] = [undefined, Date.now()]; // it may have gone to another site
+    }
     const viewer = await call(`/v1/viewers/${number}${site ? `?site=${site}` : ''}`);
     const {place} = viewer;
     site = String(viewer.site.site);
-    show(heading, el('h1', {}, `Viewer ${number}`), link(`#/site/${site}`, siteName(viewer.site)), condition(viewer.site));
+    show(home, muted('Its site:'), link(`#/site/${site}`, siteName(viewer.site)), condition(viewer.site));
     show(tiles, place ? figures(place) : []);
     show(why, card('Why', viewer.explanation, place ? el('p', {class: 'muted'}, `Link: ${place.link}`) : null));
     show(detail, card('Recent moves, newest first', story(viewer.events)), place ? card('Its channel’s tiers', ladder(place)) : null);
   }
 
-  return {title: `Viewer ${number}`, nodes: [heading, tiles, why, detail], refresh, everyMs: 1000};
+  return {title: `Viewer ${number}`, nodes: [heading, home, tiles, why, detail], refresh, everyMs: 1000};
 }
 
 function figures(place) {
   return [
     tile('Channel', place.channel_name, `number ${place.channel}`),
     place.unconfirmed ? tile('Tier', 'Not known', `last known: ${place.kbps ? rate(place.kbps) : 'the slate'}`, 'unknown')
-      : tile('Tier', place.kbps ? rate(place.kbps) : 'Parked', place.address, place.kbps ? '' : 'parking'),
+      : tile('Tier', place.kbps ? rate(place.kbps) : 'Parked', place.dark ? 'no picture' : place.address,
+        place.dark ? 'dark' : place.kbps ? '' : 'parking'),
     place.unconfirmed ? tile('Score', 'Not known', `goal ${place.goal.toFixed(2)}`, 'unknown')
-      : tile('Score', place.score.toFixed(2), `goal ${place.goal.toFixed(2)}`, place.score < place.goal ? 'short' : 'ok'),
+      : tile('Score', place.score.toFixed(2), aim(place), place.dark ? 'dark' : place.score < place.min_score ? 'short' : 'ok'),
     tile('Priority', place.priority, `on a ${place.device}`),
   ];
+}
+
+/** A goal below the minimum is only the best that its link and its device allow. */
+function aim({goal, min_score: minimum}) {
+  return `minimum ${minimum.toFixed(2)}${goal < minimum ? `; at best ${goal.toFixed(2)} now` : ''}`;
 }
 
 function story(events) {

@@ -248,6 +248,65 @@ class StatusDataTest {
     }
 
     @Test
+    void viewersOfASilentGroupOrWithoutAPortAreCountedOnce() throws Exception {
+        TestAgent agent = cluster.audience(0, 3);
+        List.of(1, 2, 3).forEach(viewer -> agent.request(viewer, viewer == 3 ? 8 : 7));
+        cluster.run(1000);
+        NodeVitals.Builder vitals = NodeVitals.newBuilder();
+        vitals.addConcernsBuilder()
+                .addSilentGroupsBuilder()
+                .setChannel(7)
+                .setKbps(agent.ledger.kbps(agent.ledger.slotOf(1)));
+        vitals.addConcernsBuilder().addDarkViewers(2).addDarkViewers(99);
+        agent.vitals = vitals.build();
+        cluster.run(1000);
+        assertThat(cluster.state(0, 0).getDark()).isEqualTo(2);
+
+        agent.vitals =
+                vitals.addConcerns(Concern.newBuilder().addDarkViewers(3)).build();
+        cluster.run(1000);
+        assertThat(cluster.state(0, 0).getDark()).isEqualTo(3);
+    }
+
+    @Test
+    void refusalsCountWhileTheyAreRecentAndTheRoomIsStillLacking() throws Exception {
+        TestAgent agent = cluster.audience(0, 1);
+        cluster.declare(0, 0, TestCluster.declaration(1, 500));
+        agent.request(2, 7);
+        agent.request(3, 8);
+        cluster.run(1000);
+        agent.request(3, 8);
+        cluster.run(1000);
+        assertThat(cluster.state(0, 0).getRefused()).isEqualTo(2);
+
+        cluster.declare(0, 0, TestCluster.declaration(2, 50_000));
+        assertThat(cluster.state(0, 0).getRefused()).isZero();
+        cluster.declare(0, 0, TestCluster.declaration(3, 500));
+        cluster.run(260_000);
+        assertThat(cluster.state(0, 0).getRefused()).isZero();
+    }
+
+    @Test
+    void aMoveThatWaitedForItsSiteIsDatedByItsDelivery() {
+        TestAgent agent = cluster.audience(0, 1);
+        int leader = agent.leader();
+        cluster.run(1000);
+        agent.machine.pause();
+        cluster.run(2000);
+        cluster.declare(leader, 0, TestCluster.declaration(1, 0));
+        cluster.run(40_000);
+        long backMs = cluster.read(leader, 0, SiteView::wallMs);
+        agent.machine.resume();
+        cluster.run(3000);
+
+        assertThat(cluster.<List<ViewerEvent>>read(leader, 0, site -> site.story(1)))
+                .filteredOn(event -> event.getKbps() == 0)
+                .extracting(ViewerEvent::getWallMs)
+                .singleElement()
+                .matches(wallMs -> wallMs >= backMs);
+    }
+
+    @Test
     void aPendingMoveDoesNotHideTheOneThatAViewerHolds() throws Exception {
         TestAgent agent = cluster.audience(0, 2);
         for (int change = 0; change < 1200; change++) {

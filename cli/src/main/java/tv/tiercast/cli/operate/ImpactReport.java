@@ -22,7 +22,10 @@ final class ImpactReport {
             screen.line(aboveNormal("would be", impact.getAboveNormal()));
         }
         if (total.getViewers() == 0) {
-            screen.line("No viewer would be moved.");
+            screen.line("No viewer would be moved."
+                    + (total.getRefused() == 0
+                            ? ""
+                            : " Those who were lately refused need " + Screen.mbps(total.getNeedKbps()) + " Mbit/s."));
             return;
         }
         screen.line("Of " + Screen.count(total.getViewers()) + " viewers at " + Screen.count(impact.getSites())
@@ -33,7 +36,11 @@ final class ImpactReport {
                         + Screen.count(total.getRaised()) + " raised.")
                 .line("Uplink would go from " + Screen.mbps(total.getCommittedNowKbps()) + " to "
                         + Screen.mbps(total.getCommittedKbps()) + " Mbit/s. Everyone at goal needs "
-                        + Screen.mbps(total.getNeedKbps()) + ".");
+                        + Screen.mbps(total.getNeedKbps())
+                        + (total.getRefused() == 0
+                                ? ""
+                                : ", with the " + Screen.count(total.getRefused()) + " who were lately refused")
+                        + ".");
         if (total.getUnmeasured() > 0) {
             screen.line("The need is an estimate: " + Screen.count(total.getUnmeasured())
                     + " of the viewers have no fresh measurement.");

@@ -53,6 +53,10 @@ public final class SiteCommand extends ClientCommand {
         printDeclarations(site, screen);
         screen.line("Committed  " + Screen.mbps(summary.getCommittedKbps()) + " Mbit/s in " + summary.getGroups()
                 + " groups");
+        if (site.hasNeedKbps()) {
+            screen.line("Need       " + Screen.mbps(site.getNeedKbps()) + " Mbit/s would put everyone at goal"
+                    + (summary.getRefused() > 0 ? ", the refused too" : ""));
+        }
         if (summary.hasFallback()) {
             StandingFallback fallback = summary.getFallback();
             screen.line("Fallback   " + Screen.mbps(fallback.getLoadKbps()) + " Mbit/s, to fit "
@@ -64,8 +68,9 @@ public final class SiteCommand extends ClientCommand {
                         + (summary.getUnheard()
                                 ? "; this controller has not heard what they hold"
                                 : ", of whom " + Screen.count(summary.getLowered()) + " lowered for budget and "
-                                        + Screen.count(summary.getParked()) + " parked"))
-                .line("Ledger     version " + site.getVersion()
+                                        + Screen.count(summary.getParked()) + " parked"));
+        StatusCommand.printUnserved("%-11s", summary.getDark(), summary.getRefused(), screen);
+        screen.line("Ledger     version " + site.getVersion()
                         + (summary.getUnheard() ? "" : " (the site has " + site.getInstalledVersion() + ")")
                         + ", shard " + site.getShard() + " on controller " + site.getController())
                 .line("Agent      " + (site.getAgent().isEmpty() ? "none yet" : site.getAgent()));
@@ -115,21 +120,23 @@ public final class SiteCommand extends ClientCommand {
     private static void printCohorts(String kind, List<Cohort> cohorts, Screen screen) {
         screen.gap()
                 .table(
-                        kind + "|>VIEWERS|>AT GOAL|>PARKED|>MEAN SCORE",
+                        kind + "|>VIEWERS|>AT GOAL|>PARKED|>MEAN SCORE|>BELOW MINIMUM",
                         cohorts,
                         cohort -> List.of(
                                 cohort.getName(),
                                 cohort.getViewers(),
                                 cohort.getAtGoal(),
                                 cohort.getParked(),
-                                Screen.score(cohort.getMeanScore())));
+                                Screen.score(cohort.getMeanScore()),
+                                cohort.getBelowMinimum()));
     }
 
     private void printGroups(List<Group> groups, Screen screen) {
         List<Group> shown = all
                 ? groups
                 : groups.stream()
-                        .sorted(Comparator.comparingInt(group -> -group.getMembers()))
+                        .sorted(Comparator.<Group, Boolean>comparing(group -> !group.getSilent())
+                                .thenComparingInt(group -> -group.getMembers()))
                         .limit(SHOWN_GROUPS)
                         .toList();
         screen.gap()
@@ -139,7 +146,7 @@ public final class SiteCommand extends ClientCommand {
                         group -> List.of(
                                 group.getChannelName(),
                                 group.getKbps() == 0 ? "slate" : Screen.count(group.getKbps()),
-                                group.getAddress(),
+                                group.getAddress() + (group.getSilent() ? " SILENT" : ""),
                                 group.getMembers(),
                                 Screen.words(group.getPrecedence()),
                                 group.getSampleViewer()));

@@ -72,12 +72,23 @@ public final class StatusCommand extends ClientCommand {
         }
         String part = totals.getSitesUnknown() == 0 ? "" : " (at the known sites only)";
         screen.line("Viewers  " + Screen.count(totals.getViewers()) + ", of whom " + Screen.count(totals.getLowered())
-                        + " lowered for budget and " + Screen.count(totals.getParked()) + " parked" + part)
-                .line("Uplink   " + Screen.mbps(totals.getCommittedKbps()) + " of "
-                        + Screen.mbps(totals.getBudgetKbps()) + " Mbit/s committed" + part);
+                + " lowered for budget and " + Screen.count(totals.getParked()) + " parked" + part);
+        printUnserved("%-9s", totals.getDark(), totals.getRefused(), screen);
+        screen.line("Uplink   " + Screen.mbps(totals.getCommittedKbps()) + " of " + Screen.mbps(totals.getBudgetKbps())
+                + " Mbit/s committed" + part);
         if (totals.getSitesSimulated() > 0) {
             screen.line("Video    none at " + Screen.count(totals.getSitesSimulated())
                     + " of the sites, whose forwarders run without --bridge");
+        }
+    }
+
+    static void printUnserved(String labelFormat, long dark, long refused, Screen screen) {
+        if (dark > 0) {
+            screen.line(
+                    labelFormat.formatted("Dark") + Screen.count(dark) + " of them have a tier, but get no picture");
+        }
+        if (refused > 0) {
+            screen.line(labelFormat.formatted("Refused") + Screen.count(refused) + " in the last few minutes");
         }
     }
 

@@ -78,7 +78,11 @@ public final class WhyCommand extends ClientCommand {
         return (place.getKbps() == 0
                         ? ", parked"
                         : " at " + Screen.count(place.getKbps()) + " kbit/s (" + place.getAddress() + ")")
-                + ": score " + Screen.score(place.getScore()) + ", goal " + Screen.score(place.getGoal());
+                + (place.getDark() ? ", DARK" : "")
+                + ": score " + Screen.score(place.getScore()) + ", goal " + Screen.score(place.getGoal())
+                + (place.getScore() < place.getMinScore()
+                        ? ", BELOW its priority's minimum of " + Screen.score(place.getMinScore())
+                        : "");
     }
 
     private static String note(Tier tier, Place place) {

@@ -6,9 +6,15 @@ import java.util.stream.Collectors;
 /** The names of the sites' alarms that the controllers read too, and wording that alarms share. */
 public final class Concerns {
     public static final String MONITOR_SILENT = "monitor_silent";
+    public static final String NO_PORT = "no_port";
     public static final String NO_STANDBY = "no_standby";
     public static final String OVER_RATE = "over_rate";
+    public static final String TIER_DEAD = "tier_dead";
+    public static final String UPLINK_SILENT = "uplink_silent";
     public static final String SHARED_LOSS = "shared_loss";
+
+    /** How many viewers one concern may list as dark. */
+    public static final int MOST_DARK = 4_096;
 
     private static final int NAMED = 3;
 

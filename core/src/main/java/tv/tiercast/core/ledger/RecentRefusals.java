@@ -2,8 +2,10 @@ package tv.tiercast.core.ledger;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.KeptRefusal;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
@@ -26,6 +28,14 @@ public final class RecentRefusals {
     public @Nullable Refusal of(long viewer, long requestKey) {
         KeptRefusal last = byViewer.get(viewer);
         return last != null && last.getRefusal().getRequestKey() == requestKey ? last.getRefusal() : null;
+    }
+
+    /** Those for budget or priority that are still remembered at this time, oldest first. */
+    public Stream<Refusal> forLackOfRoom(long wallMs) {
+        return all().stream()
+                .filter(kept -> kept.getWallMs() + RecentByViewer.LIFE_MS >= wallMs)
+                .map(KeptRefusal::getRefusal)
+                .filter(refusal -> refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY);
     }
 
     Collection<KeptRefusal> all() {

@@ -19,6 +19,7 @@ import tv.tiercast.core.plan.solve.MenuCache;
 import tv.tiercast.core.plan.solve.MenuSearch;
 import tv.tiercast.core.plan.solve.Preference;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Refusal;
 
 /** Plans an audience from nothing, with the live planner's menus and knapsack but no admission and no damping. */
 public final class Offline {
@@ -90,6 +91,29 @@ public final class Offline {
 
     /** A ledger's viewers, in the order of their slots, with a packed link state for each. */
     public static Offline of(Lineup lineup, Ledger ledger, int[] links) {
+        return new Offline(lineup, audienceOf(lineup, ledger, links), ledger::kbps);
+    }
+
+    /** The same as if these requests had been admitted. Their links are not known, and are taken to be good. */
+    public static Offline of(Lineup lineup, Ledger ledger, int[] links, List<Refusal> refused) {
+        List<Viewer> audience = audienceOf(lineup, ledger, links);
+        for (Refusal refusal : refused) {
+            int device = lineup.device(refusal.getDevice());
+            if (device < 0) {
+                continue;
+            }
+            Viewer wish = new Viewer(refusal.getChannel(), device, refusal.getPriority(), LinkState.NO_CEILING, 0);
+            int slot = ledger.slotOf(refusal.getViewer());
+            if (slot == Ledger.NONE) {
+                audience.add(wish);
+            } else {
+                audience.set(slot, wish);
+            }
+        }
+        return of(lineup, audience);
+    }
+
+    private static List<Viewer> audienceOf(Lineup lineup, Ledger ledger, int[] links) {
         List<Viewer> audience = new ArrayList<>(ledger.size());
         for (int slot = 0; slot < ledger.size(); slot++) {
             int link = links[slot];
@@ -100,7 +124,7 @@ public final class Offline {
                     LinkState.isFresh(link) ? LinkState.ceilingKbps(link) : ledger.kbps(slot),
                     LinkState.lossPpm(link)));
         }
-        return new Offline(lineup, audience, ledger::kbps);
+        return audience;
     }
 
     /** The least uplink that puts everyone at goal, or as near as max_groups lets them be. */

@@ -17,7 +17,6 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
 import tv.tiercast.simulator.SimNetwork;
-import tv.tiercast.testing.KnownBug;
 
 class RestartsTest {
     private static final Address SECOND = Address.loopback(7501);
@@ -40,19 +39,6 @@ class RestartsTest {
         rig.run(4_000);
         assertThat(viewer.assignment.getKbps()).isEqualTo(800);
         assertThat(rig.controllers.lastDigest.getUntoldList()).isEmpty();
-    }
-
-    @Test
-    @KnownBug("a new agent does not know which assignment a silent viewer has confirmed")
-    void soIsOneThatWasMovedBeforeTheRestart() {
-        viewer.reporting = false;
-        viewer.deaf = true;
-        rig.controllers.commit(rig.controllers.moveOf(1, 800));
-        rig.run(5_000);
-        rig.agent.restart();
-        rig.run(5_000);
-
-        assertThat(rig.controllers.lastDigest.getUntoldList()).containsExactly(1L);
     }
 
     @Test

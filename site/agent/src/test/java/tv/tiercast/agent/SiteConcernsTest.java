@@ -1,6 +1,7 @@
 package tv.tiercast.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
@@ -11,6 +12,7 @@ import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.forwarder.plane.Holdings;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.forwarder.PortList;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.viewer.Answer;
@@ -95,6 +97,29 @@ class SiteConcernsTest {
         assertThat(atASitePlannedWithRealAddresses().tune(118).getReason()).isEqualTo(Reason.NO_ADDRESS);
     }
 
+    @Test
+    void aBoxWithoutAPortIsRefusedAndOneThatLosesItsPortIsNamed() {
+        RealVideo plane = new RealVideo();
+        plane.ports = PortList.newBuilder().addViewers(1).build();
+        rig = new AgentRig(1, (site, loop, clockUs) -> plane);
+        rig.watching(1, 119);
+        assertThat(concerns("no_port")).isEmpty();
+
+        Player unlisted = rig.player(2);
+        assertThat(unlisted.tune(119).getReason()).isEqualTo(Reason.NO_PORT);
+        rig.run(3_000);
+        assertThat(concerns("no_port"))
+                .extracting(Concern::getRefused, Concern::getDarkViewersList)
+                .containsExactly(tuple(1, List.of()));
+
+        plane.ports = PortList.newBuilder().addViewers(2).build();
+        rig.run(4_000);
+        assertThat(unlisted.tune(119).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+        assertThat(concerns("no_port"))
+                .extracting(Concern::getRefused, Concern::getDarkViewersList)
+                .containsExactly(tuple(0, List.of(1L)));
+    }
+
     private Player atASitePlannedWithRealAddresses() {
         rig = new AgentRig(1, (site, loop, clockUs) -> new RealVideo());
         Player viewer = rig.watching(1, 119);
@@ -121,6 +146,13 @@ class SiteConcernsTest {
     }
 
     private static final class RealVideo implements DataPlane {
+        PortList ports;
+
+        @Override
+        public PortList ports() {
+            return ports;
+        }
+
         @Override
         public void deliver(Holdings holdings, LongList viewers, long nowUs) {}
 

@@ -22,6 +22,7 @@ import tv.tiercast.protocol.forwarder.Installed;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.Open;
+import tv.tiercast.protocol.forwarder.PortList;
 import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.forwarder.Watch;
@@ -61,6 +62,8 @@ final class ForwardedSite {
     private boolean mayLackFallback;
     private boolean metNewAgent;
     private long newestHeardOf;
+    /** What every agent has been sent last; null if some have had another since. */
+    private @Nullable PortList toldPorts;
 
     ForwardedSite(SavedTable saved, DataPlane plane, ForwarderOutbox outbox, Pulses pulses, long nowUs) {
         this.id = saved.ledger().site();
@@ -203,6 +206,11 @@ final class ForwardedSite {
                 .setSteersVideo(fanout.plane().steersVideo())
                 .setMayLackFallback(mayLackFallback)
                 .setReloaded(reloaded);
+        PortList ports = plane().ports();
+        if (ports != null) {
+            answer.setPorts(ports);
+            toldPorts = ports.equals(toldPorts) ? toldPorts : null;
+        }
         FallbackOverlay fallback = delivered.fallback();
         outbox.add(
                 agent,
@@ -319,8 +327,13 @@ final class ForwardedSite {
         Counters whole = Readouts.counters(fanout, clockUs, isWatchedFor(Watch::getGroupCounters))
                 .build();
         Counters total = whole.toBuilder().clearGroups().build();
-        agents.forEach(agent ->
-                outbox.add(agent, toAgent().setCounters(total.toBuilder().setVitals(vitals))));
+        Counters.Builder forAgents = total.toBuilder().setVitals(vitals);
+        PortList ports = plane().ports();
+        if (ports != null && !ports.equals(toldPorts)) {
+            toldPorts = ports;
+            forAgents.setPorts(ports);
+        }
+        agents.forEach(agent -> outbox.add(agent, toAgent().setCounters(forAgents)));
         if (!isShown()) {
             return;
         }

@@ -38,6 +38,8 @@ final class FakeSwitch implements MulticastSwitch {
     long mutedFromMs;
 
     long mutedUntilMs;
+    /** The tiers of this rate have no encoder. */
+    int deadKbps;
     /** How far apart a flow's packets come. */
     long burstMs = 1;
     /** For how long of that time they keep coming. */
@@ -126,7 +128,7 @@ final class FakeSwitch implements MulticastSwitch {
             long lastsMs = Math.min(gapMs, burstLastsMs);
             boolean sends =
                     world.nowMs() % gapMs < lastsMs && (world.nowMs() < mutedFromMs || world.nowMs() >= mutedUntilMs);
-            bytes.merge(real, sends ? gapMs * (kbps(flow) / 8L) / lastsMs : 0, Long::sum);
+            bytes.merge(real, sends && kbps(flow) != deadKbps ? gapMs * (kbps(flow) / 8L) / lastsMs : 0, Long::sum);
             if (listener != null && isKeyFrame(world.nowMs() - lateMs(flow))) {
                 listener.onKeyFrame(real, 0);
             }

@@ -688,13 +688,14 @@ class MulticastPlaneTest {
         agent.open(0);
         device.losesReports = true;
         commit(10_000, place(1, 8, 800, REQUESTED));
-        rig.world.runFor(ofSeconds(5));
-        assertThat(concerns()).contains("silent: 239.8.3.32", "left: 192.0.2.1@239.7.9.196");
+        rig.world.runFor(ofSeconds(8));
+        assertThat(concerns()).contains("left: 192.0.2.1@239.7.9.196");
+        assertThat(concerns("tier_dead")).contains("239.8.3.32");
 
         device.losesReports = false;
         rig.world.runFor(ofSeconds(5));
         assertThat(device.loadKbps()).isEqualTo(800);
-        assertThat(concerns()).isEmpty();
+        assertThat(concerns() + concerns("tier_dead")).isEmpty();
     }
 
     @Test
@@ -714,15 +715,67 @@ class MulticastPlaneTest {
     }
 
     @Test
-    void aViewerWithoutAPortIsNamedAndServedOnceItHasOne() {
+    void agentsAreToldWhoHasAPortAndAViewerIsServedOnceItHasOne() {
         settle(0, place(9, 7, 2_500, REQUESTED));
         agent.open(0);
         rig.world.runFor(ofSeconds(2));
-        assertThat(concerns()).isEqualTo("viewers have no port: 9");
+        assertThat(agent.last(ForwarderEvent::hasTable, ForwarderEvent::getTable)
+                        .getPorts()
+                        .getViewersList())
+                .containsExactly(1L, 2L, 3L, 4L);
 
         ports = Map.of(9L, "p9");
         rig.world.runFor(ofSeconds(1));
         assertThat(device.gets("p9")).containsExactly(2_500);
+        rig.world.runFor(ofSeconds(2));
+        assertThat(agent.last(event -> event.getCounters().hasPorts(), ForwarderEvent::getCounters)
+                        .getPorts()
+                        .getViewersList())
+                .containsExactly(9L);
+    }
+
+    @Test
+    void aGroupThatStopsBesideOthersIsDeadUntilItReturns() {
+        settle(0, place(1, 7, 2_500, REQUESTED), place(2, 7, 800, REQUESTED));
+        agent.open(0);
+        device.deadKbps = 2_500;
+        rig.world.runFor(ofSeconds(8));
+        assertThat(concerns("tier_dead")).contains("channel 7 at 2500 kbit/s").doesNotContain("800");
+        assertThat(concerns("uplink_silent")).isEmpty();
+
+        device.deadKbps = 0;
+        rig.world.runFor(ofSeconds(3));
+        assertThat(concerns("tier_dead")).isEmpty();
+    }
+
+    @Test
+    void aCutUplinkKillsNoTierEvenIfItsGroupsReturnOneByOne() {
+        settle(0, place(1, 7, 2_500, REQUESTED), place(2, 8, 800, REQUESTED));
+        agent.open(0);
+        device.mutedUntilMs = rig.world.nowMs() + 20_000;
+        device.deadKbps = 800;
+        for (int second = 1; second <= 26; second++) {
+            rig.world.runFor(ofSeconds(1));
+            device.deadKbps = second < 23 ? 800 : 0;
+            assertThat(concerns("tier_dead")).isEmpty();
+            if (second == 19) {
+                assertThat(concerns("uplink_silent")).contains("channel 7", "channel 8");
+            }
+        }
+        assertThat(concerns("uplink_silent")).isEmpty();
+    }
+
+    @Test
+    void aStillPictureThatSendsEveryFewSecondsIsAlive() {
+        device.pacedChannels.add(8);
+        device.burstMs = 4_000;
+        settle(0, place(1, 7, 2_500, REQUESTED), place(2, 8, 800, REQUESTED));
+        agent.open(0);
+        for (int second = 0; second < 30; second++) {
+            rig.world.runFor(ofSeconds(1));
+            assertThat(concerns() + concerns("tier_dead") + concerns("uplink_silent"))
+                    .isEmpty();
+        }
     }
 
     @ParameterizedTest
@@ -821,6 +874,10 @@ class MulticastPlaneTest {
     }
 
     private String concerns() {
+        return concerns("multicast");
+    }
+
+    private String concerns(String name) {
         return String.join(
                 "",
                 agent
@@ -828,7 +885,7 @@ class MulticastPlaneTest {
                         .getVitals()
                         .getConcernsList()
                         .stream()
-                        .filter(concern -> concern.getName().equals("multicast"))
+                        .filter(concern -> concern.getName().equals(name))
                         .map(Concern::getDetail)
                         .toList());
     }

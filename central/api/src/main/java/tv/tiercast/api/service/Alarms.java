@@ -3,6 +3,7 @@ package tv.tiercast.api.service;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -81,6 +82,7 @@ final class Alarms {
                         .mapToInt(SiteSummary::getSite)));
         parked(site -> site.getParked() - site.getWithoutTier(), "too short of budget to show every channel");
         parked(SiteState::getWithoutTier, "left without a channel, or a tier for a device, by the configuration");
+        counted("site_refusing", false, SiteState::getRefused, "too full for more channels: %d viewers were refused");
         sites("site_short", false, Condition.SHORT, "short of budget, with viewers below their goal");
         long wallMs = System.currentTimeMillis();
         view.states().stream()
@@ -135,14 +137,18 @@ final class Alarms {
     }
 
     private void parked(ToIntFunction<SiteState> count, String cause) {
-        List<SiteState> parking = view.states().stream()
+        counted("viewers_parked", true, count, cause + ": %d viewers are parked");
+    }
+
+    private void counted(String name, boolean critical, ToIntFunction<SiteState> count, String what) {
+        List<SiteState> found = view.states().stream()
                 .filter(site -> site.getConnected() && !site.getForwarderDown() && count.applyAsInt(site) > 0)
                 .toList();
         sites(
-                "viewers_parked",
-                true,
-                cause + ": " + parking.stream().mapToInt(count).sum() + " viewers are parked",
-                SiteSet.of(parking.stream().mapToInt(SiteState::getSite)));
+                name,
+                critical,
+                String.format(Locale.ROOT, what, found.stream().mapToInt(count).sum()),
+                SiteSet.of(found.stream().mapToInt(SiteState::getSite)));
     }
 
     private void sites(String name, boolean critical, Condition condition, String what) {

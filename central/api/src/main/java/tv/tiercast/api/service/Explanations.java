@@ -7,10 +7,13 @@ import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.wire.Units;
 import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.controller.query.Darkness;
 import tv.tiercast.controller.query.ViewerTrace;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.Reasons;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -61,6 +64,10 @@ final class Explanations {
 
     /** Whether the assignment with this number has reached the site, and the viewer. */
     static String delivery(ViewerTrace trace, long number, boolean knownApplied) {
+        if (!LinkState.isFresh(trace.getLink()) && wasMovedUnderEarlierAgent(trace, number)) {
+            return " Whether it was told of this assignment is unknown: it is silent, and its site's agent has started or"
+                    + " changed since.";
+        }
         if (trace.getUntold()) {
             return " It has not been told, as far as its agent knows: it has not confirmed this assignment, so it"
                     + " may be tuned to a group that it no longer gets.";
@@ -70,6 +77,30 @@ final class Explanations {
                         || number <= trace.getSite().getInstalledVersion()
                 ? ""
                 : " The site is not known to have applied this assignment, so it may still hold an earlier one.";
+    }
+
+    private static boolean wasMovedUnderEarlierAgent(ViewerTrace trace, long number) {
+        return trace.getEventsList().stream()
+                .filter(event -> !event.getRefused() && event.getVersion() <= number)
+                .allMatch(
+                        event -> event.getWallMs() < trace.getSite().getOwner().getSinceWallMs());
+    }
+
+    /** Stands in for the reasons of its tier, which then count for nothing. */
+    static String dark(Darkness.Cause cause) {
+        String silence = "no packet of its group has reached the site for " + cause.silentMs() / 1_000 + " s";
+        return "It has no picture: "
+                + switch (cause.alarm()) {
+                    case Concerns.TIER_DEAD ->
+                        silence + ", though other groups arrive. The tier's encoder is dead, or its address is wrong.";
+                    case Concerns.UPLINK_SILENT ->
+                        silence
+                                + ", and no other group arrives to show that the uplink works. The fault is in the uplink, or in"
+                                + " the tier's encoder or address.";
+                    case Concerns.NO_PORT -> "it is not in the ports table of its site's forwarder.";
+                    default -> "its port is not on the site's bridge, or does not take its group.";
+                }
+                + " See the alarm " + cause.alarm() + ".";
     }
 
     static String override(@Nullable Priority ruling) {

@@ -16,12 +16,14 @@ import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.vitals.Concern;
 
 /** Every site at a glance. However many consoles and scrapers ask, the shards are swept at most four times a second. */
 public final class FleetQueries {
     private static final long REUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final Comparator<SiteSummary> WORST_FIRST = Comparator.comparingInt(SiteSummary::getConditionValue)
-            .thenComparingInt(site -> -site.getParked())
+    private static final Comparator<SiteSummary> WORST_FIRST = Comparator.<SiteSummary>comparingInt(
+                    site -> site.getCondition().getValueDescriptor().getIndex())
+            .thenComparingInt(site -> -site.getParked() - site.getDark())
             .thenComparingInt(site -> -site.getLowered())
             .thenComparingDouble(site -> -(double) site.getCommittedKbps() / (double) Math.max(1, site.getBudgetKbps()))
             .thenComparingInt(SiteSummary::getSite);
@@ -97,6 +99,8 @@ public final class FleetQueries {
                 .setViewers(state.getViewers())
                 .setLowered(state.getLowered())
                 .setParked(state.getParked())
+                .setDark(state.getDark())
+                .setRefused(refused(state))
                 .setGroups(state.getGroups())
                 .setBudgetKbps(state.getBudgetKbps())
                 .setCommittedKbps(state.getCommittedKbps())
@@ -130,9 +134,23 @@ public final class FleetQueries {
         if (state.getParked() > 0) {
             return Condition.PARKING;
         }
-        if (state.getLowered() == 0) {
-            return Condition.OK;
+        if (state.getDark() > 0) {
+            return Condition.DARK;
         }
-        return state.getRecovering() ? Condition.RECOVERING : Condition.SHORT;
+        if (state.getLowered() > 0 && !state.getRecovering()) {
+            return Condition.SHORT;
+        }
+        if (refused(state) > 0) {
+            return Condition.REFUSING;
+        }
+        return state.getLowered() > 0 ? Condition.RECOVERING : Condition.OK;
+    }
+
+    private static int refused(SiteState state) {
+        return state.getRefused()
+                + state.getVitalsList().stream()
+                        .flatMap(node -> node.getConcernsList().stream())
+                        .mapToInt(Concern::getRefused)
+                        .sum();
     }
 }

@@ -160,6 +160,14 @@ public final class Metrics {
                         "site_viewers_lowered", "Viewers lowered for budget", heard, labels, SiteSummary::getLowered))
                 .metricSnapshot(
                         gauges("site_viewers_parked", "Viewers on the slate", heard, labels, SiteSummary::getParked))
+                .metricSnapshot(gauges(
+                        "site_viewers_dark", "Viewers with a tier but no picture", heard, labels, SiteSummary::getDark))
+                .metricSnapshot(gauges(
+                        "site_viewers_refused",
+                        "Viewers that were lately refused",
+                        heard,
+                        labels,
+                        SiteSummary::getRefused))
                 .metricSnapshot(gauges("site_budget_kbps", "The budget", led, labels, SiteSummary::getBudgetKbps))
                 .metricSnapshot(
                         gauges("site_committed_kbps", "The groups' rates", led, labels, SiteSummary::getCommittedKbps))

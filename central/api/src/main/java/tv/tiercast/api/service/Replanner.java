@@ -132,6 +132,7 @@ public final class Replanner {
                 .setUnmeasured(sum(sites, SiteImpact::getUnmeasured))
                 .setCommittedNowKbps(sum(sites, SiteImpact::getCommittedNowKbps))
                 .setCommittedKbps(sum(sites, SiteImpact::getCommittedKbps))
+                .setRefused(sum(sites, SiteImpact::getRefused))
                 .setNeedKbps(sum(sites, SiteImpact::getNeedKbps));
         for (int each = 0; each < Priorities.COUNT; each++) {
             int rank = each;

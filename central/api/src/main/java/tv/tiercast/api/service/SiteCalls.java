@@ -1,11 +1,13 @@
 package tv.tiercast.api.service;
 
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import tv.tiercast.api.model.Cohort;
 import tv.tiercast.api.model.Site;
 import tv.tiercast.api.model.SiteRequest;
 import tv.tiercast.api.wire.Units;
+import tv.tiercast.controller.query.Darkness;
 import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.controller.query.ViewerFit;
@@ -14,6 +16,8 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.Offline;
+import tv.tiercast.core.quality.Quality;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -64,8 +68,14 @@ public final class SiteCalls {
                 site.addOverdue(reading.getSource());
             }
         }
-        addGroups(site, ledger, index);
-        addCohorts(site, ledger, linksBySlot(withLikelyLinks(applied(copy), ledger), ledger), index.lineup());
+        Darkness darkness = new Darkness(state.getVitalsList());
+        int[] links = linksBySlot(withLikelyLinks(applied(copy), ledger), ledger);
+        addGroups(site, ledger, darkness, index);
+        addCohorts(site, ledger, links, darkness, index.lineup());
+        if (state.getLowered() + state.getParked() + state.getRefused() > 0) {
+            site.setNeedKbps(Offline.of(index.lineup().under(ledger.budget()), ledger, links, copy.getRefusedList())
+                    .needKbps());
+        }
         return site.build();
     }
 
@@ -97,7 +107,7 @@ public final class SiteCalls {
         return links;
     }
 
-    private static void addGroups(Site.Builder site, Ledger ledger, SiteIndex index) {
+    private static void addGroups(Site.Builder site, Ledger ledger, Darkness darkness, SiteIndex index) {
         Groups groups = ledger.groups();
         for (int channel : groups.channels()) {
             for (int group = groups.first(channel); group != Ledger.NONE; group = groups.next(group)) {
@@ -110,22 +120,29 @@ public final class SiteCalls {
                                         ? ""
                                         : GroupAddress.format(groups.address(group), groups.source(group)))
                         .setMembers(groups.members(group))
+                        .setSilent(darkness.ofGroup(channel, groups.kbps(group)) != null)
                         .setPrecedence(Priorities.ofRank(groups.topRank(group)))
                         .setSampleViewer(ledger.viewer(groups.firstMember(group)));
             }
         }
     }
 
-    private static void addCohorts(Site.Builder site, Ledger ledger, int[] links, Lineup lineup) {
+    private static void addCohorts(Site.Builder site, Ledger ledger, int[] links, Darkness darkness, Lineup lineup) {
         SortedMap<Priority, Tally> byPriority = new TreeMap<>();
         SortedMap<String, Tally> byDevice = new TreeMap<>();
         for (int slot = 0; slot < ledger.size(); slot++) {
             ViewerFit fit = ViewerFit.of(lineup, ledger, slot, links[slot]);
-            boolean parked = ledger.kbps(slot) == 0;
-            byPriority
-                    .computeIfAbsent(ledger.priority(slot), key -> new Tally())
-                    .add(fit, parked);
-            byDevice.computeIfAbsent(ledger.device(slot), key -> new Tally()).add(fit, parked);
+            boolean dark = darkness.ofViewer(ledger, slot) != null;
+            double score = dark ? Quality.WORST : fit.score();
+            for (Tally tally : List.of(
+                    byPriority.computeIfAbsent(ledger.priority(slot), key -> new Tally()),
+                    byDevice.computeIfAbsent(ledger.device(slot), key -> new Tally()))) {
+                tally.viewers++;
+                tally.atGoal += !dark && fit.obstacle() == ViewerFit.Obstacle.NONE ? 1 : 0;
+                tally.belowMinimum += ViewerFit.reaches(score, lineup.minScore(ledger.rank(slot))) ? 0 : 1;
+                tally.parked += ledger.kbps(slot) == 0 ? 1 : 0;
+                tally.scores += score;
+            }
         }
         byPriority.forEach((priority, tally) -> site.addByPriority(tally.toCohort(Priorities.label(priority))));
         byDevice.forEach((device, tally) -> site.addByDevice(tally.toCohort(device)));
@@ -135,14 +152,8 @@ public final class SiteCalls {
         private int viewers;
         private int atGoal;
         private int parked;
+        private int belowMinimum;
         private double scores;
-
-        void add(ViewerFit fit, boolean isParked) {
-            viewers++;
-            atGoal += fit.obstacle() == ViewerFit.Obstacle.NONE ? 1 : 0;
-            parked += isParked ? 1 : 0;
-            scores += fit.score();
-        }
 
         Cohort toCohort(String name) {
             return Cohort.newBuilder()
@@ -150,6 +161,7 @@ public final class SiteCalls {
                     .setViewers(viewers)
                     .setAtGoal(atGoal)
                     .setParked(parked)
+                    .setBelowMinimum(belowMinimum)
                     .setMeanScore(Units.roundedScore(scores / viewers))
                     .build();
         }

@@ -74,8 +74,9 @@ final class SiteReplan {
                         .count())
                 .setCommittedNowKbps(ledger.loadKbps())
                 .setCommittedKbps(moves.isEmpty() ? ledger.loadKbps() : after.loadKbps())
-                .setNeedKbps(
-                        Offline.of(next.under(after.budget()), ledger, links).needKbps())
+                .setNeedKbps(Offline.of(next.under(after.budget()), ledger, links, copy.getRefusedList())
+                        .needKbps())
+                .setRefused(copy.getRefusedCount())
                 .addAllMoves(moves.stream()
                         .sorted(Comparator.comparingInt(Move::getPriorityValue))
                         .limit(LISTED_MOVES)

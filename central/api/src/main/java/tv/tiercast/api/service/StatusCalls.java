@@ -179,6 +179,8 @@ public final class StatusCalls {
                 .setSitesSimulated((int) sum(sites, site -> site.getSimulated() ? 1 : 0))
                 .setViewers(sum(sites, SiteSummary::getViewers))
                 .setLowered(sum(sites, SiteSummary::getLowered))
+                .setDark(sum(sites, SiteSummary::getDark))
+                .setRefused(sum(sites, SiteSummary::getRefused))
                 .setParked(sum(sites, SiteSummary::getParked))
                 .setBudgetKbps(sum(sites, SiteSummary::getBudgetKbps))
                 .setCommittedKbps(sum(sites, SiteSummary::getCommittedKbps))

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import tv.tiercast.api.model.Place;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.Tier;
@@ -12,6 +13,7 @@ import tv.tiercast.api.model.ViewerRequest;
 import tv.tiercast.api.wire.Units;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.controller.query.Darkness;
 import tv.tiercast.controller.query.FindViewer;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.query.SiteCopy;
@@ -22,13 +24,28 @@ import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.Pictures;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.quality.Quality;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.TierConfig;
+import tv.tiercast.protocol.ledger.Reason;
 
 /** Finds a viewer and tells its story. */
 public final class ViewerCalls {
     /** @param unsure how many of the shards that were asked gave no answer, or one without a quorum */
     private record Found(ViewerTrace trace, boolean stale, int unsure) {}
+
+    /**
+     * A session outlives its viewer by minutes, and the site goes on moving it. So a viewer that is known at several sites is
+     * shown at the one that hears it, or else where it last asked for something.
+     */
+    static final Comparator<ViewerTrace> LIKELIEST_LAST = Comparator.<ViewerTrace, Boolean>comparing(
+                    trace -> LinkState.isFresh(trace.getLink()))
+            .thenComparingLong(trace -> newestMs(
+                    trace,
+                    event -> event.getRefused()
+                            || event.getReason() == Reason.LEFT
+                            || (event.getAsked() && !event.getNewPriority())))
+            .thenComparingLong(trace -> newestMs(trace, event -> true));
 
     private final Backend backend;
     private final ShardQueries shards;
@@ -72,6 +89,7 @@ public final class ViewerCalls {
         }
         int link = SiteCalls.linksBySlot(held, ledger)[slot];
         Place.Builder place = place(index, ledger, slot, link);
+        Darkness.Cause dark = new Darkness(copy.getState().getVitalsList()).ofViewer(ledger, slot);
         String unconfirmed = Explanations.unconfirmed(site, ledger.kbps(slot));
         if (unconfirmed != null) {
             return viewer.setPlace(place.setUnconfirmed(true))
@@ -81,6 +99,11 @@ public final class ViewerCalls {
         String pending = copy.hasApplied()
                 ? Explanations.pending(ledger, Ledger.fromSnapshot(copy.getLedger()), request.getViewer())
                 : "";
+        if (dark != null) {
+            return viewer.setPlace(place.setDark(true).setScore(Quality.WORST))
+                    .setExplanation(Explanations.dark(dark) + pending + context)
+                    .build();
+        }
         return viewer.setPlace(place)
                 .setExplanation(new PlaceExplanation(
                                         index.lineup().under(ledger.budget()),
@@ -132,15 +155,19 @@ public final class ViewerCalls {
         return asked - (int) answers.stream().filter(answer -> !answer.stale()).count();
     }
 
-    /** A viewer with tickets for several sites is shown where it last did something. */
     private static Optional<Found> newest(Collection<ShardQueries.Answer> answers, int asked) {
         return answers.stream()
                 .flatMap(answer -> answer.reply().getViewersList().stream()
                         .map(trace -> new Found(trace, answer.stale(), unsure(answers, asked))))
-                .max(Comparator.comparingLong(found -> found.trace().getEventsList().stream()
-                        .mapToLong(ViewerEvent::getWallMs)
-                        .max()
-                        .orElse(0)));
+                .max(Comparator.comparing(Found::trace, LIKELIEST_LAST));
+    }
+
+    private static long newestMs(ViewerTrace trace, Predicate<ViewerEvent> counts) {
+        return trace.getEventsList().stream()
+                .filter(counts)
+                .mapToLong(ViewerEvent::getWallMs)
+                .max()
+                .orElse(0);
     }
 
     private static Place.Builder place(SiteIndex index, Ledger ledger, int slot, int link) {
@@ -158,6 +185,7 @@ public final class ViewerCalls {
                 .setReason(ledger.reason(slot))
                 .setScore(Units.roundedScore(fit.score()))
                 .setGoal(Units.roundedScore(fit.goal()))
+                .setMinScore(Units.roundedScore(lineup.minScore(ledger.rank(slot))))
                 .setLink(LinkState.describe(link));
         Ladder ladder = lineup.ladder(ledger.channel(slot));
         int device = lineup.device(ledger.device(slot));

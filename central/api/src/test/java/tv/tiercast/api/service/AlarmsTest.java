@@ -10,6 +10,7 @@ import tv.tiercast.api.model.Alarm;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.Status;
 import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.vitals.NodeVitals;
 
 class AlarmsTest {
@@ -37,6 +38,30 @@ class AlarmsTest {
                         "! the forwarder of site 5: its disk is full, with 0 MiB free; likewise at 1 more [5,6]",
                         "1 site is short of budget, with viewers below their goal [4]",
                         "controller 1: its disk is nearly full, with 500 MiB free []");
+    }
+
+    @Test
+    void aSiteThatRefusesViewersOrLeavesThemDarkIsNotOk() {
+        SiteState well =
+                SiteState.newBuilder().setAgent("here:1").setConnected(true).build();
+        SiteState full = well.toBuilder().setSite(1).setRefused(50).build();
+        SiteState.Builder shedding = well.toBuilder().setSite(2);
+        shedding.addVitalsBuilder()
+                .addConcernsBuilder()
+                .setName("agent_refusing")
+                .setRefused(3);
+        List<SiteState> states = List.of(
+                well, full, shedding.build(), well.toBuilder().setDark(1).build());
+
+        assertThat(states)
+                .map(state -> FleetQueries.summary(SiteConfig.getDefaultInstance(), state, false)
+                        .getCondition()
+                        .name())
+                .containsExactly("OK", "REFUSING", "REFUSING", "DARK");
+        assertThat(Alarms.of(
+                        Status.getDefaultInstance(), new FleetQueries.View(List.of(), Map.of(), states, 0), Map.of()))
+                .extracting(alarm -> alarm.getName() + " " + alarm.getSites())
+                .containsExactly("site_refusing 1", "agent_refusing 2");
     }
 
     @Test

@@ -111,6 +111,18 @@ class SiteReplanTest {
                 .isEqualTo(800);
     }
 
+    @Test
+    void theNeedIncludesThoseWhoWereRefused() {
+        gather(new Random(1));
+        SiteCopy.Builder copy = SiteCopy.newBuilder().setLedger(ledger.snapshot());
+        IntStream.range(0, ledger.size()).forEach(slot -> copy.addLinks(FAST));
+        copy.addRefusedBuilder().setViewer(999).setChannel(100).setDevice("tv").setPriority(Priority.PREMIUM);
+
+        SiteImpact impact = foresee(copy, BUDGET_KBPS);
+        assertThat(impact.getRefused()).isEqualTo(1);
+        assertThat(impact.getNeedKbps()).isGreaterThan(foresee(BUDGET_KBPS).getNeedKbps());
+    }
+
     private void gather(Random random) {
         List<Long> viewers = new ArrayList<>();
         commit(Work.of(Budgets.of(BUDGET_KBPS)));

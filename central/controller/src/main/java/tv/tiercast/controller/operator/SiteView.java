@@ -49,6 +49,11 @@ public interface SiteView {
     /** This replica's estimate of the agent's clock. */
     long siteNowMs();
 
+    /** The controllers' common time, by which records are dated. */
+    default long wallMs() {
+        return 0;
+    }
+
     Contact contact();
 
     /** The moves and refusals that this replica still remembers of a viewer, oldest first. */

@@ -15,6 +15,7 @@ import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.RefusedDemand;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Change;
@@ -189,6 +190,7 @@ public final class Queries implements QueryHandler {
         SiteCopy.Builder copy = copy(site, site.ledger())
                 .setState(state(shard, site))
                 .setSiteNowMs(site.siteNowMs())
+                .addAllRefused(RefusedDemand.of(site.appliedLedger(), site.wallMs()))
                 .addAllSeries(withSeries ? site.series() : List.of());
         Ledger applied = site.appliedLedger();
         if (applied.version() < site.ledger().version()) {
@@ -230,7 +232,9 @@ public final class Queries implements QueryHandler {
                 .ifPresent(state::setReadingDueFirst);
         countShortage(site, shortage, state);
         site.steersVideo().ifPresent(state::setSteersVideo);
-        state.setWithoutTier(shortage.withoutTier());
+        state.setWithoutTier(shortage.withoutTier())
+                .setRefused(shortage.refused())
+                .setDark(new Darkness(site.vitals()).count(site.appliedLedger()));
         return state.setSite(ledger.site())
                 .setOwner(ledger.owner())
                 .setVersion(ledger.version())

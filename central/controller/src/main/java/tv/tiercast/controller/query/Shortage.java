@@ -1,6 +1,7 @@
 package tv.tiercast.controller.query;
 
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.RefusedDemand;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.Measurements;
 
@@ -10,9 +11,10 @@ import tv.tiercast.core.plan.Measurements;
  * @param lowered viewers that have a picture but are below their goal, however they came to be there
  * @param binding the budget has no room for some of them; otherwise they only wait to be raised
  * @param withoutTier viewers that are parked by the configuration, and not for budget
+ * @param refused viewers that were lately refused, and would still be
  */
-record Shortage(int lowered, boolean binding, int withoutTier) {
-    static final Shortage NONE = new Shortage(0, false, 0);
+record Shortage(int lowered, boolean binding, int withoutTier, int refused) {
+    static final Shortage NONE = new Shortage(0, false, 0, 0);
 
     /** Tells in constant time whether it is worth looking at every viewer. */
     static boolean isPossible(Ledger ledger, int highestTierKbps) {
@@ -20,7 +22,7 @@ record Shortage(int lowered, boolean binding, int withoutTier) {
     }
 
     /** The last links heard of count however old they are: this decides nothing, and a cut-off site stays as it was. */
-    static Shortage of(Lineup lineup, Ledger ledger, Measurements measurements) {
+    static Shortage of(Lineup lineup, Ledger ledger, Measurements measurements, long wallMs) {
         int blocked = 0;
         int delayed = 0;
         int withoutTier = 0;
@@ -40,6 +42,10 @@ record Shortage(int lowered, boolean binding, int withoutTier) {
             }
         }
         // At a site with room, a viewer whose link has just improved waits too, but not for budget.
-        return new Shortage(blocked > 0 || recovering ? blocked + delayed : 0, blocked > 0, withoutTier);
+        return new Shortage(
+                blocked > 0 || recovering ? blocked + delayed : 0,
+                blocked > 0,
+                withoutTier,
+                RefusedDemand.of(ledger, wallMs).size());
     }
 }

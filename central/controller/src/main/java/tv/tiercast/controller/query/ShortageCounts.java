@@ -48,7 +48,7 @@ final class ShortageCounts {
         if (!isPossible(shard, site)) {
             return Shortage.NONE;
         }
-        Shortage shortage = Shortage.of(shard.lineup(), site.appliedLedger(), site.measurements());
+        Shortage shortage = Shortage.of(shard.lineup(), site.appliedLedger(), site.measurements(), site.wallMs());
         counts.put(site, new Count(shortage, site.appliedLedger().budget(), site.siteNowMs()));
         return shortage;
     }

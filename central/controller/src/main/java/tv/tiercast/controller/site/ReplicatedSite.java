@@ -44,6 +44,7 @@ public final class ReplicatedSite implements SiteView {
     private final LoadSeries series = new LoadSeries();
     private final SiteReports reports = new SiteReports();
     private final KeyNotes keyNotes = new KeyNotes();
+    private DeliveryTimes deliveries = new DeliveryTimes();
     private UnappliedMoves unapplied = new UnappliedMoves();
     private long nextSampleMs;
     private long sampledBudgetVersion;
@@ -79,6 +80,7 @@ public final class ReplicatedSite implements SiteView {
             session.onMessage(origin, message, withStates);
             relayKeyNotes(message);
             reports.onMessage(message, host.node().wallMs().getAsLong());
+            deliveries.onInstalled(session.contact.installedVersion(), this::wallMs);
             noteAppliedBudget();
             if (sampledBudgetVersion != log.budgetVersion() && hasAppliedBudget()) {
                 sample();
@@ -121,6 +123,7 @@ public final class ReplicatedSite implements SiteView {
         }
         SiteRecord record = step.record();
         count(record);
+        noteDelivery(record);
         if (step.endsSession()) {
             changeOwner();
         } else if (log.lineage.isLeftBy(session.contact.haveVersion(), session.contact.stamp(), ledger())) {
@@ -131,6 +134,7 @@ public final class ReplicatedSite implements SiteView {
             installedVersions = new InstalledVersions();
             appliedBudget = null;
             unapplied = new UnappliedMoves();
+            deliveries = new DeliveryTimes();
         }
         session.requests.settleThrough(ledger().throughSeq());
         if (record.hasBudget()) {
@@ -250,6 +254,11 @@ public final class ReplicatedSite implements SiteView {
     }
 
     @Override
+    public long wallMs() {
+        return host.node().clock().likeliestMs();
+    }
+
+    @Override
     public Contact contact() {
         SiteContact contact = session.contact;
         return new Contact(
@@ -264,7 +273,7 @@ public final class ReplicatedSite implements SiteView {
 
     @Override
     public List<ViewerEvent> story(long viewer) {
-        return reports.story(viewer, log.story(viewer));
+        return reports.story(viewer, deliveries.asDelivered(log.story(viewer)));
     }
 
     @Override
@@ -310,6 +319,18 @@ public final class ReplicatedSite implements SiteView {
             series.sample(wallMs, ledger(), sentKbps);
         } else if (session.contact.isHeard()) {
             series.repeat(wallMs, sentKbps);
+        }
+    }
+
+    private void noteDelivery(SiteRecord record) {
+        if (record.getChangesCount() == 0 || !session.contact.isHeard()) {
+            return;
+        }
+        StandingFallback fallback = record.getMendId() == 0 ? null : fallback();
+        if (fallback != null) {
+            deliveries.onFallbackTaken(record.getVersion(), wallMs() - fallback.getLastedMs());
+        } else if (host.isLeading() && (!isConnected() || session.contact.forwarderDown())) {
+            deliveries.onHeldUp(record.getVersion());
         }
     }
 

@@ -265,6 +265,8 @@ final class ViewerHistory {
         return event.setCeilingKbps(second & CEILING_MASK)
                 .setRationed((second & RATIONED) != 0)
                 .setNewPriority((second & NEW_PRIORITY) != 0)
+                .setAsked((second & NEW_PRIORITY) != 0
+                        || (event.getReason() == Reason.REQUESTED && (second & NO_REQUEST) == 0))
                 .build();
     }
 

@@ -22,13 +22,13 @@ class ShortageTest {
     void viewersWhoJoinedDuringACutAreLoweredButNotOneWhoseLineIsSlow() {
         Ledger ledger = ledger(500, Reason.REQUESTED, 400, 400, 400, 0);
         assertThat(Shortage.isPossible(ledger, 16_000)).isTrue();
-        assertThat(shortage(ledger, FAST, FAST, SLOW, FAST)).isEqualTo(new Shortage(2, true, 0));
+        assertThat(shortage(ledger, FAST, FAST, SLOW, FAST)).isEqualTo(new Shortage(2, true, 0, 0));
     }
 
     @Test
     void theyStayLoweredUntilTheyAreRaisedOnceThereIsRoom() {
         assertThat(shortage(ledger(100_000, Reason.BUDGET, 400, 400), FAST, FAST))
-                .isEqualTo(new Shortage(2, false, 0));
+                .isEqualTo(new Shortage(2, false, 0, 0));
     }
 
     @Test
@@ -42,8 +42,8 @@ class ShortageTest {
     void viewersOfAChannelThatIsGoneAreNotParkedForBudget() {
         Ledger ledger = ledger(100_000, Reason.CATALOG, 0, 0);
         assertThat(Shortage.isPossible(ledger, 16_000)).isTrue();
-        assertThat(Shortage.of(Lineup.of(BuiltIn.network(0)), ledger, new Measurements()))
-                .isEqualTo(new Shortage(0, false, 2));
+        assertThat(Shortage.of(Lineup.of(BuiltIn.network(0)), ledger, new Measurements(), 0))
+                .isEqualTo(new Shortage(0, false, 2, 0));
     }
 
     private static Shortage shortage(Ledger ledger, int... links) {
@@ -53,7 +53,7 @@ class ShortageTest {
         }
         Measurements measurements = new Measurements();
         measurements.accept(1, digest.build());
-        return Shortage.of(Lineup.builtIn(), ledger, measurements);
+        return Shortage.of(Lineup.builtIn(), ledger, measurements, 0);
     }
 
     private static Ledger ledger(long budgetKbps, Reason reason, int... kbps) {

@@ -199,6 +199,9 @@ public final class AgentSite implements Standing {
             }
             case COUNTERS -> {
                 digests.onCounters(event.getCounters());
+                if (event.getCounters().hasPorts()) {
+                    audience.ports().onPorts(event.getCounters().getPorts());
+                }
                 audience.loss().onCounters(event.getCounters());
                 return;
             }
@@ -418,6 +421,7 @@ public final class AgentSite implements Standing {
     private void onTable(Table table) {
         tableSeen = true;
         audience.addresses().onTable(table);
+        audience.ports().onPorts(table.hasPorts() ? table.getPorts() : null);
         observe(table.getSnapshot().getOwner());
         observeEpoch(table.getEpoch());
         onNote(

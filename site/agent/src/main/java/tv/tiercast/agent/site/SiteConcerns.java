@@ -85,6 +85,7 @@ final class SiteConcerns {
         if (!spells.isEmpty()) {
             concerns.add(sharedLoss(spells, nowMs));
         }
+        concerns.addAll(UnservedViewers.of(audience, nowMs));
         Map<Integer, String> lacking = audience.addresses().lacking();
         if (!lacking.isEmpty()) {
             concerns.add(concern(

@@ -30,6 +30,7 @@ final class AgentRequestQueue {
     private final AssignmentAnnouncer announcer;
     private final Standing site;
     private final AddressGuard addresses;
+    private final PortGuard ports;
     private final WaitingRequests waiting = new WaitingRequests();
     private final ArrayDeque<PendingRequest> underWay = new ArrayDeque<>();
     private final List<PendingRequest> inherited = new ArrayList<>();
@@ -37,10 +38,11 @@ final class AgentRequestQueue {
     private long lastSeq;
     private long pendingCheckMs;
 
-    AgentRequestQueue(AssignmentAnnouncer announcer, Standing site, AddressGuard addresses) {
+    AgentRequestQueue(AssignmentAnnouncer announcer, Standing site, AddressGuard addresses, PortGuard ports) {
         this.announcer = announcer;
         this.site = site;
         this.addresses = addresses;
+        this.ports = ports;
     }
 
     /** Whether there is room for the request. A full queue refuses a lower priority's to make some. */
@@ -201,6 +203,8 @@ final class AgentRequestQueue {
         RequestHistory history = ask.session.requests;
         if (open && !ask.isOurs() && addresses.refuses(ask.channel)) {
             settle(ask, ask.refused(Reason.NO_ADDRESS), nowMs);
+        } else if (open && !ask.isOurs() && !ask.isLeave() && ports.refuses(ask.session)) {
+            settle(ask, ask.refused(Reason.NO_PORT), nowMs);
         } else if (open && history.underWay == null && underWay.size() < MAX_UNDER_WAY) {
             history.waiting = null;
             start(ask, nowMs);

@@ -24,6 +24,7 @@ public final class Audience {
     private final SilenceWatch silence;
     private final LossWatch loss = new LossWatch();
     private final AddressGuard addresses;
+    private final PortGuard ports;
     private final Ladders ladders;
     /** Earlier owners have told the moves up to this version. */
     private long gainedAtVersion;
@@ -34,7 +35,8 @@ public final class Audience {
         fallback = new FallbackTelling(sessions, announcer, lane.bursts());
         ladders = lane.ladders().viewForSite();
         addresses = new AddressGuard(lane.ladders(), ladders);
-        queue = new AgentRequestQueue(announcer, site, addresses);
+        ports = new PortGuard(sessions);
+        queue = new AgentRequestQueue(announcer, site, addresses, ports);
         standbyAnnouncer = new StandbyAnnouncer(sessions, announcer, site.whereabouts(), lane.notices());
         briefs = new ViewerBriefs(id, sessions, lane);
         silence = new SilenceWatch(sessions, site.whereabouts(), keyring);
@@ -61,6 +63,10 @@ public final class Audience {
 
     public LossWatch loss() {
         return loss;
+    }
+
+    public PortGuard ports() {
+        return ports;
     }
 
     public AddressGuard addresses() {

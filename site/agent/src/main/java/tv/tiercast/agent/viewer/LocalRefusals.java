@@ -1,6 +1,8 @@
 package tv.tiercast.agent.viewer;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayDeque;
+import java.util.List;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.site.Digest;
@@ -26,6 +28,17 @@ public final class LocalRefusals {
                         .setChannel(ask.channel)
                         .setReason(reason))
                 .build());
+    }
+
+    /** The viewers that were refused for this reason after a time, the newest first. */
+    public List<Long> viewers(Reason reason, long afterMs) {
+        return Streams.stream(kept.descendingIterator())
+                .takeWhile(local -> local.getAtMs() > afterMs)
+                .map(LocalRefusal::getRefusal)
+                .filter(refusal -> refusal.getReason() == reason)
+                .map(Refusal::getViewer)
+                .distinct()
+                .toList();
     }
 
     /** Lists those that no digest has listed yet. */

@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongLists;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
+import tv.tiercast.protocol.forwarder.PortList;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Loop;
 
@@ -52,6 +54,11 @@ public interface DataPlane {
 
     /** A simulation's loss, which a plane that sees real packets ignores. */
     default void assumeLoss(MeasuredLoss loss) {}
+
+    /** The viewers that it can deliver to, or null if it needs no port for them. */
+    default @Nullable PortList ports() {
+        return null;
+    }
 
     /** What an operator must mend. */
     default List<Concern> concerns() {

@@ -10,12 +10,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
+import tv.tiercast.protocol.forwarder.PortList;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Loop;
 
@@ -38,6 +40,7 @@ public final class MulticastPlane implements DataPlane {
     private final UplinkLossMeter loss = new UplinkLossMeter();
     private final UpstreamMemberships upstream;
     private final UpstreamAudit audit;
+    private final SilentGroups silence;
     private final PortEntries entries;
     private final Tuners tuners;
     private final HandoffDeadlines deadlines;
@@ -65,6 +68,7 @@ public final class MulticastPlane implements DataPlane {
         meter = new UplinkMeter(device);
         upstream = new UpstreamMemberships(device, meter, MICROSECONDS.convert(leaveTime));
         audit = new UpstreamAudit(device, upstream, meter, clockUs.getAsLong());
+        silence = new SilentGroups(meter);
         entries = new PortEntries(device);
         tuners = new Tuners(upstream, entries);
         deadlines = new HandoffDeadlines(device, tuners, entries);
@@ -115,6 +119,12 @@ public final class MulticastPlane implements DataPlane {
     @Override
     public MeasuredLoss takeLoss() {
         return loss.take(upstream.memberships());
+    }
+
+    @Override
+    public PortList ports() {
+        tuners.setPorts(ports.get());
+        return tuners.portList();
     }
 
     @Override
@@ -176,26 +186,26 @@ public final class MulticastPlane implements DataPlane {
         switcher.tend(nowUs);
         audit.run(nowUs);
         List<String> faults = new ArrayList<>(device.faults());
-        name(faults, "viewers have no port", tuners.withoutPort());
+        List<MulticastSwitch.Entry> untaken = entries.mend();
         name(
                 faults,
                 "ports do not take their groups",
-                entries.mend().stream()
-                        .map(MulticastSwitch.Entry::port)
-                        .distinct()
-                        .toList());
-        name(faults, "groups are joined but silent", audit.silent());
+                untaken.stream().map(MulticastSwitch.Entry::port).distinct().toList());
         name(faults, "groups arrive though they were left", audit.unasked());
         name(faults, "other senders use the site's groups, and take room on the uplink", audit.intruders());
-        List<Concern> next = faults.isEmpty()
-                ? List.of()
-                : List.of(Concern.newBuilder()
-                        .setName("multicast")
-                        .setDetail(String.join("; ", faults))
-                        .build());
-        if (!next.isEmpty() && concerns.isEmpty()) {
-            LOG.warn("{}", next.get(0).getDetail());
+        silence.look(tuners.shown(), nowUs);
+        List<Concern> next = new ArrayList<>(silence.concerns());
+        if (!faults.isEmpty()) {
+            next.add(Concern.newBuilder()
+                    .setName("multicast")
+                    .setDetail(String.join("; ", faults))
+                    .addAllDarkViewers(tuners.relyingOn(Set.copyOf(untaken)))
+                    .build());
         }
+        next.stream()
+                .filter(concern ->
+                        concerns.stream().noneMatch(old -> old.getName().equals(concern.getName())))
+                .forEach(concern -> LOG.warn("{}", concern.getDetail()));
         concerns = next;
     }
 

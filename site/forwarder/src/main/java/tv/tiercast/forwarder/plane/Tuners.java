@@ -1,5 +1,7 @@
 package tv.tiercast.forwarder.plane;
 
+import static java.util.stream.Collectors.toSet;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -8,6 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.protocol.Concerns;
+import tv.tiercast.protocol.forwarder.PortList;
 
 /** Where each viewer stands between two groups, and so what it needs of the uplink and of its port. */
 final class Tuners {
@@ -77,6 +81,7 @@ final class Tuners {
     private final Long2ObjectOpenHashMap<Tuner> byViewer = new Long2ObjectOpenHashMap<>();
     private final Set<Tuner> moving = new LinkedHashSet<>();
     private Map<Long, String> ports = Map.of();
+    private PortList portList = PortList.getDefaultInstance();
 
     Tuners(UpstreamMemberships upstream, PortEntries entries) {
         this.upstream = upstream;
@@ -128,6 +133,9 @@ final class Tuners {
     void setPorts(Map<Long, String> next) {
         if (!next.equals(ports)) {
             ports = next;
+            portList = PortList.newBuilder()
+                    .addAllViewers(next.keySet().stream().sorted().toList())
+                    .build();
             for (Tuner tuner : byViewer.values()) {
                 count(tuner, false);
                 tuner.port = next.get(tuner.viewer);
@@ -136,11 +144,29 @@ final class Tuners {
         }
     }
 
-    List<Long> withoutPort() {
+    PortList portList() {
+        return portList;
+    }
+
+    /** The groups that some port's picture comes from. */
+    Set<Feed> shown() {
         return byViewer.values().stream()
-                .filter(tuner -> tuner.port == null)
-                .map(tuner -> tuner.viewer)
-                .toList();
+                .filter(tuner -> tuner.port != null)
+                .map(Tuner::shown)
+                .collect(toSet());
+    }
+
+    /** The viewers whose pictures come by these entries. */
+    List<Long> relyingOn(Set<Entry> some) {
+        return some.isEmpty()
+                ? List.of()
+                : byViewer.values().stream()
+                        .filter(tuner -> tuner.port != null
+                                && some.contains(
+                                        new Entry(tuner.port, tuner.shown().flow())))
+                        .map(tuner -> tuner.viewer)
+                        .limit(Concerns.MOST_DARK)
+                        .toList();
     }
 
     private void count(Tuner tuner, boolean in) {

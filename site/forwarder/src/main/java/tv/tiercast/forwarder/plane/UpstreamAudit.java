@@ -19,7 +19,6 @@ final class UpstreamAudit {
     private final UplinkMeter meter;
     private long lastUs;
     private long reportedAllUs;
-    private List<Flow> silent = List.of();
     private List<Flow> unasked = List.of();
     private List<Flow> intruders = List.of();
 
@@ -36,7 +35,7 @@ final class UpstreamAudit {
         meter.read(nowUs);
         long sinceUs = lastUs;
         lastUs = nowUs;
-        silent = upstream.joined(sinceUs).stream()
+        List<Flow> silent = upstream.joined(sinceUs).stream()
                 .filter(flow -> !meter.hasMovedSince(flow, sinceUs))
                 .toList();
         if (nowUs - reportedAllUs >= REPORT_ALL_EVERY_US) {
@@ -56,10 +55,6 @@ final class UpstreamAudit {
         device.join(upstream.joined(nowUs).stream()
                 .filter(flow -> group == 0 || flow.group() == group)
                 .toList());
-    }
-
-    List<Flow> silent() {
-        return silent;
     }
 
     List<Flow> unasked() {

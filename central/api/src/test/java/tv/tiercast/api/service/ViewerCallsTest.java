@@ -1,0 +1,46 @@
+package tv.tiercast.api.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tv.tiercast.controller.query.ViewerTrace;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.ledger.Reason;
+
+class ViewerCallsTest {
+    private static final int HEARD = LinkState.of(LinkState.NO_CEILING, 0);
+
+    @Test
+    void aViewerIsShownWhereItIsHeardOrLastAskedAndNotWhereItWasLastMoved() {
+        ViewerTrace.Builder left = joinedAt(1_000);
+        left.addEventsBuilder().setVersion(2).setWallMs(9_000).setReason(Reason.BUDGET);
+        ViewerTrace later = joinedAt(5_000).build();
+        assertThat(ViewerCalls.LIKELIEST_LAST.compare(later, left.build())).isPositive();
+        assertThat(ViewerCalls.LIKELIEST_LAST.compare(later, left.setLink(HEARD).build()))
+                .as("it has come back")
+                .isNegative();
+    }
+
+    @Test
+    void aNewAgentCannotTellWhetherASilentViewerWasTold() {
+        ViewerTrace.Builder trace = joinedAt(1_000);
+        trace.getSiteBuilder().setConnected(true).getOwnerBuilder().setSinceWallMs(2_000);
+        assertThat(Explanations.delivery(trace.build(), 1, false)).contains("unknown");
+        assertThat(Explanations.delivery(trace.setUntold(true).build(), 1, false))
+                .contains("unknown");
+
+        assertThat(Explanations.delivery(trace.clone().setLink(HEARD).build(), 1, false))
+                .contains("has not been told");
+        assertThat(Explanations.delivery(
+                        trace.clone().setLink(HEARD).setUntold(false).build(), 1, false))
+                .isEmpty();
+        trace.addEventsBuilder().setVersion(2).setWallMs(3_000);
+        assertThat(Explanations.delivery(trace.build(), 2, false)).contains("has not been told");
+    }
+
+    private static ViewerTrace.Builder joinedAt(long wallMs) {
+        ViewerTrace.Builder trace = ViewerTrace.newBuilder();
+        trace.addEventsBuilder().setVersion(1).setWallMs(wallMs).setAsked(true).setReason(Reason.REQUESTED);
+        return trace;
+    }
+}
