@@ -66,6 +66,8 @@ function checkTable(status) {
   ]);
 }
 
+const inLocalTime = detail => detail.replace(/(?<= until )\d{4}-\d\d-\d\dT[\d:]{8}Z/, time => dateTime(Date.parse(time)));
+
 export function auditPage() {
   const trail = el('div');
 
@@ -75,7 +77,7 @@ export function auditPage() {
       incomplete && el('p', {}, badge('warning', 'Some shards gave no sure answer, so the newest entries may be missing.')),
       entries.length === 0
         ? muted('Nothing has been changed yet.')
-        : table(['When', 'Who', 'Action', 'Detail'], entries.reverse(), entry => [dateTime(entry.wall_ms), entry.who, entry.action, entry.detail]));
+        : table(['When', 'Who', 'Action', 'Detail'], entries.reverse(), entry => [dateTime(entry.wall_ms), entry.who, entry.action, inLocalTime(entry.detail)]));
   }
 
   return {title: 'Audit trail', nodes: [card('Audit trail, newest first', trail)], refresh, everyMs: 3000};

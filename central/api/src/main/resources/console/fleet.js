@@ -5,29 +5,33 @@ import {alarmList} from './cluster.js';
 import {badge, card, el, link, meter, muted, show, table, tile} from './dom.js';
 import {applied, condition, CONDITIONS, count, percent, rate, siteName, unserved} from './format.js';
 import {siteMap} from './site-map.js';
+import {visit} from './visit.js';
 
 const ROWS_AT_A_TIME = 50;
 const SITE_LIST = /^\d+(-\d+(\/\d+)?)?(,\d+(-\d+(\/\d+)?)?)*$/;
 
 /** `chosen` is a list of sites such as "3,10-19,100-199/4", to start the filter with. Names that contain it do not match. */
 export function fleetPage(caller, chosen = '') {
+  const notes = visit();
   const alarms = el('div', {class: 'alarms'});
   const tiles = el('div', {class: 'tiles'});
   const map = siteMap();
   const legend = el('div', {class: 'row'});
   const list = el('div', {id: 'sites'});
-  const filter = el('input', {type: 'search', size: 46, value: chosen, 'aria-label': 'Filter', placeholder: 'Filter by number, name, region or condition', input: showList});
+  const filter = el('input', {type: 'search', size: 46, value: notes.filter ?? chosen, 'aria-label': 'Filter', placeholder: 'Filter by number, name, region or condition', input: showList});
   const more = el('button', {hidden: '', click: showMore}, 'Show more');
   const worst = card('Worst first', filter, list, more);
   let sites = [];
-  let rows = ROWS_AT_A_TIME;
+  let rows = notes.rows ?? ROWS_AT_A_TIME;
 
   function showMore() {
     rows += ROWS_AT_A_TIME;
     showList();
+    list.querySelectorAll('a')[rows - ROWS_AT_A_TIME]?.focus({preventScroll: true});
   }
 
   function showList() {
+    Object.assign(notes, {filter: filter.value, rows});
     const wanted = filter.value.trim().toLowerCase();
     const ranges = SITE_LIST.test(wanted) ? wanted.split(',').map(range => range.split(/[-/]/).map(Number)) : [];
     const isListed = ({site}) => ranges.some(([first, last = first, step = 1]) => first <= site && site <= last && (site - first) % step === 0);

@@ -7,6 +7,7 @@ import {fleetPage} from './fleet.js';
 import {moment, words} from './format.js';
 import {sitePage} from './site.js';
 import {viewerPage} from './viewer.js';
+import {visit} from './visit.js';
 
 const PAGES = [
   [/^#\/site\/(\d+)$/, sitePage],
@@ -25,14 +26,17 @@ let page = null;
 let caller = null;
 let lastStatus = null;
 let lastHeardMs = 0;
+let notes = {};
 
 function route() {
-  const given = location.hash.match(/^#token=([\w-]+)$/);
+  notes.scrollY = scrollY;
+  const given = location.hash.match(/^#token=([\w-]+)(\/.*)?$/);
   if (given) {
     signIn(given[1]);
     caller = null;
-    history.replaceState(null, '', '#/');
+    history.replaceState(null, '', `#${given[2] ?? '/'}`);
   }
+  notes = visit();
   for (const tab of document.querySelectorAll('nav a')) {
     tab.ariaCurrent = tab.hash === (location.hash || '#/') ? 'page' : null;
   }
@@ -43,6 +47,7 @@ function route() {
   const [pattern, open] = PAGES.find(([candidate]) => candidate.test(location.hash));
   page = caller ? open(caller, ...location.hash.match(pattern).slice(1)) : identifying();
   main.replaceChildren(...page.nodes);
+  scrollTo(0, 0);
   keepFresh(page);
 }
 
@@ -60,8 +65,13 @@ function identifying() {
 }
 
 async function keepFresh(mine) {
+  let top = notes.scrollY ?? 0;
   while (page === mine) {
     await refresh(mine);
+    if (page === mine && top > 0) {
+      scrollTo(0, top); // only now is the page long enough
+    }
+    top = 0;
     do {
       await new Promise(resolve => setTimeout(resolve, mine.everyMs));
     } while (document.hidden && page === mine);
@@ -83,7 +93,7 @@ async function refresh(mine) {
     if (page !== mine) {
       return;
     }
-    if (error instanceof Refusal && [401, 403].includes(error.status)) {
+    if (error instanceof Refusal && ([401, 403].includes(error.status) || (!caller && error.status === 503))) {
       askForToken(error.message);
     } else {
       report(mine, error instanceof Refusal ? [error.message] : silence());
@@ -101,17 +111,19 @@ function report(from, problem) {
   }
 }
 
-/** The figures stay on the page, and the other controllers are a click away. */
+/** The figures stay on the page, and the controllers that were last up are a click away. */
 function silence() {
   show(clusterState, badge('critical', 'No answer'));
   if (!lastStatus) {
     return ['This controller does not answer.'];
   }
-  const others = lastStatus.controllers.filter(other => other.id !== lastStatus.controller);
+  const others = lastStatus.controllers.filter(other => other.id !== lastStatus.controller && other.reachable);
+  const here = location.hash.startsWith('#/') ? location.hash.slice(1) : '/';
   return [
     `Controller ${lastStatus.controller} does not answer. These figures are from ${moment(lastHeardMs)}.`,
+    others.length === 0 && lastStatus.controllers.length > 1 && ' It could reach no other controller then.',
     ...others.map(other =>
-      link(`${location.protocol}//${other.addresses.api}/#token=${token()}`, `Use controller ${other.id}`)),
+      link(`${location.protocol}//${other.addresses.api}/#token=${token()}${here}`, `Use controller ${other.id}`)),
   ];
 }
 
@@ -136,12 +148,25 @@ function askForToken(cause) {
     el('form', {class: 'row', submit}, field, el('button', {class: 'primary'}, 'Sign in')),
     el('p', {class: 'muted'}, 'Paste an API token, or open the link that "tiercast console" prints.'),
     el('output', {class: 'critical'}, cause)));
+  field.focus();
 }
 
 document.querySelector('#find-viewer').addEventListener('submit', event => {
   event.preventDefault();
-  location.hash = `#/viewer/${event.target.viewer.value}`;
+  location.hash = `#/viewer/${event.target.viewer.value.trim()}`;
 });
 document.querySelector('#sign-out').addEventListener('click', () => askForToken(''));
+// Each controller's address has storage of its own, which a sign-out at another cannot clear. So the token moves.
+trouble.addEventListener('click', ({target}) => {
+  if (target.href) {
+    signOut();
+  }
+});
+addEventListener('pageshow', ({persisted}) => {
+  if (persisted) {
+    route();
+  }
+});
 addEventListener('hashchange', route);
+history.scrollRestoration = 'manual';
 route();

@@ -4,7 +4,7 @@ import {call} from './api.js';
 import {budgetForm} from './budget.js';
 import {loadChart} from './chart.js';
 import {badge, card, el, link, meter, muted, show, table, tile} from './dom.js';
-import {applied, condition, count, percent, rate, siteName, unserved} from './format.js';
+import {applied, condition, count, moment, percent, rate, siteName, unserved} from './format.js';
 
 const SHOWN_GROUPS = 25;
 
@@ -16,20 +16,27 @@ export function sitePage(caller, number) {
   const budget = budgetForm(Number(number), mayChange, refresh);
   const caveat = el('p');
   const cohorts = el('div', {class: 'halves'});
-  const groups = el('div', {id: 'groups'});
+  const groups = el('div', {id: 'groups', tabindex: -1});
   const allGroups = el('button', {hidden: '', click: showAllGroups}, 'Show all');
+  const loadAndBudget = el('div', {class: 'wide-narrow', hidden: ''},
+    card('Budget and load', chart), card(mayChange ? 'Change the budget' : 'Try a budget', budget.node));
+  const groupsCard = card('Groups, most watched first', groups, allGroups);
+  groupsCard.hidden = true;
   let shownGroups = SHOWN_GROUPS;
 
   function showAllGroups() {
     shownGroups = Infinity;
     allGroups.hidden = true;
+    groups.focus({preventScroll: true});
   }
 
   async function refresh() {
     const site = await call(`/v1/sites/${number}`);
     const now = site.summary;
+    loadAndBudget.hidden = groupsCard.hidden = false;
     const facts = [`number ${now.site}`, now.region, `shard ${site.shard} on controller ${site.controller}`, site.agent && `agent ${site.agent}`];
-    show(heading, el('h1', {}, siteName(now)), condition(now), muted(facts.filter(Boolean).join(' · ')));
+    show(heading, el('h1', {}, siteName(now)), condition(now),
+      site.raises_wall_ms > Date.now() && `The next viewers are raised at ${moment(site.raises_wall_ms)}.`, muted(facts.filter(Boolean).join(' · ')));
     page.title = siteName(now);
     show(tiles, figures(site));
     show(chart, loadChart(site.series, chart.clientWidth, site.summary.simulated));
@@ -46,10 +53,10 @@ export function sitePage(caller, number) {
     nodes: [
       heading,
       tiles,
-      el('div', {class: 'wide-narrow'}, card('Budget and load', chart), card(mayChange ? 'Change the budget' : 'Try a budget', budget.node)),
+      loadAndBudget,
       caveat,
       cohorts,
-      card('Groups, most watched first', groups, allGroups),
+      groupsCard,
     ],
     refresh,
     everyMs: 1000,

@@ -39,11 +39,13 @@ class ConsoleIT {
                 aClickAndTheScrollPositionOutliveARefresh(browser, cluster);
                 aDeclarationSaysWhatItReplacesAndWhatBecomesOfIt(browser, cluster);
                 aRefreshKeepsFocusAndAlarmsLeadToSites(browser, cluster);
+                backKeepsThePlaceAndAWrongSiteHasNoForm(browser);
                 aFigureAboveNormalIsNoCut(browser, cluster);
                 withdrawalsOnAPhone(browser, cluster);
                 aReadOnlyUserOnAPhone(browser, cluster);
                 crowd.assertPromisesKept();
                 declareWithoutTheAgent(browser, cluster);
+                signingOutAtAnotherControllerLeavesNoTokenBehind(browser, cluster);
                 loseControllers(browser, cluster);
             }
         }
@@ -92,16 +94,19 @@ class ConsoleIT {
         browser.shows("h1", "old-town");
         browser.find("#mbps").sendKeys("3.5");
         browser.click("#preview");
-        browser.shows("#outcome", "would lower [1-9]\\d* and park 0 of 12 viewers");
+        browser.shows("#outcome", "would lower [1-9]\\d* and park 0 of 12 viewers.*last until it is withdrawn");
         browser.click("#declare:enabled");
         browser.shows("#outcome", "In force: .* of 3.5 Mbit/s");
+        assertThat(browser.script("return document.activeElement.id")).isEqualTo("outcome");
+        browser.shows(".tiles", "(?i)Need\\s+[\\d.]+ Mbit/s");
         browser.find(".chart .budget");
 
         browser.click("nav a");
         browser.shows("#sites tbody tr", "old-town.*Short of budget");
-        browser.find("#find-viewer input").sendKeys("13\n");
+        browser.find("#find-viewer input").sendKeys(" 13\n");
         browser.shows("#why", "below its goal, for lack of budget");
         browser.shows("main", "down to \\d+ kbit/s");
+        browser.shows(".tiles", "minimum 4.00");
 
         browser.click("a[href='#/site/1']");
         browser.click("#declarations button");
@@ -174,6 +179,23 @@ class ConsoleIT {
         cluster.tiercast.run("budget", "1,3", "--withdraw");
     }
 
+    private static void backKeepsThePlaceAndAWrongSiteHasNoForm(Browser browser) throws Exception {
+        browser.setWidth(390);
+        browser.click("nav a");
+        browser.shows("#sites", "harbour");
+        browser.find("input[type=search]").sendKeys("o");
+        browser.script("scrollTo(0, 200)");
+        browser.script("location.hash = '#/site/999'");
+        browser.shows("#trouble", "999");
+        assertThat(browser.find("#mbps").isDisplayed()).isFalse();
+
+        browser.script("history.back()");
+        LocalCluster.eventually(
+                () -> assertThat(browser.script("return document.querySelector('input[type=search]')?.value + scrollY"))
+                        .isEqualTo("o200"));
+        browser.setWidth(1400);
+    }
+
     private static void aFigureAboveNormalIsNoCut(Browser browser, LocalCluster cluster) throws Exception {
         browser.script("location.hash = '#/site/1'");
         browser.shows(".tiles", "800 Mbit/s\\s+normally");
@@ -215,6 +237,7 @@ class ConsoleIT {
         browser.shows("#declarations", "(?s)from reading snmp.*Overdue since \\d");
         cluster.tiercast.run("site", 1).says("from reading snmp, OVERDUE");
         browser.click("[data-source=snmp]");
+        browser.shows("#outcome", "It withdraws \\d+ Mbit/s from reading snmp");
         browser.click("#declare:enabled");
         browser.shows("#outcome", "Withdrawn: .* of 800 Mbit/s");
         browser.setWidth(1400);
@@ -264,6 +287,26 @@ class ConsoleIT {
         browser.shows("#outcome", "In force: .* of 50 Mbit/s");
     }
 
+    private static void signingOutAtAnotherControllerLeavesNoTokenBehind(Browser browser, LocalCluster cluster)
+            throws Exception {
+        cluster.kill(0);
+        browser.click("#trouble a");
+        browser.shows("#cluster-state", "Serving: 2 of 3");
+        browser.shows("main", "number 3");
+        cluster.startControllers(0);
+        browser.shows("#cluster-state", "Serving: 3 of 3");
+        browser.click("#sign-out");
+
+        browser.script("history.back()");
+        String first = cluster.profile().consoleUrl(0);
+        LocalCluster.eventually(() -> assertThat(first).startsWith((String) browser.script("return location.origin")));
+        browser.shows("main", "(?i)sign in|number 3");
+        assertThat(browser.script("return document.activeElement.type + sessionStorage.length"))
+                .isEqualTo("password0");
+        browser.open(first);
+        browser.shows("#caller", "\\(operator\\)");
+    }
+
     private static void loseControllers(Browser browser, LocalCluster cluster) throws Exception {
         browser.click("nav a");
         cluster.kill(1, 2);
@@ -271,8 +314,15 @@ class ConsoleIT {
         browser.shows(".alarms", "no quorum");
         browser.shows(".tiles", "(?i)Viewers\\s+Unknown");
         browser.shows("#sites", "harbour.*\\(stale\\)\\s+12");
+        browser.click("#sign-out");
+        browser.find("input[type=password]").sendKeys("tct_wrong\n");
+        browser.shows("main output", "no quorum");
+        browser.find("input[type=password]")
+                .sendKeys(cluster.profile().contents().getToken() + "\n");
+        browser.shows("#sites", "harbour");
         cluster.kill(0);
-        browser.shows("#trouble", "Controller 0 does not answer.*Use controller 1");
+        browser.shows("#trouble", "Controller 0 does not answer.*could reach no other");
+        assertThat(count(browser, "#trouble a")).isZero();
         browser.shows("#sites", "harbour");
     }
 }

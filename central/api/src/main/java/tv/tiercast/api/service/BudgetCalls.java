@@ -148,7 +148,7 @@ public final class BudgetCalls {
     private Declaration common(String source, String usualSource, long sequence, long lastsS) {
         BudgetTargets.checkSource(source);
         if (lastsS < 0 || lastsS > LONGEST_S) {
-            throw new BadInputException("an expiry is at most " + LONGEST_S + " s away");
+            throw new BadInputException("an expiry is at most " + TimeUnit.SECONDS.toDays(LONGEST_S) + " days away");
         }
         checkSequence(sequence);
         long nowMs = backend.wallMs();

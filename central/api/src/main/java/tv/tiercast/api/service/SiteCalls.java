@@ -21,6 +21,7 @@ import tv.tiercast.core.quality.Quality;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
@@ -75,6 +76,12 @@ public final class SiteCalls {
         if (state.getLowered() + state.getParked() + state.getRefused() > 0) {
             site.setNeedKbps(Offline.of(index.lineup().under(ledger.budget()), ledger, links, copy.getRefusedList())
                     .needKbps());
+        }
+        Holds holds = copy.getLedger().getHolds();
+        long waveMs =
+                Math.min(holds.getUplink().getEarlyWaveMs(), holds.getUplink().getLateWaveMs());
+        if (state.getRecovering() && holds.hasUplink() && waveMs != Long.MAX_VALUE) {
+            site.setRaisesWallMs(holds.getWallMs() + waveMs - holds.getNowMs());
         }
         return site.build();
     }
