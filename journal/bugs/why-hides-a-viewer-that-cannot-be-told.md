@@ -17,3 +17,6 @@ The list now starts at the version at which the agent gained the site (`WebPlaye
 
 **Still open.** A viewer that was moved before the restart loses its warning, since the new agent does not know what it has confirmed (`RestartsTest.soIsOneThatWasMovedBeforeTheRestart`, which is expected to fail). And after a takeover, a UDP viewer that was told and then fell silent is called untold, as it was before.
 Both need the confirmed numbers to outlive the agent, which we did not build.
+
+**How it ended.** Nothing outlives the agent, and `why` stops pretending to know. If the viewer has no fresh measurement and its last move is older than the present owner's claim, it says that whether the viewer was told is unknown, whatever the agent lists.
+The controller has both facts, so the agent did not change. `ViewerCallsTest.aNewAgentCannotTellWhetherASilentViewerWasTold` replaces the expected failure, which asked the agent to list a viewer that it cannot know to be untold.

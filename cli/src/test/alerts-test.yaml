@@ -81,3 +81,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, controller: "2"}
             exp_annotations: {summary: Controller 2 is unreachable; one more failure stops its shards, runbook: "docs/on-call.md#lost_redundancy"}
+
+  - name: a dead tier pages once, and a site that refuses viewers warns
+    interval: 1m
+    input_series:
+      - {series: 'tiercast_shards_unserved{instance="c0"}', values: 0x4}
+      - {series: 'tiercast_alarm{instance="c0",alarm="tier_dead",severity="critical"}', values: 1x4}
+      - {series: 'tiercast_alarm{instance="c0",alarm="site_refusing",severity="warning"}', values: 1x4}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: TiercastGroupSilent
+        exp_alerts:
+          - exp_labels: {severity: critical, alarm: tier_dead}
+            exp_annotations: {summary: "Viewers have no picture, because their groups do not reach their sites", runbook: "docs/on-call.md#tier_dead"}
+      - eval_time: 3m
+        alertname: TiercastAlarm
+        exp_alerts:
+          - exp_labels: {severity: warning, alarm: site_refusing}
+            exp_annotations: {summary: "tiercast status shows the alarm site_refusing", runbook: "docs/on-call.md#site_refusing"}

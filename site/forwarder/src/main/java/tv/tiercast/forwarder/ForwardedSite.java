@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -209,7 +210,7 @@ final class ForwardedSite {
         PortList ports = plane().ports();
         if (ports != null) {
             answer.setPorts(ports);
-            toldPorts = ports.equals(toldPorts) ? toldPorts : null;
+            toldPorts = Objects.equals(ports, toldPorts) ? toldPorts : null;
         }
         FallbackOverlay fallback = delivered.fallback();
         outbox.add(
@@ -329,7 +330,7 @@ final class ForwardedSite {
         Counters total = whole.toBuilder().clearGroups().build();
         Counters.Builder forAgents = total.toBuilder().setVitals(vitals);
         PortList ports = plane().ports();
-        if (ports != null && !ports.equals(toldPorts)) {
+        if (ports != null && !Objects.equals(ports, toldPorts)) {
             toldPorts = ports;
             forAgents.setPorts(ports);
         }
