@@ -14,6 +14,8 @@ import tv.tiercast.protocol.vitals.SilentGroup;
 /** Who has a tier in the ledger and yet gets no picture, by what the site's nodes say. */
 public final class Darkness {
     /**
+     * Why a picture is missing.
+     *
      * @param alarm the name of the concern that tells of it
      * @param silentMs for how long its group has brought nothing; 0 if the cause is another
      */
