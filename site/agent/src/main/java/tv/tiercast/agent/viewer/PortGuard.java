@@ -19,7 +19,7 @@ public final class PortGuard {
         this.sessions = sessions;
     }
 
-    /** @param next null for a forwarder that needs no ports, or does not say */
+    /** Takes null from a forwarder that needs no ports, or does not say. */
     public void onPorts(@Nullable PortList next) {
         ports = next == null ? null : SHARED.intern(next);
     }
