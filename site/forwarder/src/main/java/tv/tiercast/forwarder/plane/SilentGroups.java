@@ -61,12 +61,8 @@ final class SilentGroups {
 
     List<Concern> concerns() {
         List<Concern> concerns = new ArrayList<>();
-        add(concerns, Concerns.TIER_DEAD, dead(), "no packet comes, though other groups arrive, of ");
-        add(
-                concerns,
-                Concerns.UPLINK_SILENT,
-                silent(false),
-                "no packet comes, and no other group shows that the uplink works, of ");
+        add(concerns, Concerns.TIER_DEAD, dead(), "though other groups arrive");
+        add(concerns, Concerns.UPLINK_SILENT, silent(false), "and no other group shows that the uplink works");
         return concerns;
     }
 
@@ -79,7 +75,7 @@ final class SilentGroups {
                 .toList();
     }
 
-    private void add(List<Concern> concerns, String name, List<Feed> feeds, String what) {
+    private void add(List<Concern> concerns, String name, List<Feed> feeds, String others) {
         if (feeds.isEmpty()) {
             return;
         }
@@ -87,8 +83,10 @@ final class SilentGroups {
                 .map(feed -> "channel " + feed.channel() + " at " + feed.kbps() + " kbit/s ("
                         + GroupAddress.format(feed.address(), feed.source()) + ")")
                 .toList();
-        Concern.Builder concern =
-                Concern.newBuilder().setName(name).setCritical(true).setDetail(what + Concerns.few(names));
+        Concern.Builder concern = Concern.newBuilder()
+                .setName(name)
+                .setCritical(true)
+                .setDetail("no packet comes of " + Concerns.few(names) + ", " + others);
         for (Feed feed : feeds) {
             concern.addSilentGroupsBuilder()
                     .setChannel(feed.channel())
