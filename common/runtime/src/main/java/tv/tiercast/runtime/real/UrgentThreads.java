@@ -15,6 +15,9 @@ import tv.tiercast.runtime.Urgency;
  */
 final class UrgentThreads {
     private static final Logger LOG = LoggerFactory.getLogger(UrgentThreads.class);
+    /** One of fifo, plain, nice, slice and nice-slice. */
+    private static final String TRIAL = System.getProperty("tiercast.scheduling", "fifo");
+
     private static final long REVIEW_MS = 250;
 
     /** Above its subjects, or they could keep it from running, and far below the kernel's own threads. */
@@ -43,7 +46,12 @@ final class UrgentThreads {
     void enrol(Urgency urgency) {
         if (allowed.join()) {
             ThreadScheduling thread = new ThreadScheduling(urgency.ordinal() + 1);
-            if (urgency == Urgency.PULSE) {
+            if (!TRIAL.equals("fifo")) {
+                int nice = TRIAL.contains("nice") ? -17 - urgency.ordinal() : 0;
+                if (!thread.favour(nice, TRIAL.contains("slice") ? 100_000 : 0)) {
+                    throw new IllegalStateException("the trial's scheduling was refused");
+                }
+            } else if (urgency == Urgency.PULSE) {
                 thread.setRealTime(true); // it does next to nothing, and matters most when the node is busy
             } else {
                 loop.execute(() -> governor.add(thread));
@@ -52,6 +60,9 @@ final class UrgentThreads {
     }
 
     private boolean start() {
+        if (!TRIAL.equals("fifo")) {
+            return true;
+        }
         try {
             ThreadScheduling own = new ThreadScheduling(GOVERNORS_PRIORITY);
             if (own.isNiced() || !own.setRealTime(true)) {
