@@ -23,8 +23,6 @@ final class ThreadScheduling implements RealTimeGovernor.Subject {
 
         static native int sched_setscheduler(int thread, int policy, int[] priority);
 
-        static native long syscall(long number, long thread, int[] attributes, long flags);
-
         static native int clock_gettime(int clock, long[] secondsAndNanos);
     }
 
@@ -39,12 +37,6 @@ final class ThreadScheduling implements RealTimeGovernor.Subject {
     /** Whether whoever started the process asked it to give way to others. */
     boolean isNiced() {
         return Libc.getpriority(PRIO_PROCESS, thread) > 0;
-    }
-
-    /** Keeps the thread ordinary, with this nice value and this slice; 0 is the kernel's own slice. */
-    boolean favour(int nice, int sliceNanos) {
-        int[] attributes = {48, SCHED_OTHER, 1, 0, nice, 0, sliceNanos, 0, 0, 0, 0, 0};
-        return Libc.syscall(314, thread, attributes, 0) == 0;
     }
 
     @Override

@@ -15,9 +15,6 @@ import tv.tiercast.runtime.Urgency;
  */
 final class UrgentThreads {
     private static final Logger LOG = LoggerFactory.getLogger(UrgentThreads.class);
-    /** One of fifo, plain, nice, slice and nice-slice. */
-    private static final String TRIAL = System.getProperty("tiercast.scheduling", "fifo");
-
     private static final long REVIEW_MS = 250;
 
     /** Above its subjects, or they could keep it from running, and far below the kernel's own threads. */
@@ -46,12 +43,7 @@ final class UrgentThreads {
     void enrol(Urgency urgency) {
         if (allowed.join()) {
             ThreadScheduling thread = new ThreadScheduling(urgency.ordinal() + 1);
-            if (!TRIAL.equals("fifo")) {
-                int nice = TRIAL.contains("nice") ? -17 - urgency.ordinal() : 0;
-                if (!thread.favour(nice, TRIAL.contains("slice") ? 100_000 : 0)) {
-                    throw new IllegalStateException("the trial's scheduling was refused");
-                }
-            } else if (urgency == Urgency.PULSE) {
+            if (urgency == Urgency.PULSE) {
                 thread.setRealTime(true); // it does next to nothing, and matters most when the node is busy
             } else {
                 loop.execute(() -> governor.add(thread));
@@ -60,9 +52,6 @@ final class UrgentThreads {
     }
 
     private boolean start() {
-        if (!TRIAL.equals("fifo")) {
-            return true;
-        }
         try {
             ThreadScheduling own = new ThreadScheduling(GOVERNORS_PRIORITY);
             if (own.isNiced() || !own.setRealTime(true)) {
