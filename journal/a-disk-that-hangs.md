@@ -22,3 +22,10 @@ A forwarder treats the hang as a failed write, for which it already had a path: 
 
 One small sync every 5 s on an idle node. A hang is noticed after 5 s, or up to 10 s on an idle node, and `safe-to-restart` can still say yes in that time. If every disk
 takes over 5 s for each sync, no leader stays; before, one stayed and its calls timed out.
+
+## Closing that window
+
+`safe-to-restart` no longer waits for the verdict "hung". Each node's vitals say how long ago its disk last finished a write, and an idle node now writes every second. Two silent seconds are an obstacle,
+and a yes must still hold once news from 2 s after the call has come. So a disk that had hung before the call always gives a no. A yes takes 3.5 s for a controller, where it was immediate, and 6.5 s for a forwarder, where it took 3.
+
+We weighed asking each node to sync on demand, which would answer at once. For a forwarder that is a new call through the leader and the agent, so there would have been two mechanisms. The extra syncs matter little: by calculation, a usual site's channel changes already cause four a second.

@@ -44,3 +44,7 @@ The launcher must choose before it knows a node's sites. The manual has always t
 A large node without it works too: one agent with 120 sites and 80,000 viewers started in 18 s, grew to 600 MB, and told its first storm in 12 ms. But that one run also had 110 takeovers of a site, which we did not trace.
 
 A large node collects every 30 s, where 0.3.0 did every 15. That follows from the cost of one collection, and was not timed by itself.
+
+## What replaced this
+
+Shenandoah's lock [hung nodes that had real-time threads](real-time-and-spinning.md). Small nodes now have the serial collector, and `HeapLimit` is gone.

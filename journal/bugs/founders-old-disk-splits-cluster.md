@@ -22,3 +22,7 @@ and the founder sets its shards aside and stops, so that its own terms never rea
 **Tests.** `OldDirectoryTest`, with and without `--peer`, cut off and not. `tools/model/directory.pml` holds for the rule, and finds both the old behaviour and the weaker rule that one peer's answer is enough.
 
 **Cost.** A cluster of one starts 2 s later. It waits for a `--peer` that does not answer, and for a controller that was added and never started.
+
+**How it ended.** The founder now keeps all shards until it runs with another member in `--peer`, and raises `needs_peer` meanwhile. So no cluster grows into the state that the proof above needs, unless an operator takes the option out again.
+The first plan was that `cluster add` would refuse until then. On paper that deadlocks: a lone founder waits for every `--peer`, the newcomer listens only once it is listed, and listing it needs the founder to serve. Holding back the balancer has no such cycle.
+It costs one restart of a lone controller. `aFounderSharesNothingUntilItRunsWithAnotherMemberAsItsPeer` replaces the expected failure, which asked for what the proof rules out.

@@ -24,3 +24,5 @@ The other came 50 ms after a fallback's answer, when the leader had no measureme
 **A lead.** In one run a pulse thread used 5.7 s of CPU and kept all else from the core. We think that it spun on a queue whose writer had been stopped, which only one core and equal real-time priorities would allow. We did not trace it.
 
 **Not tried.** Two million viewers, and a site of 50,000, need more than the four cores that we had.
+
+**How the lead ended.** A real-time reader does spin on Netty's task queue. [Loops now have another](../real-time-and-spinning.md).

@@ -12,3 +12,7 @@ And the ditto marks `,,`, `-||-` and the full-width quotation mark passed as reg
 **Limit.** A list of marks is never complete. A region with no letter or digit that is not on it still means "none".
 
 **Tests.** `TableTest.strayMarksSwallowNoRowWhereverItsNumbersStand`, and three more cases of `NetworkFileTest.noDittoMarkOfAnyFormIsAName`. All five failed before, and both of the tester's scripts pass.
+
+**How it ended.** A tester, a model, found five more tables whose rows vanished: ports, which has one column of numbers; radio rows and viewers with empty cells; a comma in the swallowed note; and a mark in a heading.
+That was the third failure of guessing what a row looks like, so the guesses are deleted, and any cell with a line break is refused. It costs notes of several lines, for which the error says what to do.
+We weighed allowing those that hold no separator, but in a table with ragged rows even they can hide one.

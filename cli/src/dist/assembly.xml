@@ -32,11 +32,14 @@
       <useProjectArtifact>false</useProjectArtifact>
       <includes>
         <include>net.java.dev.jna:jna</include>
+        <include>io.netty:netty-transport-native-epoll</include>
+        <include>io.netty:netty-tcnative-boringssl-static</include>
       </includes>
       <unpack>true</unpack>
       <unpackOptions>
         <includes>
           <include>com/sun/jna/linux-*/*.so</include>
+          <include>META-INF/native/*.so</include>
         </includes>
       </unpackOptions>
     </dependencySet>

@@ -17,9 +17,9 @@ export class Refusal extends Error {
   }
 }
 
-/** GET, or POST if there is a body. */
+/** GET, or POST if there is a body. The path counts from the page, which a proxy may serve under a path of its own. */
 export async function call(path, body) {
-  const response = await fetch(path, {
+  const response = await fetch(`.${path}`, {
     method: body ? 'POST' : 'GET',
     headers: {Authorization: `Bearer ${encodeURIComponent(token())}`},
     body: body && JSON.stringify(body),

@@ -41,10 +41,38 @@ class LauncherIT {
 
     @Test
     void anOperatorsHeapOrCollectorReplacesTheUsualOne() throws Exception {
+        assertThat(launch("-Xlog:gc", "agent", "--version")).contains("Using Serial");
         assertThat(launch("-Xms64m -Xlog:gc", "agent", "--version")).contains("Using The Z Garbage Collector");
         assertThat(launch("-XX:+UseG1GC -Xlog:gc", "agent", "--version")).contains("Using G1");
         assertThat(launch("-XX:-UseG1GC -XX:+UseSerialGC -Xlog:gc", "forwarder", "--version"))
                 .contains("Using Serial");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"controller", "agent", "forwarder"})
+    void aNodesHeapFollowsItsContainerAndItsOperator(String node) throws Exception {
+        assertThat(heapLimitMib("TIERCAST_JAVA_OPTS=-XX:MaxRAM=64g", node)).isEqualTo(4_096);
+        assertThat(heapLimitMib("TIERCAST_JAVA_OPTS=-XX:MaxRAM=512m", node)).isLessThan(400);
+        assertThat(heapLimitMib("TIERCAST_JAVA_OPTS=-Xmx1g", node)).isEqualTo(1_024);
+        assertThat(heapLimitMib("JAVA_TOOL_OPTIONS=-XX:MaxRAM=16g -XX:MaxRAMPercentage=50 -XX:+UseG1GC", node))
+                .isEqualTo(8_192);
+    }
+
+    private long heapLimitMib(String setting, String node) throws Exception {
+        try (Distribution tiercast = new Distribution(home)) {
+            List<String> words = List.of(
+                    "env",
+                    setting,
+                    "JDK_JAVA_OPTIONS=-XX:+PrintFlagsFinal",
+                    Distribution.LAUNCHER.toString(),
+                    node,
+                    "--version");
+            return Long.parseLong(tiercast.startProgram(words)
+                            .ends(0)
+                            .says(" MaxHeapSize += (\\d+)")
+                            .group(1))
+                    >> 20;
+        }
     }
 
     @ParameterizedTest

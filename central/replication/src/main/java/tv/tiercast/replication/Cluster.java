@@ -117,4 +117,10 @@ public interface Cluster {
 
     /** Whether a write has been under way for seconds. Until it ends, this controller neither leads nor counts as serving. */
     boolean hasHungDisk();
+
+    /** The time since its disk last finished a write. It makes one at least every second. */
+    long diskSilentMs();
+
+    /** Whether this controller has all the shards, and passes none on because it was not given another member as a peer. */
+    boolean needsPeerToGrow();
 }

@@ -16,6 +16,7 @@ import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
+import tv.tiercast.storage.DiskWatch;
 
 /** {@link Chain} fails these tests if an entry that any replica applied is lost. */
 class DiskFaultTest {
@@ -155,7 +156,12 @@ class DiskFaultTest {
         cluster.loaded = false;
         cluster.run(1_000);
         cluster.machine(1).disk().setSyncTime(Duration.ofMinutes(1));
-        cluster.run(11_000);
+        cluster.run(DiskWatch.DOUBTED_AFTER_MS);
+        assertThat(cluster.node(1).cluster.diskSilentMs()).isGreaterThanOrEqualTo(DiskWatch.DOUBTED_AFTER_MS);
+        for (int look = 0; look < 50; look++) {
+            cluster.run(100);
+            assertThat(cluster.node(0).cluster.diskSilentMs()).isLessThan(DiskWatch.DOUBTED_AFTER_MS);
+        }
         assertThat(cluster.node(1).cluster.hasHungDisk()).isTrue();
         assertThat(cluster.node(2).cluster.status().serves(1, 0)).isFalse();
         assertThat(cluster.node(2).cluster.status().serves(0, 0)).isTrue();

@@ -10,7 +10,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
-import tv.tiercast.testing.KnownBug;
 
 /** A disk from before the members changed. {@link Chain} fails these tests if two histories part. */
 class OldDirectoryTest {
@@ -62,15 +61,27 @@ class OldDirectoryTest {
         assertThat(cluster.node(1).directory.settings()).isEqualTo(ReplicationCluster.FIRST_SETTINGS);
     }
 
+    /** Without a peer it could not tell an old disk from that of a cluster of one, and would serve beside the others. */
     @Test
-    @KnownBug("with no --peer and no caller in reach, such a disk is the very same as that of a cluster of one")
-    void aFounderThatIsCutOffAndGivenNoPeersConfirmsNothing() {
-        ReplicationCluster cluster = grownWithTheFoundersFirstDisk();
-        cluster.loaded = false;
-        cluster.world.network().partition(List.of(cluster.machine(0)), cluster.others(0));
-        cluster.start(0, List.of());
-        cluster.run(10_000);
-        assertThat(cluster.node(0).chains.get(0).replica.ready()).isFalse();
+    void aFounderSharesNothingUntilItRunsWithAnotherMemberAsItsPeer() {
+        ReplicationCluster cluster = ReplicationCluster.started(1, 1, 1);
+        for (int id : List.of(1, 2)) {
+            cluster.newMachine();
+            cluster.await(cluster.node(0).cluster.add(ReplicationCluster.member(id)));
+            cluster.start(id);
+        }
+        cluster.run(20_000);
+        assertThat(cluster.node(1).directory.keepers().replicas()).containsExactly(0);
+        assertThat(cluster.node(1).directory.placement(0).replicas()).containsExactly(0);
+        assertThat(cluster.node(0).cluster.needsPeerToGrow()).isTrue();
+        cluster.awaitProgress();
+
+        cluster.machine(0).kill();
+        cluster.start(0);
+        cluster.awaitProgress();
+        cluster.awaitSettled(0);
+        assertThat(cluster.node(0).directory.placement(0).replicas()).hasSize(3);
+        assertThat(cluster.node(0).cluster.needsPeerToGrow()).isFalse();
     }
 
     @Test

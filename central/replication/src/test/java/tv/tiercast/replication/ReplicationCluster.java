@@ -132,12 +132,18 @@ final class ReplicationCluster {
         machine(id).start(platform -> new Node(platform, new ClusterSettings(id, FOLDER, null, peers, Map.of())));
     }
 
-    /** Lists and starts one more controller. */
+    /** Lists and starts one more controller. A founder that was alone is then restarted with its peers. */
     int grow(int through) {
         int id = machines.size();
         newMachine();
         await(node(through).cluster.add(member(id)));
         start(id);
+        if (node(through).cluster.needsPeerToGrow()) {
+            run(1_000);
+            machine(through).kill();
+            start(through);
+            awaitProgress();
+        }
         return id;
     }
 

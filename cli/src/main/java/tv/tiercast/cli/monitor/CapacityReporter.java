@@ -41,6 +41,7 @@ final class CapacityReporter implements LinkHandler {
     /** Completes if the forwarder is the wrong one. */
     final CompletableFuture<OperationFailedException> refusal = new CompletableFuture<>();
 
+    private final Platform platform;
     private final Loop loop;
     private final Address forwarder;
     private final int site;
@@ -55,6 +56,7 @@ final class CapacityReporter implements LinkHandler {
     private long loweredKbps = -1;
 
     CapacityReporter(Platform platform, Address forwarder, int site, LinkCapacity first) {
+        this.platform = platform;
         this.loop = platform.newLoop("monitor", Urgency.STEERING);
         this.forwarder = forwarder;
         this.site = site;
@@ -123,6 +125,7 @@ final class CapacityReporter implements LinkHandler {
                     site,
                     newest.toBuilder()
                             .setRun(run)
+                            .addAllRefusedFiles(platform.refusedFiles())
                             .setSentUs(Math.max(0, loop.nowNanos() / 1_000 + aheadUs))
                             .build()));
         }

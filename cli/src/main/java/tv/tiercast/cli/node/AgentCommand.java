@@ -18,6 +18,7 @@ import tv.tiercast.agent.LaneSettings;
 import tv.tiercast.agent.StartingRole;
 import tv.tiercast.agent.web.WebGateway;
 import tv.tiercast.agent.web.WebSettings;
+import tv.tiercast.cli.HeapHeadroom;
 import tv.tiercast.cli.Main;
 import tv.tiercast.cli.rehearsal.Rehearsals;
 import tv.tiercast.runtime.Address;
@@ -103,7 +104,7 @@ public final class AgentCommand implements Runnable {
 
     @Override
     public void run() {
-        HeapLimit heap = HeapLimit.keep();
+        HeapHeadroom.keep();
         if (config != null
                 && spec.commandLine().getParseResult().matchedOptionsSet().size() > 1) {
             throw new BadInputException("--config takes the place of all other flags");
@@ -121,7 +122,7 @@ public final class AgentCommand implements Runnable {
             }
             Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(agent, failed)));
             spec.commandLine().getOut().println("agent ready: viewers at " + agent.viewerAddresses());
-            Rehearsals.begin(credentials, heap::isExceeded);
+            Rehearsals.begin(credentials);
             platform.awaitFailure();
         } finally {
             failed.complete(true);

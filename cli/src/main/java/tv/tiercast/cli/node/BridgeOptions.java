@@ -21,8 +21,9 @@ import tv.tiercast.forwarder.plane.MulticastDrill;
 import tv.tiercast.forwarder.plane.MulticastPlane;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.runtime.BadInputException;
-import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.LiveFiles;
 import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.runtime.real.RealPlatform;
 
 /** The forwarder's flags for steering real multicast. */
 final class BridgeOptions {
@@ -62,7 +63,7 @@ final class BridgeOptions {
                     + " Give 0 if it has fast leave. Default: 3000, which covers IGMP's standard timers.")
     private @Nullable Integer leaveMs;
 
-    DataPlane.Factory open(Platform platform, SiteSet sites) {
+    DataPlane.Factory open(RealPlatform platform, SiteSet sites, Path dataFolder) {
         if (bridge == null && uplink == null && ports == null && passed.isEmpty() && leaveMs == null) {
             return ByteCounters.FACTORY;
         }
@@ -76,8 +77,8 @@ final class BridgeOptions {
         }
         Duration leaveTime = leaveTime();
         Set<Flow> others = passed.stream().map(BridgeOptions::flowOf).collect(toSet());
-        PortTable table = new PortTable(ports);
-        table.followOn(platform.newLoop("ports"));
+        LiveFiles<Map<Long, String>> table = PortTable.open(ports, dataFolder, platform.newLoop("ports-copy"));
+        platform.follow(table);
         Map<Integer, LinuxBridge> bridges = new HashMap<>();
         for (int site : sites.stream().toArray()) {
             String number = Integer.toString(site);

@@ -1,5 +1,8 @@
 package tv.tiercast.cli.node;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.VMOption;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -36,6 +39,8 @@ import tv.tiercast.runtime.real.RealPlatform;
 public final class ControllerCommand implements Runnable {
     /** With room for garbage, at some 700 viewers a site. */
     private static final long HEAP_BYTES_PER_SITE = 700_000;
+
+    private static final String SOFT_HEAP_LIMIT = "SoftMaxHeapSize";
 
     @Spec
     private CommandSpec spec;
@@ -77,6 +82,7 @@ public final class ControllerCommand implements Runnable {
     public void run() {
         HeapHeadroom headroom = HeapHeadroom.keep();
         WarmStart.beside(RealPlatform::loadLibraries);
+        WarmStart.beside(ControllerCommand::keepHalfTheHeapForStorms);
         WarmStart.beside(() -> WarmStart.loadModuleOf(ClusterSettings.class));
         Credentials credentials = Credentials.load(keys);
         int id = ClusterInit.controllerId(keys, credentials);
@@ -98,6 +104,15 @@ public final class ControllerCommand implements Runnable {
                 throw e;
             }
             spec.commandLine().getOut().println(e.getMessage());
+        }
+    }
+
+    /** As an option this would be a fixed size, and no JVM would start with a smaller limit. */
+    private static void keepHalfTheHeapForStorms() {
+        HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        VMOption.Origin origin = jvm.getVMOption(SOFT_HEAP_LIMIT).getOrigin();
+        if (origin == VMOption.Origin.DEFAULT || origin == VMOption.Origin.ERGONOMIC) {
+            jvm.setVMOption(SOFT_HEAP_LIMIT, Long.toString(Runtime.getRuntime().maxMemory() / 2));
         }
     }
 

@@ -8,6 +8,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParentCommand;
 import picocli.CommandLine.Spec;
+import tv.tiercast.cli.HeapHeadroom;
 import tv.tiercast.cli.Main;
 import tv.tiercast.cli.rehearsal.Rehearsals;
 import tv.tiercast.forwarder.ForwarderNode;
@@ -56,7 +57,7 @@ public final class ForwarderCommand implements Runnable {
 
     @Override
     public void run() {
-        HeapLimit heap = HeapLimit.keep();
+        HeapHeadroom.keep();
         Credentials credentials = Credentials.load(keys);
         Identity identity = credentials.identity();
         SiteSet hosted = sites != null ? sites : identity.sites();
@@ -67,9 +68,10 @@ public final class ForwarderCommand implements Runnable {
         ForwarderSettings settings =
                 new ForwarderSettings(listen, data, hosted, threads, ForwarderSettings.COMPACT_AFTER_BYTES);
         try (RealPlatform platform = RealPlatform.startNode(credentials)) {
-            ForwarderNode forwarder = new ForwarderNode(main.adapt(platform), settings, bridge.open(platform, hosted));
+            ForwarderNode forwarder =
+                    new ForwarderNode(main.adapt(platform), settings, bridge.open(platform, hosted, data));
             spec.commandLine().getOut().println("forwarder ready: listening on " + forwarder.address());
-            Rehearsals.begin(credentials, heap::isExceeded);
+            Rehearsals.begin(credentials);
             platform.awaitFailure();
         }
     }

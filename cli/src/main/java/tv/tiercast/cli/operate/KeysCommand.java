@@ -87,14 +87,18 @@ public final class KeysCommand {
                             paramLabel = "N",
                             defaultValue = DAYS,
                             description = "How long the certificate lasts.")
-                    int days) {
+                    int days,
+            @Option(
+                            names = "--replace",
+                            description = "Replace the keys of a node of that name, as when its sites change.")
+                    boolean replace) {
         ClusterKeys keys = ClusterKeys.open(folder);
         if (name.startsWith("controller-")) {
             throw new BadInputException("names that start with 'controller-' are kept for controllers");
         }
         Identity identity = new Identity(Identity.Role.valueOf(role.name()), name, sites);
-        say(keys.enrol(identity, hosts == null ? List.of() : hosts, days) + "  give it to the " + JsonWriter.label(role)
-                + " as --keys");
+        say(keys.enrol(identity, hosts == null ? List.of() : hosts, days, replace) + "  give it to the "
+                + JsonWriter.label(role) + " as --keys");
     }
 
     @Command(

@@ -97,6 +97,11 @@ abstract class MembershipCommand extends ClientCommand {
         progress("Controller " + member.id() + " is listed. Copy " + folder + " to "
                 + member.peerAddress().host() + " and run there:");
         progress("  tiercast controller --keys " + folder + " --data EMPTY_DIR --peer " + peers);
+        status.getControllersList().stream()
+                .filter(founder -> status.getControllersList().stream()
+                        .allMatch(other -> other.equals(founder) == (other.getShardsHeld() > 0)))
+                .forEach(founder -> progress("Once it runs, restart controller " + founder.getId() + " with --peer "
+                        + member.peerAddress() + ", and keep that option. No shard moves while it has no such peer."));
         return member.id();
     }
 

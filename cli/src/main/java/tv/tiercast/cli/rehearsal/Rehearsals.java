@@ -2,7 +2,6 @@ package tv.tiercast.cli.rehearsal;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.OperationFailedException;
@@ -31,21 +30,20 @@ public final class Rehearsals {
 
     private Rehearsals() {}
 
-    /** A rehearsal begins no round of cuts while {@code mustRest}. */
-    public static void begin(Credentials credentials, BooleanSupplier mustRest) {
+    public static void begin(Credentials credentials) {
         if (Boolean.getBoolean(NEVER)) {
             return;
         }
-        Thread thread = new Thread(() -> repeat(credentials, mustRest), "rehearsals");
+        Thread thread = new Thread(() -> repeat(credentials), "rehearsals");
         thread.setDaemon(true);
         thread.start();
     }
 
-    private static void repeat(Credentials credentials, BooleanSupplier mustRest) {
+    private static void repeat(Credentials credentials) {
         int cuts = FIRST_CUTS;
         while (true) {
             try {
-                ShadowSite.play(credentials, cuts, mustRest);
+                ShadowSite.play(credentials, cuts);
                 cuts = LATER_CUTS;
             } catch (OperationFailedException e) {
                 LOG.info("A rehearsal of cuts on a made-up site ended early, and will be repeated: {}", e.getMessage());

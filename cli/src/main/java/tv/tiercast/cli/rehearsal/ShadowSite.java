@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import tv.tiercast.agent.AgentNode;
@@ -66,16 +65,14 @@ public final class ShadowSite implements LinkHandler {
     private final ShadowViewers viewers;
     private final Redialer monitor;
     private final int cuts;
-    private final BooleanSupplier mustRest;
     private int cutsMade;
     private int operatorCutsMade;
     private int depth;
     private long steppedMs;
     private long readingKbps = ShadowController.BUDGET_KBPS;
 
-    private ShadowSite(Function<Identity.Role, Platform> parts, int cuts, BooleanSupplier mustRest) {
+    private ShadowSite(Function<Identity.Role, Platform> parts, int cuts) {
         this.cuts = cuts;
-        this.mustRest = mustRest;
         Platform outside = parts.apply(Identity.Role.CONTROLLER);
         TicketKey master = MasterKeys.generate(1, outside::randomLong);
         SiteSet sites = SiteSet.of(IntStream.of(SITE));
@@ -103,11 +100,11 @@ public final class ShadowSite implements LinkHandler {
      * @return how often a viewer heard of a fallback
      * @throws OperationFailedException if the site fails or stands still
      */
-    public static int play(Credentials credentials, int cuts, BooleanSupplier mustRest) {
+    public static int play(Credentials credentials, int cuts) {
         try (Backstage unused = Backstage.enter();
                 RealPlatform real = RealPlatform.start(credentials)) {
             PrivateNetwork network = new PrivateNetwork(real, credentials.identity());
-            ShadowSite site = new ShadowSite(role -> new ShadowPlatform(real, network.viewOf(role)), cuts, mustRest);
+            ShadowSite site = new ShadowSite(role -> new ShadowPlatform(real, network.viewOf(role)), cuts);
             site.loop.every(STEP_MS, MILLISECONDS, site::step);
             Object outcome = CompletableFuture.anyOf(site.finished, real.failure())
                     .exceptionally(Throwable::getCause)
@@ -139,7 +136,7 @@ public final class ShadowSite implements LinkHandler {
             }
         } else if (depth > 0 && depth < CUTS_PER_ROUND) {
             cutLink(readingKbps);
-        } else if (depth == 0 && !mustRest.getAsBoolean() && viewers.allKnowTheirPlaces()) {
+        } else if (depth == 0 && viewers.allKnowTheirPlaces()) {
             beginRound(nowMs);
         }
     }

@@ -5,40 +5,118 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.runtime.LiveFiles;
 
 class PortTableTest {
+    private static final String THREE = "viewer,port\n1,p1\n2,p2\n3,p3\n";
+
     @TempDir
     Path folder;
 
     @Test
     void aChangeIsTakenOnceItStandsStillAndABadOneNever() throws Exception {
-        PortTable table = new PortTable(write("\uFEFFName;Port;Viewer\r\nAda;p1;9007199254740991\r\n"));
+        LiveFiles<Map<Long, String>> table = start("\uFEFFName;Port;Viewer\r\nAda;p1;9007199254740991\r\n");
         write("viewer,port\n1,p1\n2,p1\n");
         table.look();
         assertThat(table.get()).isEqualTo(Map.of(9_007_199_254_740_991L, "p1"));
         table.look();
         assertThat(table.get()).isEqualTo(Map.of(1L, "p1", 2L, "p1"));
 
-        write("viewer,port\n1,\n");
-        table.look();
-        table.look();
+        replace(table, "viewer,port\n1,p1\nv2,p2\n");
         assertThat(table.get()).hasSize(2);
+        assertThat(table.refusal()).contains("ports.csv:3");
+        replace(table, "viewer,port\n1,p1\n2,p1\n");
+        assertThat(table.refusal()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "viewer,port\n",
+                "viewer,port\n1,p1\n",
+                "viewer,port\n1,\n2,\n3,\n",
+                "viewer,port\n1,p1\n1,p2\n"
+            })
+    void aFailedExportTakesNoPortAwayEvenAtTheNextStart(String export) throws Exception {
+        LiveFiles<Map<Long, String>> running = start(THREE);
+        replace(running, export);
+
+        for (LiveFiles<Map<Long, String>> table : List.of(running, start(export))) {
+            assertThat(table.get()).hasSize(3);
+            assertThat(table.refusal()).contains("ports.csv");
+        }
+    }
+
+    @Test
+    void aMissingTableIsRefusedAndADamagedCopyIsReplaced() throws Exception {
+        start(THREE);
+        Files.writeString(copy(), "\0\0\0");
+        assertThat(start("viewer,port\n1,p1\n").refusal()).isNull();
+
+        Files.delete(folder.resolve("ports.csv"));
+        LiveFiles<Map<Long, String>> table = open();
+        assertThat(table.get()).isEqualTo(Map.of(1L, "p1"));
+        assertThat(table.refusal()).contains("ports.csv");
+    }
+
+    @Test
+    void mostLinesGoOnceTheOperatorHasConfirmedIt() throws Exception {
+        LiveFiles<Map<Long, String>> table = start(THREE);
+        replace(table, "viewer,port\n");
+        assertThat(table.refusal()).contains(copy().toString());
+
+        Files.copy(folder.resolve("ports.csv"), copy(), StandardCopyOption.REPLACE_EXISTING);
+        table.look();
+
+        assertThat(table.get()).isEmpty();
+        assertThat(table.refusal()).isNull();
+    }
+
+    @Test
+    void anExportMayHaveSpareLinesRepeatsAndASpreadsheetsNumbers() throws Exception {
+        assertThat(start("viewer;port\n1001.0;p1\n1 002,00;p2\n1001;p1\n1003;\n;p4\n")
+                        .get())
+                .isEqualTo(Map.of(1001L, "p1", 1002L, "p2"));
     }
 
     @Test
     void errorsNameTheLine() {
-        assertThatThrownBy(() -> new PortTable(write("viewer,port\n1,p1\n1,p2\n")))
-                .hasMessageContainingAll("ports.csv:3", "twice");
-        assertThatThrownBy(() -> new PortTable(write("viewer,port\nv1,p1\n")))
-                .hasMessageContainingAll("ports.csv:2", "'v1'");
-        assertThatThrownBy(() -> new PortTable(write("viewer,port\n1,p 1\n")))
-                .hasMessageContainingAll("ports.csv:2", "interface");
+        assertThatThrownBy(() -> start("viewer,port\n1,p1\n1,p2\n")).hasMessageContainingAll("ports.csv:3", "twice");
+        assertThatThrownBy(() -> start("viewer,port\n1,p 1\n")).hasMessageContainingAll("ports.csv:2", "interface");
+        for (String viewer : List.of("v1", "0", "1.5", "1.000", "1.23457E+11", "9223372036854775808")) {
+            assertThatThrownBy(() -> start("viewer,port\n" + viewer + ",p1\n"))
+                    .hasMessageContainingAll("ports.csv:2", "'" + viewer + "'");
+        }
     }
 
-    private Path write(String text) throws Exception {
-        return Files.writeString(folder.resolve("ports.csv"), text);
+    private LiveFiles<Map<Long, String>> start(String text) throws Exception {
+        write(text);
+        return open();
+    }
+
+    private LiveFiles<Map<Long, String>> open() {
+        return PortTable.open(folder.resolve("ports.csv"), folder.resolve("data"), Runnable::run);
+    }
+
+    private void replace(LiveFiles<?> table, String text) throws Exception {
+        write(text);
+        table.look();
+        table.look();
+    }
+
+    private Path copy() {
+        return folder.resolve("data").resolve(PortTable.COPY);
+    }
+
+    private void write(String text) throws Exception {
+        Files.writeString(folder.resolve("ports.csv"), text);
     }
 }

@@ -2,9 +2,11 @@ package tv.tiercast.protocol;
 
 import java.util.List;
 import java.util.stream.Collectors;
+import tv.tiercast.protocol.vitals.Concern;
 
 /** The names of the sites' alarms that the controllers read too, and wording that alarms share. */
 public final class Concerns {
+    public static final String FILE_REFUSED = "file_refused";
     public static final String MONITOR_SILENT = "monitor_silent";
     public static final String NO_PORT = "no_port";
     public static final String NO_STANDBY = "no_standby";
@@ -19,6 +21,16 @@ public final class Concerns {
     private static final int NAMED = 3;
 
     private Concerns() {}
+
+    /** None, or one for all of a node's files that it cannot use. */
+    public static List<Concern> ofRefusedFiles(List<String> refusals) {
+        return refusals.isEmpty()
+                ? List.of()
+                : List.of(Concern.newBuilder()
+                        .setName(FILE_REFUSED)
+                        .setDetail(String.join("; ", refusals))
+                        .build());
+    }
 
     /** The first few, and how many more there are. */
     public static String few(List<?> culprits) {

@@ -1,12 +1,19 @@
 package tv.tiercast.runtime;
 
 import com.google.common.net.InetAddresses;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /** A host and port, written {@code host:port}, or {@code [::1]:port} for an IPv6 address. The host has no brackets. */
 public record Address(String host, int port) {
     public static final String LOOPBACK = "127.0.0.1";
+
+    private static final String OWN_NAME_ON_DEBIAN = "127.0.1.1";
 
     /** Whatever this allows, {@link #parse} reads back as {@link #toString} wrote it. */
     private static final Pattern HOST = Pattern.compile("[\\w.:%-]{1,255}");
@@ -45,6 +52,39 @@ public record Address(String host, int port) {
     /** Looks the host up, which may block unless it is a literal address. */
     public InetSocketAddress resolve() {
         return new InetSocketAddress(host, port);
+    }
+
+    /** Every address of the host, in the order in which to try them; none if it is unknown. It may block too. */
+    public List<InetSocketAddress> resolveAll() {
+        try {
+            return Stream.of(InetAddress.getAllByName(host))
+                    .map(each -> new InetSocketAddress(each, port))
+                    .toList();
+        } catch (UnknownHostException e) {
+            return List.of();
+        }
+    }
+
+    /**
+     * Where to listen, so as to be found under this address. Debian gives a machine's own name the address 127.0.1.1 on that
+     * machine alone, so there the name stands for all its addresses.
+     */
+    public InetSocketAddress resolveToListen() {
+        InetSocketAddress local = resolve();
+        if (local.isUnresolved() || !local.getAddress().isLoopbackAddress() || InetAddresses.isInetAddress(host)) {
+            return local;
+        }
+        if (local.getAddress().getHostAddress().equals(OWN_NAME_ON_DEBIAN)) {
+            return new InetSocketAddress(port);
+        }
+        if (!host.startsWith("localhost")) {
+            LoggerFactory.getLogger(Address.class)
+                    .warn(
+                            "No other machine can reach {}, since here that name has the loopback address {}",
+                            this,
+                            local.getAddress().getHostAddress());
+        }
+        return local;
     }
 
     @Override

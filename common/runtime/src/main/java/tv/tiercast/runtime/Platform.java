@@ -1,6 +1,7 @@
 package tv.tiercast.runtime;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -20,6 +21,11 @@ public interface Platform extends AutoCloseable {
 
     /** Opens a folder, creating it if need be, and locks it against other processes. */
     Disk disk(Path folder);
+
+    /** Why each of the operator's files that this node cannot use was refused. Any thread may call it. */
+    default List<String> refusedFiles() {
+        return List.of();
+    }
 
     /** Unix time. It may be wrong or jump, so no promise may rest on it. */
     long wallMs();

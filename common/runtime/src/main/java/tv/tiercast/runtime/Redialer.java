@@ -24,7 +24,7 @@ public final class Redialer {
     private final LinkHandler handler;
     private final Loop.Timer silenceTimer;
     private @Nullable Link link;
-    private String lastFailure = "";
+    private final RecentLines failures = new RecentLines();
     private long retryMs = FIRST_RETRY_MS;
     private int silentChecks;
     private boolean dialling = true;
@@ -103,7 +103,7 @@ public final class Redialer {
             }
             silentChecks = 0;
             retryMs = FIRST_RETRY_MS;
-            lastFailure = "";
+            failures.forget();
             handler.onFrame(from, frame);
         }
 
@@ -120,9 +120,8 @@ public final class Redialer {
 
         @Override
         public void onDialFailed(String cause) {
-            if (!cause.equals(lastFailure)) {
+            if (failures.admit(cause, loop.nowMs())) {
                 LOG.info("Cannot reach {}: {}", address, cause);
-                lastFailure = cause;
             }
             if (link == null) {
                 handler.onDialFailed(cause);

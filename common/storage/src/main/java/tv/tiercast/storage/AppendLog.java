@@ -43,6 +43,7 @@ public final class AppendLog {
     private boolean abandoned;
     private volatile long syncNanos;
     private volatile long finishedWrites;
+    private volatile long lastFinishedMs;
 
     /** Receives the records found on disk, oldest first. */
     public interface Reader {
@@ -77,6 +78,7 @@ public final class AppendLog {
         durable = end;
         writer = loops.writer();
         upkeep = loops.upkeep();
+        lastFinishedMs = writer.nowMs();
         segments = new Segments(disk, new SegmentNames(name), found, reserveBytes, seals, upkeep, onFailure);
     }
 
@@ -214,6 +216,11 @@ public final class AppendLog {
         return syncNanos;
     }
 
+    /** The time since a write last became durable. Under a {@link DiskWatch} it stays short while the disk is well. */
+    public long silentMs() {
+        return Math.max(0, writer.nowMs() - lastFinishedMs);
+    }
+
     /** Changes whenever a write has become durable. */
     long finishedWrites() {
         return finishedWrites;
@@ -238,6 +245,7 @@ public final class AppendLog {
     @SuppressWarnings("NonAtomicVolatileUpdate") // only the writer's loop changes it
     private void countWrite() {
         finishedWrites++;
+        lastFinishedMs = writer.nowMs();
     }
 
     private void write() {

@@ -10,7 +10,10 @@ public final class DiskWatch {
 
     public static final int HUNG_S = 5;
 
-    private static final long PROBE_AFTER_MS = 5_000;
+    private static final long PROBE_AFTER_MS = 1_000;
+
+    /** A disk that has finished no write for so long has missed a probe, and cannot be counted on. */
+    public static final long DOUBTED_AFTER_MS = 2 * PROBE_AFTER_MS;
 
     private final AppendLog log;
     private long finishedWrites;

@@ -322,6 +322,7 @@ final class ForwardedSite {
 
     void sendCounters(LongSupplier clockUs, NodeVitals ofProcess) {
         NodeVitals vitals = Readouts.vitals(fanout, ofProcess)
+                .addAllConcerns(monitors.refusedKeys())
                 .addAllConcerns(monitors.review(readings.monitors(false), clockUs.getAsLong()))
                 .addAllConcerns(rates.review(fanout, clockUs))
                 .build();

@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import tv.tiercast.forwarder.plane.ByteCounters;
 import tv.tiercast.forwarder.plane.DataPlane;
+import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.ExpiryConcern;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Address;
@@ -54,6 +55,7 @@ public final class ForwarderNode {
         long startNanos = first.nowNanos();
         LongSupplier clockUs = () -> (first.nowNanos() - startNanos) / 1_000;
         Supplier<NodeVitals> vitals = () -> folder.vitals().toBuilder()
+                .addAllConcerns(Concerns.ofRefusedFiles(platform.refusedFiles()))
                 .addAllConcerns(ExpiryConcern.of(
                         platform.network().guard().expiring(), Instant.ofEpochMilli(platform.wallMs())))
                 .build();

@@ -18,7 +18,7 @@ final class MonitorWatch {
     /** A monitor that withdraws its reading, and ends within this time, has been taken off the site on purpose. */
     private static final long SIGN_OFF_US = 3_000_000;
 
-    private record Report(boolean hasReading, String doubt, long sinceUs) {}
+    private record Report(boolean hasReading, String doubt, List<String> refusedFiles, long sinceUs) {}
 
     private final Map<Link, Report> monitors = new LinkedHashMap<>(0);
     private final Set<Link> quiet = new HashSet<>(0);
@@ -34,7 +34,8 @@ final class MonitorWatch {
     void onReading(Link monitor, LinkCapacity reading, long nowUs) {
         Report last = monitors.get(monitor);
         long sinceUs = last != null && last.hasReading == reading.hasKbps() ? last.sinceUs : nowUs;
-        monitors.put(monitor, new Report(reading.hasKbps(), reading.getDoubt(), sinceUs));
+        monitors.put(
+                monitor, new Report(reading.hasKbps(), reading.getDoubt(), reading.getRefusedFilesList(), sinceUs));
         expected = true;
     }
 
@@ -53,6 +54,17 @@ final class MonitorWatch {
         if (last != null && !last.hasReading && nowUs - last.sinceUs <= SIGN_OFF_US) {
             expected = !monitors.isEmpty();
         }
+    }
+
+    /** Under a name of its own, since the alarm says nothing against a restart of the forwarder. */
+    List<Concern> refusedKeys() {
+        return monitors.entrySet().stream()
+                .flatMap(monitor -> monitor.getValue().refusedFiles.stream()
+                        .map(why -> Concern.newBuilder()
+                                .setName("monitor_keys_refused")
+                                .setDetail(monitor.getKey().peer().name() + " says that " + why)
+                                .build()))
+                .toList();
     }
 
     /** Call it every second, with the monitors that are not heard and whose readings stand. */

@@ -171,7 +171,13 @@ final class SiteReadings {
         // The field is unsigned, and the upper half of its range is as good as no limit.
         if (reading.hasKbps() && reading.getKbps() >= 0 && !reading.getWithdraws()) {
             sources.add(new Source(
-                    name, reading.toBuilder().clearSentUs().clearDoubt().build(), monitor));
+                    name,
+                    reading.toBuilder()
+                            .clearSentUs()
+                            .clearDoubt()
+                            .clearRefusedFiles()
+                            .build(),
+                    monitor));
         }
         spoken.add(name);
         OptionalLong after = kbpsOf(lowest());

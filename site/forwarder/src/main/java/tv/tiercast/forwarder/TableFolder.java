@@ -59,7 +59,10 @@ final class TableFolder {
 
     /** What the forwarder says of itself. Any thread may call it. */
     NodeVitals vitals() {
-        NodeVitals.Builder vitals = NodeVitals.newBuilder().setRole("forwarder").setVersion(Release.VERSION);
+        NodeVitals.Builder vitals = NodeVitals.newBuilder()
+                .setRole("forwarder")
+                .setVersion(Release.VERSION)
+                .setDiskSilentMs(log.silentMs());
         IOException failure = log.failure();
         if (failure != null) {
             vitals.addConcernsBuilder()

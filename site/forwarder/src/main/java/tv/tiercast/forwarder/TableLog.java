@@ -80,6 +80,12 @@ final class TableLog {
         }
     }
 
+    /** See {@link AppendLog#silentMs}. */
+    long silentMs() {
+        AppendLog log = opened;
+        return log == null ? 0 : log.silentMs();
+    }
+
     /** From now on nothing is saved, and nothing waits for the disk. */
     void onFailure(IOException error) {
         if (failure.compareAndSet(null, error)) {

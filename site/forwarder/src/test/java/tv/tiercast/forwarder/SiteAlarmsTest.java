@@ -19,6 +19,7 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Identity.Role;
+import tv.tiercast.storage.DiskWatch;
 
 class SiteAlarmsTest {
     private final ForwarderRig rig = new ForwarderRig(
@@ -29,6 +30,16 @@ class SiteAlarmsTest {
                     : new ByteCounters());
     private final FakeSwitch device = new FakeSwitch(rig.world);
     private ForwarderRig.Peer agent = rig.connect(Role.AGENT, "0-1");
+
+    @Test
+    void anIdleForwarderShowsThatItsDiskHasHungBeforeItGivesTheDiskUp() {
+        agent.open(0);
+        run(10);
+        assertThat(vitals(0).getDiskSilentMs()).isLessThan(DiskWatch.DOUBTED_AFTER_MS);
+        rig.forwarder.disk().setSyncTime(ofSeconds(60));
+        run(4);
+        assertThat(vitals(0).getDiskSilentMs()).isGreaterThanOrEqualTo(DiskWatch.DOUBTED_AFTER_MS);
+    }
 
     @Test
     void aSiteThatNeverHadAMonitorRaisesNothing() {

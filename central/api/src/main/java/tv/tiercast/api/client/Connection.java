@@ -14,6 +14,7 @@ import tv.tiercast.api.model.Problem;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
+import tv.tiercast.runtime.keys.Certificates;
 
 /** Blocking calls to one controller, over connections that the JDK keeps alive. */
 final class Connection {
@@ -63,7 +64,7 @@ final class Connection {
         try {
             return exchange(endpoint, request, timeoutMs, maySend);
         } catch (IOException e) {
-            throw new Unavailable(this + ": " + (e.getMessage() == null ? e.toString() : e.getMessage()));
+            throw new Unavailable(this + ": " + Certificates.explain(e));
         } finally {
             SendOnceSockets.setSending(false);
             room.release();

@@ -25,7 +25,8 @@ final class SendOnceSockets extends SSLSocketFactory {
 
     @Override
     public Socket createSocket() throws IOException {
-        return unlessSending().createSocket();
+        unlessSending();
+        return new AnyAddressSocket();
     }
 
     @Override

@@ -48,7 +48,7 @@ final class HttpsListener {
         configuration.addCustomizer(new SecureRequestCustomizer(false));
         HttpConnectionFactory http = new HttpConnectionFactory(configuration);
         SslConnectionFactory secure = new SslConnectionFactory(tls, http.getProtocol());
-        InetAddress host = address.resolve().getAddress();
+        InetAddress host = address.resolveToListen().getAddress();
         boolean loopback = host != null && host.isLoopbackAddress();
         ServerConnector connector =
                 new ServerConnector(server, 1, 1, loopback ? new DetectorConnectionFactory(secure) : secure, http) {
@@ -69,7 +69,7 @@ final class HttpsListener {
                         super.onEndPointClosed(socket);
                     }
                 };
-        connector.setHost(address.host());
+        connector.setHost(host == null ? address.host() : host.getHostAddress());
         connector.setPort(address.port());
         connector.setIdleTimeout(IDLE_TIMEOUT_MS);
         connector.setAcceptQueueSize(MAX_CONNECTIONS);

@@ -133,8 +133,10 @@ final class OpenApi {
             case BYTES -> type("string").put("format", "byte");
             case BOOL -> type("boolean");
             case DOUBLE -> type("number");
-            case UINT64 -> type("integer").put("format", "int64");
-            default -> type("integer").put("format", "int32");
+            case UINT64, INT64, SINT64, SFIXED64 -> type("integer").put("format", "int64");
+            case UINT32, INT32, SINT32, SFIXED32 -> type("integer").put("format", "int32");
+            case FLOAT, GROUP ->
+                throw new IllegalStateException("the API's JSON has no form for " + field.getFullName());
         };
     }
 

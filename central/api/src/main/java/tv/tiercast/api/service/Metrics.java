@@ -1,9 +1,13 @@
 package tv.tiercast.api.service;
 
+import com.sun.management.OperatingSystemMXBean;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.prometheus.metrics.model.registry.MultiCollector;
@@ -11,10 +15,12 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import tv.tiercast.api.model.Alarm;
@@ -47,9 +53,24 @@ public final class Metrics {
         this.credentials = credentials;
         new JvmMemoryMetrics().bindTo(registry);
         new JvmGcMetrics().bindTo(registry);
-        new ProcessorMetrics().bindTo(registry);
+        bindProcessorMetrics();
         new UptimeMetrics().bindTo(registry);
         registry.getPrometheusRegistry().register((MultiCollector) this::collect);
+    }
+
+    /** Two of Micrometer's names break Prometheus's conventions. */
+    private void bindProcessorMetrics() {
+        registry.config()
+                .meterFilter(MeterFilter.deny(
+                        id -> Set.of("system.cpu.count", "process.cpu.time").contains(id.getName())));
+        new ProcessorMetrics().bindTo(registry);
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        Gauge.builder("system.cpus", system::getAvailableProcessors)
+                .description("The cores that this controller may use")
+                .register(registry);
+        FunctionCounter.builder("process.cpu.seconds", system, process -> process.getProcessCpuTime() / 1e9)
+                .description("The processor time that this controller has used")
+                .register(registry);
     }
 
     public String scrape() {
@@ -58,10 +79,12 @@ public final class Metrics {
 
     private MetricSnapshots collect() {
         MetricSnapshots.Builder all = MetricSnapshots.builder();
-        backend.operator().counters().forEach((name, value) -> {
+        backend.operator().counters().forEach((field, count) -> {
+            String name = field.replace("_microseconds_", "_seconds_");
+            double value = name.equals(field) ? (double) count : count / 1e6;
             String help =
                     "This controller's " + name.replace(COUNTER_SUFFIX, "").replace('_', ' ');
-            all.metricSnapshot(name.endsWith(COUNTER_SUFFIX) ? counter(name, help, value) : gauge(name, help, value));
+            all.metricSnapshot(name.endsWith(COUNTER_SUFFIX) ? counter(name, help, value) : gauge(name, help, count));
         });
         FleetQueries.View view = fleet.view();
         ClusterStatus replication = backend.cluster().status();
@@ -187,12 +210,12 @@ public final class Metrics {
                         site -> 1));
     }
 
-    private static CounterSnapshot counter(String name, String help, long value) {
+    private static CounterSnapshot counter(String name, String help, double value) {
         return CounterSnapshot.builder()
                 .name(PREFIX + name.substring(0, name.length() - COUNTER_SUFFIX.length()))
                 .help(help)
                 .dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
-                        .value((double) value)
+                        .value(value)
                         .build())
                 .build();
     }

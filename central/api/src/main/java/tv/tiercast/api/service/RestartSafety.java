@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.RestartRequest;
 import tv.tiercast.api.model.RestartVerdict;
 import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.replication.Cluster;
@@ -23,6 +24,7 @@ import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Placement;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.storage.DiskWatch;
 
 /** Whether the other nodes would carry a restart of one. Alarms that a restart does not touch, such as a shortage, do not count. */
 public final class RestartSafety {
@@ -32,7 +34,14 @@ public final class RestartSafety {
     /** What a site says of its nodes may be this old, and so from before the last restart. */
     private static final Duration SITE_NEWS = Duration.ofSeconds(3);
 
+    /** By then a disk that had hung before the call has been silent for long enough, and its node's word of that has come. */
+    private static final Duration SITE_DISK_NEWS = SITE_NEWS.plusMillis(1_500 + DiskWatch.DOUBTED_AFTER_MS);
+
+    private static final Duration CONTROLLER_DISK_NEWS = Duration.ofMillis(1_500 + DiskWatch.DOUBTED_AFTER_MS);
+
     private static final long LEAST_DISK_BYTES = 16L << 20;
+    private static final String FILE_REFUSED =
+            "a node has refused a file, and may not start with it; see file_refused in the status";
 
     private final Backend backend;
     private final FleetQueries fleet;
@@ -46,21 +55,17 @@ public final class RestartSafety {
         return switch (request.getRole()) {
             case "controller" ->
                 verdict(
-                        ofController(
-                                member(request.getWhich()),
-                                backend.directory(),
-                                backend.cluster().status()),
+                        onFreshNews(() -> ofController(member(request.getWhich())), () -> await(CONTROLLER_DISK_NEWS)),
                         "Its shards fail over to the other controllers.");
             case "agent" ->
                 verdict(
-                        onFreshNews(
-                                () -> ofSites(request.getWhich(), RestartSafety::ofAgent), RestartSafety::awaitNews),
+                        onFreshNews(() -> ofSites(request.getWhich(), RestartSafety::ofAgent), () -> await(SITE_NEWS)),
                         "Restart only one agent of these sites. Where it is the owner, its standby takes over.");
             case "forwarder" ->
                 verdict(
                         onFreshNews(
                                 () -> ofSites(request.getWhich(), RestartSafety::ofForwarder),
-                                RestartSafety::awaitNews),
+                                () -> await(SITE_DISK_NEWS)),
                         "Nobody can join or move until it is back. A Linux bridge keeps pictures running for about 250 s;"
                                 + " byte counters deliver nothing meanwhile.");
             default ->
@@ -69,11 +74,20 @@ public final class RestartSafety {
         };
     }
 
-    /** Each shard that it holds must keep two other replicas that have caught up. */
-    static List<String> ofController(int id, Directory directory, ClusterStatus status) {
+    private List<String> ofController(int id) {
+        return ofController(
+                id,
+                backend.directory(),
+                backend.cluster().status(),
+                backend.operator().vitals());
+    }
+
+    /** Each shard that it holds must keep two other replicas that have caught up, and whose disks take writes. */
+    static List<String> ofController(
+            int id, Directory directory, ClusterStatus status, Map<Integer, NodeVitals> vitals) {
         Map<String, List<Integer>> shardsByObstacle = new LinkedHashMap<>();
         for (int shard = Cluster.NO_SHARD; shard < directory.shardCount(); shard++) {
-            String obstacle = ofReplica(id, shard, directory, status);
+            String obstacle = ofReplica(id, shard, directory, status, vitals);
             if (obstacle != null) {
                 shardsByObstacle
                         .computeIfAbsent(obstacle, unused -> new ArrayList<>())
@@ -85,6 +99,9 @@ public final class RestartSafety {
             SiteSet shards = SiteSet.of(groups.stream().mapToInt(shard -> shard).filter(shard -> shard >= 0));
             obstacles.add(obstacle + (shards.size() == 0 ? " (the directory)" : " (shards " + shards + ")"));
         });
+        if (status.reachable().contains(id) && has(vitals.get(id), Concerns.FILE_REFUSED)) {
+            obstacles.add(FILE_REFUSED);
+        }
         return obstacles;
     }
 
@@ -92,6 +109,9 @@ public final class RestartSafety {
         NodeVitals standby = vitals(site, "standby");
         if (standby == null) {
             return "no standby is ready, so cuts and requests would wait for the owner";
+        }
+        if (has(vitals(site, "agent"), Concerns.FILE_REFUSED)) {
+            return FILE_REFUSED;
         }
         return standby.hasReadyS() && standby.getReadyS() < STANDBY_READY_S
                 ? "the standby has been ready for less than " + STANDBY_READY_S + " s"
@@ -106,13 +126,14 @@ public final class RestartSafety {
         if (forwarder.hasDiskFreeBytes() && forwarder.getDiskFreeBytes() < LEAST_DISK_BYTES) {
             return "the forwarder's disk is full, so it may come back with an old table";
         }
-        return forwarder.getConcernsList().stream()
-                        .anyMatch(one -> one.getName().equals("tables_unsaved"))
-                ? "the forwarder cannot save its tables, so it may come back with an old one, or not at all"
-                : null;
+        if (has(forwarder, "tables_unsaved") || hasSilentDisk(forwarder)) {
+            return "the forwarder cannot save its tables, so it may come back with an old one, or not at all";
+        }
+        return has(forwarder, Concerns.FILE_REFUSED) ? FILE_REFUSED : null;
     }
 
-    private static @Nullable String ofReplica(int id, int shard, Directory directory, ClusterStatus status) {
+    private static @Nullable String ofReplica(
+            int id, int shard, Directory directory, ClusterStatus status, Map<Integer, NodeVitals> vitals) {
         Placement placement = directory.placement(shard);
         if (!placement.replicas().contains(id)) {
             return null;
@@ -126,6 +147,9 @@ public final class RestartSafety {
                         + (directory.gone().contains(other)
                                 ? " is gone, and has not been replaced"
                                 : status.reachable().contains(other) ? " is not serving yet" : " is unreachable");
+            }
+            if (other != id && hasSilentDisk(vitals.get(other))) {
+                return "the disk of controller " + other + " is not finishing its writes";
             }
         }
         return placement.moving() ? "a move is under way" : null;
@@ -181,8 +205,17 @@ public final class RestartSafety {
         return obstacles.get();
     }
 
-    private static void awaitNews() {
-        Uninterruptibles.sleepUninterruptibly(SITE_NEWS);
+    private static void await(Duration news) {
+        Uninterruptibles.sleepUninterruptibly(news);
+    }
+
+    private static boolean hasSilentDisk(@Nullable NodeVitals node) {
+        return node != null && node.getDiskSilentMs() >= DiskWatch.DOUBTED_AFTER_MS;
+    }
+
+    private static boolean has(@Nullable NodeVitals node, String concern) {
+        return node != null
+                && node.getConcernsList().stream().anyMatch(one -> one.getName().equals(concern));
     }
 
     private int member(String text) {

@@ -122,15 +122,24 @@ public final class ClusterKeys {
 
     /** Returns the folder to give that node as {@code --keys}. */
     public Path enrol(Identity.Role role, String name, SiteSet sites, List<String> hosts) {
-        return enrol(new Identity(role, name, sites), hosts, DEFAULT_DAYS);
+        return enrol(new Identity(role, name, sites), hosts, DEFAULT_DAYS, false);
     }
 
-    public Path enrol(Identity identity, List<String> hosts, int days) {
+    /** A node that has that name already loses its keys only with {@code replace}. */
+    public Path enrol(Identity identity, List<String> hosts, int days, boolean replace) {
         if (identity.name().equals(AUTHORITY) || !identity.name().matches("[A-Za-z0-9][\\w.-]{0,63}")) {
             throw new BadInputException("a node's name is 1 to 64 letters, digits, '.', '_' or '-', starts with a"
                     + " letter or digit, and is not '" + AUTHORITY + "'; '" + identity.name() + "' will not do");
         }
-        return locked(() -> issue(identity, hosts, days));
+        return locked(() -> {
+            Path own = folder.resolve(identity.name());
+            if (!replace && Files.exists(own.resolve(Credentials.KEY))) {
+                throw new BadInputException(
+                        own + " already holds a node's keys. 'tiercast keys renew " + folder + " " + identity.name()
+                                + "' renews them, and --replace gives that name another role, sites or hosts");
+            }
+            return issue(identity, hosts, days);
+        });
     }
 
     /** Gives a node a new key and certificate, with the role, sites and hosts that it had. Its old key may be missing. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,10 +31,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.api.client.ClientProfile;
 import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.model.SiteRequest;
+import tv.tiercast.api.model.Status;
 import tv.tiercast.api.server.ThreeControllers.Response;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.controller.query.QueryWarmUp;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
@@ -343,6 +347,39 @@ class ApiServerTest {
                         .results()
                         .map(found -> "### " + found.group(1) + "\n")
                         .toList());
+    }
+
+    @Test
+    void metricsHaveBaseUnitsAndNoReservedSuffix() {
+        String metrics = cluster.get("/metrics").body();
+        assertThat(metrics).contains("tiercast_planning_seconds_total ", "process_cpu_seconds_total ", "system_cpus ");
+        assertThat(metrics.lines().filter(line -> line.startsWith("# TYPE")))
+                .noneMatch(line -> line.matches(".*_(ns|us|ms|\\w+[io]seconds|nanoseconds)[_ ].*"))
+                .noneMatch(line -> line.matches(".*_(count|sum|bucket) (gauge|counter)"));
+    }
+
+    @Test
+    void theDocumentCallsNoWideNumberInt32() {
+        JsonNode schemas = cluster.get("/openapi.json").json().at("/components/schemas");
+        List<FieldDescriptor> wide = Stream.of(SiteRecord.getDescriptor(), Status.getDescriptor())
+                .flatMap(message -> message.getFile().getMessageTypes().stream())
+                .filter(message -> schemas.has(message.getName()))
+                .flatMap(message -> message.getFields().stream())
+                .filter(field -> field.getJavaType() == FieldDescriptor.JavaType.LONG)
+                .toList();
+        assertThat(wide)
+                .isNotEmpty()
+                .allSatisfy(field -> assertThat(
+                                schemas.get(field.getContainingType().getName())
+                                        .at("/properties/" + field.getName())
+                                        .toString())
+                        .doesNotContain("int32"));
+    }
+
+    @Test
+    void theConsoleWorksUnderAProxysPath() {
+        assertThat(cluster.get("/").body()).contains("src=\"console/").doesNotContain("=\"/");
+        assertThat(cluster.get("/console/api.js").body()).contains("fetch(`.${path}`");
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.replication.ClusterStatus;
 import tv.tiercast.replication.Directory;
@@ -31,6 +32,37 @@ class RestartSafetyTest {
                 .containsExactly("a move is under way (shards 1)");
         assertThat(obstacles(0, new Placement(List.of(0), Replica.NOBODY), thirdDown))
                 .containsExactly("there is no majority without it (shards 1)");
+    }
+
+    @Test
+    void aNodeThatHasRefusedAFileMayNotStartAgain() {
+        NodeVitals.Builder node = NodeVitals.newBuilder().addAllConcerns(Concerns.ofRefusedFiles(List.of("bad key")));
+        Map<Integer, Map<Integer, List<Integer>>> well = Map.of(0, SERVING, 1, SERVING, 2, SERVING);
+        assertThat(obstacles(0, FIRST, well, Map.of(0, node.build())))
+                .singleElement()
+                .asString()
+                .contains("refused a file");
+        assertThat(obstacles(1, FIRST, well, Map.of(0, node.build()))).isEmpty();
+        assertThat(RestartSafety.ofForwarder(with(node.setRole("forwarder")))).contains("refused a file");
+    }
+
+    @Test
+    void aControllerNeedsTheOthersDisksToHaveFinishedAWriteLately() {
+        Map<Integer, Map<Integer, List<Integer>>> well = Map.of(0, SERVING, 1, SERVING, 2, SERVING);
+        Map<Integer, NodeVitals> hung =
+                Map.of(1, NodeVitals.newBuilder().setDiskSilentMs(2_000).build());
+        assertThat(obstacles(0, FIRST, well, hung))
+                .containsExactly("the disk of controller 1 is not finishing its writes (shards 0,1)");
+        assertThat(obstacles(1, FIRST, well, hung)).isEmpty();
+    }
+
+    @Test
+    void aForwardersDiskMustHaveFinishedAWriteLately() {
+        NodeVitals.Builder forwarder = NodeVitals.newBuilder().setRole("forwarder");
+        assertThat(RestartSafety.ofForwarder(with(forwarder.setDiskSilentMs(1_300))))
+                .isNull();
+        assertThat(RestartSafety.ofForwarder(with(forwarder.setDiskSilentMs(2_000))))
+                .contains("cannot save its tables");
     }
 
     @Test
@@ -78,13 +110,21 @@ class RestartSafetyTest {
     }
 
     private static List<String> obstacles(int id, Placement second, Map<Integer, Map<Integer, List<Integer>>> stopped) {
+        return obstacles(id, second, stopped, Map.of());
+    }
+
+    private static List<String> obstacles(
+            int id,
+            Placement second,
+            Map<Integer, Map<Integer, List<Integer>>> stopped,
+            Map<Integer, NodeVitals> vitals) {
         Directory directory = new Directory(
                 1, List.of(), List.of(), List.of(), Map.of(), FIRST, List.of(FIRST, second), 1, ByteString.EMPTY);
         ClusterStatus.Shard keepers = new ClusterStatus.Shard(-1, 1, 0, true, 0, 0, List.of(), false);
         return RestartSafety.ofController(
                 id,
                 directory,
-                new ClusterStatus(
-                        List.copyOf(stopped.keySet()), keepers, List.of(), stopped, Map.of(), Map.of(), 0, 0));
+                new ClusterStatus(List.copyOf(stopped.keySet()), keepers, List.of(), stopped, Map.of(), Map.of(), 0, 0),
+                vitals);
     }
 }

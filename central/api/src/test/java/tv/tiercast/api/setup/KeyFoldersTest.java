@@ -43,6 +43,19 @@ class KeyFoldersTest {
     }
 
     @Test
+    void enrollingANameAgainReplacesItsKeysOnlyIfAsked() {
+        Path north = enrol("2");
+        Identity agent = Credentials.load(north).identity();
+        Identity monitor = new Identity(Identity.Role.MONITOR, "north", SiteSet.parse("7"));
+
+        assertThatThrownBy(() -> keys.enrol(monitor, List.of(), 1, false))
+                .hasMessageContainingAll("keys renew", "--replace");
+        assertThat(Credentials.load(north).identity()).isEqualTo(agent);
+        keys.enrol(monitor, List.of(), 1, true);
+        assertThat(Credentials.load(north).identity().role()).isEqualTo(Identity.Role.MONITOR);
+    }
+
+    @Test
     void aCopyIsNoNode() throws IOException {
         Files.move(enrol("0-9"), folder.resolve("north.old"));
         Path north = enrol("1");

@@ -1,5 +1,7 @@
 package tv.tiercast.config.network;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,11 +31,25 @@ final class ChannelList {
     private static final int MAX_MIB = 8;
     private static final int MAX_LINE_CHARS = 10_000;
     private static final String GROUP = "#EXTGRP:";
+    private static final Splitter WORDS = Splitter.on(' ').omitEmptyStrings();
+    private static final CharMatcher BETWEEN_WORDS = CharMatcher.anyOf(" -\u2013|:,/");
 
     /** A channel, and the line of its first entry. */
     record Channel(ChannelConfig config, int line) {}
 
-    private record Draft(ListEntry first, SortedMap<Integer, TierConfig> tiers) {}
+    private record Draft(List<ListEntry> entries, SortedMap<Integer, TierConfig> tiers) {
+        ListEntry first() {
+            return entries.get(0);
+        }
+
+        /** An entry's own name may be that of its tier, such as "Sport HD", so several give the words that they share. */
+        String name() {
+            List<String> shared = new ArrayList<>(WORDS.splitToList(first().name()));
+            entries.forEach(entry -> shared.retainAll(WORDS.splitToList(entry.name())));
+            String name = BETWEEN_WORDS.trimFrom(String.join(" ", shared));
+            return name.isEmpty() || entries.size() == 1 ? first().name() : name;
+        }
+    }
 
     private final Path file;
     private final Consumer<String> warnings;
@@ -80,7 +96,7 @@ final class ChannelList {
         Set<String> names = new HashSet<>();
         List<Channel> channels = new ArrayList<>();
         byNumber.forEach((number, draft) -> {
-            String name = draft.first().name();
+            String name = draft.name();
             channels.add(new Channel(
                     ChannelConfig.newBuilder()
                             .setNumber(number)
@@ -105,7 +121,7 @@ final class ChannelList {
                         "a list does not say what " + Written.quoted(entry.name())
                                 + " costs. Say it in the network file, such as"
                                 + " 'list_tiers: [{kbps: 8000, height: 1080, fps: 25, codec: h264}]'"));
-        Draft draft = byNumber.getOrDefault(number, new Draft(entry, new TreeMap<>()));
+        Draft draft = byNumber.getOrDefault(number, new Draft(new ArrayList<>(), new TreeMap<>()));
         if (draft.tiers().containsKey(tier.getKbps())) {
             leaveOut(entry, "an earlier entry has the same number, and the same rate from 'list_tiers'");
             return;
@@ -118,6 +134,7 @@ final class ChannelList {
                             .build(),
                     later -> {});
             draft.tiers().put(tier.getKbps(), tier);
+            draft.entries().add(entry);
             byNumber.put(number, draft);
         } catch (BadInputException e) {
             leaveOut(entry, String.valueOf(e.getMessage()));

@@ -1,10 +1,12 @@
 package tv.tiercast.config.table;
 
+import com.google.common.primitives.Longs;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tv.tiercast.config.field.Fields;
 import tv.tiercast.config.field.Written;
@@ -16,6 +18,8 @@ public final class Row implements Fields {
             Pattern.compile("[+-]?(\\d{1,18}([.,]\\d{0,30})?|[.,]\\d{1,30})([eE][+-]?\\d{1,3})?");
 
     private static final Pattern GROUPED_BY_SPACES = Pattern.compile("\\d{1,3}(\\h\\d{3}){1,5}([.,]\\d+)?");
+
+    private static final Pattern IDENTIFIER = Pattern.compile("(\\d+)([.,]0*)?");
 
     private final Path file;
     private final long line;
@@ -83,12 +87,29 @@ public final class Row implements Fields {
         return (int) value;
     }
 
+    /**
+     * A number from 1 that names something, and so must have every digit. A spreadsheet's 1001.0 has, but its 1.23457E+11 has
+     * not.
+     */
+    public long identifier(String column) {
+        String text = ungrouped(column);
+        if (Written.isAmbiguous(text, Long.MAX_VALUE)) {
+            throw error(column + " '" + text + "' " + Written.AMBIGUOUS);
+        }
+        Matcher whole = IDENTIFIER.matcher(text);
+        Long value = whole.matches() ? Longs.tryParse(whole.group(1)) : null;
+        if (value == null || value < 1) {
+            throw mustBe(column, "a whole number from 1, with all its digits");
+        }
+        return value;
+    }
+
     @Override
     public double quantity(String column, double min, double max) {
         return number(column, min, max, "");
     }
 
-    /** With a decimal point or comma, and with a percent sign if the column is in percent. */
+    /** With a decimal point or comma, and with a percent sign if the column is in percent or is a share. */
     @Override
     public double number(String column, double min, double max) {
         return number(column, min, max, separator == ',' ? "." : separator == ';' ? "," : "");
@@ -96,17 +117,20 @@ public final class Row implements Fields {
 
     /** {@code decimalMark} is the one that can be trusted before three digits, if any. */
     private double number(String column, double min, double max, String decimalMark) {
-        String text = text(column);
-        if (GROUPED_BY_SPACES.matcher(text).matches()) {
-            text = text.replaceAll("\\h", "");
-        }
-        if (column.endsWith("_percent") && text.endsWith("%")) {
+        String text = ungrouped(column);
+        boolean isShare = column.endsWith("_share");
+        boolean inPercent = (isShare || column.endsWith("_percent")) && text.endsWith("%");
+        if (inPercent) {
             text = text.substring(0, text.length() - 1).strip();
         }
         if (Written.isAmbiguous(text, max) && (decimalMark.isEmpty() || !text.contains(decimalMark))) {
             throw error(column + " '" + text + "' " + Written.AMBIGUOUS);
         }
-        double value = NUMBER.matcher(text).matches() ? Double.parseDouble(text.replace(',', '.')) : Double.NaN;
+        double value = NUMBER.matcher(text).matches()
+                ? new BigDecimal(text.replace(',', '.'))
+                        .movePointLeft(isShare && inPercent ? 2 : 0)
+                        .doubleValue()
+                : Double.NaN;
         if (!(value >= min && value <= max)) {
             throw mustBe(column, "a number from " + plain(min) + " to " + plain(max));
         }
@@ -137,6 +161,11 @@ public final class Row implements Fields {
     /** The cell in quotes, cut short if it is long. */
     public String quoted(String column) {
         return Written.quoted(cell(column));
+    }
+
+    private String ungrouped(String column) {
+        String text = text(column);
+        return GROUPED_BY_SPACES.matcher(text).matches() ? text.replaceAll("\\h", "") : text;
     }
 
     private String written(String column) {

@@ -1,7 +1,6 @@
 package tv.tiercast.config.table;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -11,7 +10,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import tv.tiercast.config.field.Written;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.TextFile;
@@ -26,8 +24,7 @@ public final class Table {
     private static final int MAX_COLUMNS = 1000;
     private static final int MAX_TITLE_ROWS = 20;
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
-    private static final CharMatcher BLANKS = CharMatcher.anyOf(" \u00A0");
-    private static final Pattern NUMBER = Pattern.compile("\\d[\\d.,\\h-]*");
+    private static final CharMatcher LINE_BREAKS = CharMatcher.anyOf("\r\n");
 
     private record Header(char separator, long line, List<String> columns, List<String> missing) {}
 
@@ -45,8 +42,13 @@ public final class Table {
 
     /** Finds the header, and warns of the columns that will be ignored. */
     public static Table open(Path file, Headings headings, Consumer<String> warnings) {
+        return parse(file, text(file), headings, warnings);
+    }
+
+    /** What {@link #open} reads. */
+    public static String text(Path file) {
         try {
-            return parse(file, TextFile.read(file, MAX_MIB), headings, warnings);
+            return TextFile.read(file, MAX_MIB);
         } catch (BadInputException e) {
             throw e.getCause() instanceof CharacterCodingException
                     ? new BadInputException(e.getMessage() + "; save it as \"CSV UTF-8\"", e)
@@ -78,9 +80,7 @@ public final class Table {
                 line = record.getStartingLineNumber();
                 List<String> cells =
                         record.getFields().stream().map(Table::trim).toList();
-                if (line > header.line()) {
-                    requireNoDittoMarks(record);
-                }
+                requireNothingSwallowed(record);
                 if (line > header.line() && !cells.stream().allMatch(String::isEmpty)) {
                     rows.accept(new Row(file, line, header.separator(), columns(), cells));
                 }
@@ -91,49 +91,27 @@ public final class Table {
         }
     }
 
-    /** Two ditto marks are also the quotes of one cell, which holds all that is between them. */
-    private void requireNoDittoMarks(CsvRecord record) {
+    /**
+     * A stray quotation mark and a later one, such as two ditto marks, make one cell of all that is between them. No rule can
+     * tell that from a note of several lines, and refusing a note loses nothing.
+     */
+    private void requireNothingSwallowed(CsvRecord record) {
         String separator = String.valueOf(header.separator());
         for (int column = 0; column < record.getFieldCount(); column++) {
-            List<String> lines = Splitter.onPattern("\\R").splitToList(record.getField(column));
-            String first = BLANKS.trimFrom(lines.get(0));
-            String last = BLANKS.trimFrom(lines.get(lines.size() - 1));
-            boolean standAlone =
-                    (first.isEmpty() || first.startsWith(separator)) && (last.isEmpty() || last.endsWith(separator));
-            boolean swallows = lines.size() > 1
-                    ? lines.stream().anyMatch(line -> line.contains(separator))
-                            && (column == 0 || !(first + last).isEmpty())
-                    : !first.isEmpty() && record.getFieldCount() < columns().size();
-            boolean holdsARow = lines.stream().skip(1).anyMatch(this::looksLikeARow);
-            if ((standAlone && swallows) || holdsARow || (lines.size() > 1 && isSeveralRows(record))) {
+            String cell = record.getField(column);
+            boolean joinsLines = LINE_BREAKS.matchesAnyOf(cell);
+            boolean joinsCells = trim(cell).startsWith(separator)
+                    && trim(cell).endsWith(separator)
+                    && record.getFieldCount() < columns().size();
+            if (joinsLines || joinsCells) {
                 throw BadInputException.at(
                         file,
                         record.getStartingLineNumber(),
-                        "a quotation mark in column " + (column + 1) + " makes one cell of "
-                                + (lines.size() == 1 ? "several" : "this row and the next " + (lines.size() - 1))
+                        "a quotation mark in column " + (column + 1) + " makes one cell of several "
+                                + (joinsLines ? "lines" : "cells")
                                 + "; remove it, or write it as \"\"\"\", or put a note of several lines on one");
             }
         }
-    }
-
-    /** As it would be without its quotation marks, which may stand between a row's numbers. */
-    private boolean isSeveralRows(CsvRecord record) {
-        String unquoted = String.join(String.valueOf(header.separator()), record.getFields());
-        return unquoted.lines().filter(this::looksLikeARow).count() > 1;
-    }
-
-    /**
-     * Every kind of table has at least two required columns of numbers. A note can hold such a line too, but refusing it
-     * loses nothing, and a row that is taken for a note is lost in silence.
-     */
-    private boolean looksLikeARow(String line) {
-        List<String> cells = Splitter.on(header.separator()).trimResults().splitToList(line);
-        return required.stream()
-                        .mapToInt(columns()::indexOf)
-                        .filter(column -> column < cells.size()
-                                && NUMBER.matcher(cells.get(column)).matches())
-                        .count()
-                >= 2;
     }
 
     private Header findHeader(Headings headings) {

@@ -89,6 +89,18 @@ class ChannelListTest extends NetworkFolder {
         assertThat(warnings).singleElement().asString().contains("l.m3u:4: left out 'Beta': ");
     }
 
+    @ParameterizedTest
+    @CsvSource({"Sport SD, Sport HD, Sport", "UK: Sport 1 - SD, UK: Sport 1 - HD, UK: Sport 1", "Alpha, Beta HD, Alpha"
+    })
+    void aChannelIsNamedByTheWordsThatItsTiersShare(String low, String high, String name) {
+        assertThat(listed(list(
+                        "#EXTINF:-1 tvg-chno=7," + low,
+                        "rtp://239.1.1.1:5000",
+                        "#EXTINF:-1 tvg-chno=7," + high,
+                        "rtp://239.1.1.2:5000")))
+                .containsExactly("7 " + name + " 3200");
+    }
+
     @Test
     void aListWithNothingToUseIsRefused() {
         write("l.m3u", "#EXTINF:-1,Alpha\nhttps://example.com/a.m3u8\n");

@@ -26,6 +26,16 @@ class NetworkFileTest extends NetworkFolder {
     private static final String TIER = "{kbps: 500, height: 360, fps: 25, codec: h264";
 
     @Test
+    void aShareMayBeWrittenInPercent() {
+        write("s.csv", "site;uplink_mbps;tv_share\n0;100;80%\n1;100;57,5 %\n2;100;0,8\n");
+        assertThat(read("catalog: built-in\nsites: s.csv").getSitesList())
+                .extracting(SiteConfig::getTvShare)
+                .containsExactly(0.8, 0.575, 0.8);
+        write("s.csv", "site,uplink_mbps,tv_share\n0,100,120%\n");
+        refused("catalog: built-in\nsites: s.csv", "not '120%'");
+    }
+
+    @Test
     void readsTheExampleWithItsTableAndManifests() {
         NetworkConfig network = NetworkFile.read(EXAMPLE);
         assertThat(network.getSites(2).getName()).isEqualTo("airport");

@@ -1,7 +1,6 @@
 package tv.tiercast.config.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -22,7 +21,6 @@ import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.runtime.BadInputException;
-import tv.tiercast.testing.KnownBug;
 
 class TableTest {
     private static final Lineup LINEUP = Lineup.builtIn();
@@ -43,7 +41,7 @@ class TableTest {
                 "viewer\tchannel\tdevice\tpriority\tbandwidth_kbps\tloss_percent\nv2\tch003\tphone\tbasic\t3100\t0.05%\n",
                 "Viewer, CHANNEL ,Device,Priority,Bandwidth kbps,Loss_Percent\n v2 ,CH003,Phone,BASIC,3.1E3,\"0,05\"\n",
                 "Viewers, Tuesday;;;\n;;;;;\nviewer;channel;device;priority;bandwidth_kbps;loss_percent\n\n;;;;;\nv2;ch003;phone;basic;3100;0,05;\n;;\n",
-                "\"note\";\"loss_percent\";\"viewer\";\"channel\";\"device\";\"priority\";\"bandwidth_kbps\"\n\"a;\nb\";\"0,05\";\"v2\";\"ch003\";\"phone\";\"basic\";\"3100\"\n",
+                "\"note\";\"loss_percent\";\"viewer\";\"channel\";\"device\";\"priority\";\"bandwidth_kbps\"\n\"a;b\";\"0,05\";\"v2\";\"ch003\";\"phone\";\"basic\";\"3100\"\n",
             })
     void spreadsheetFormsReadLikeTheCleanOne(String text) throws IOException {
         ViewerTable table = ViewerTable.read(write(text), LINEUP, 1, warnings::add);
@@ -78,7 +76,7 @@ class TableTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             "old box | fine | broken quoting
-            "        | "    | a quotation mark in column 7 makes one cell of this row and the next 2
+            "        | "    | a quotation mark in column 7 makes one cell of several lines
             """)
     void aQuotationMarkSwallowsNoRows(String first, String last, String message) throws IOException {
         String row = ",ch001,tv,basic,1,0,";
@@ -86,18 +84,6 @@ class TableTest {
 
         assertThatThrownBy(() -> ViewerTable.read(file, LINEUP, 1, warnings::add))
                 .hasMessageStartingWith(file + ":2: " + message);
-    }
-
-    @Test
-    void dittoMarksAreToldFromAnAddressOfTwoLines() throws IOException {
-        Headings headings = new Headings(List.of("site", "mbps"), List.of());
-        List<Long> lines = new ArrayList<>();
-        Table.open(write("site,mbps,notes\n0,1,\"Hotel\n12 High Street, Leeds, UK\"\n"), headings, warnings::add)
-                .forEach(row -> lines.add(row.line()));
-        assertThat(lines).containsExactly(2L);
-
-        Table shortRows = Table.open(write("site,mbps,region,notes\n0,1,\"\n2,8,\"\n"), headings, warnings::add);
-        assertThatThrownBy(() -> shortRows.forEach(row -> {})).hasMessageContaining("a quotation mark in column 3");
     }
 
     @ParameterizedTest
@@ -116,32 +102,10 @@ class TableTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "0,1,'\nHotel, Leeds\n',Bo\n",
-                "0,1,',4,7,',Bo\n",
-                "0,1,'Leeds,\nUK,'\n",
-                "0,1,''\n",
-                "0,1,'Hotel\n12, High Street, Leeds, UK\nLS1'\n"
-            })
+    @ValueSource(strings = {"0,1,',4,7,',Bo\n", "0,1,''\n", "0,1,'Hotel, 12, High Street'\n", "0,1,rack 19'\n"})
     void aNoteThatBeginsOrEndsOddlyIsNoDittoMark(String rows) throws IOException {
         List<Long> lines = new ArrayList<>();
         withNotes(rows).forEach(row -> lines.add(row.line()));
-        assertThat(lines).containsExactly(2L);
-    }
-
-    @Test
-    void aStrayMarkSwallowsNoRowThatIsAlignedWithASpace() throws IOException {
-        Table table = withNotes("0,1000,'Main St\n1, 200,rack 19'\n");
-        assertThatThrownBy(() -> table.forEach(row -> {})).hasMessageContaining(":2: a quotation mark in column");
-    }
-
-    @Test
-    @KnownBug("a note's line of numbers is the same bytes as a row that two stray quotation marks swallow")
-    void aNoteMayHaveALineOfNumbers() throws IOException {
-        List<Long> lines = new ArrayList<>();
-        Table table = withNotes("0,1,'TV VLANs:\n100, 101, 102'\n");
-        assertThatCode(() -> table.forEach(row -> lines.add(row.line()))).doesNotThrowAnyException();
         assertThat(lines).containsExactly(2L);
     }
 
@@ -149,18 +113,17 @@ class TableTest {
     @ValueSource(
             strings = {
                 "site,address,mbps\n0,'Main St,100\n1,rack 19',2000\n",
-                "site;mbps;note\n0;100;'Main St\n1;1 000;rack 19'\n"
+                "site,address,mbps\n0,'Main St, Leeds,100\n1,rack 19',2000\n",
+                "site;mbps;note\n0;100;'Main St\n1;1 000;rack 19'\n",
+                "site,mbps,note\r0,100,'Main St\r1,,rack 19'\r",
+                "site,mbps,region,note\n0,1,'\n2,8,'\n",
+                "site,mbps,note\n0,1,'Hotel\nLeeds'\n",
+                "\nsite,mbps,'note\n0,100,\n1,200,rack 19'\n2,300,\n"
             })
-    void strayMarksSwallowNoRowWhereverItsNumbersStand(String text) throws IOException {
+    void noCellOrHeadingMayHaveSeveralLines(String text) throws IOException {
         Table table = sitesIn(text);
-        assertThatThrownBy(() -> table.forEach(row -> {})).hasMessageContaining(":2: a quotation mark in column");
-    }
-
-    @Test
-    void anAddressBeforeTheNumbersMayEndWithAHouseNumbersLine() throws IOException {
-        List<Long> lines = new ArrayList<>();
-        sitesIn("site,address,mbps\n0,'Hotel\n12, High Street',1000\n").forEach(row -> lines.add(row.line()));
-        assertThat(lines).containsExactly(2L);
+        assertThatThrownBy(() -> table.forEach(row -> {}))
+                .hasMessageContainingAll(":2: a quotation mark in column", "several lines on one");
     }
 
     private Table withNotes(String rows) throws IOException {

@@ -23,6 +23,7 @@ import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.ExpiryConcern;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.vitals.NodeVitals;
@@ -187,6 +188,8 @@ public final class ClusterOperator implements Operator {
                 .filter(peer -> peer.role() == Identity.Role.AGENT && now.isAfter(peer.expires()))
                 .toList();
         return Vitals.describe(cluster.status(), health()).toBuilder()
+                .setDiskSilentMs(cluster.diskSilentMs())
+                .addAllConcerns(Concerns.ofRefusedFiles(platform.refusedFiles()))
                 .addAllConcerns(ExpiryConcern.of(shutOut, now))
                 .setSettingsRevision(settings().getRevision())
                 .build();

@@ -96,6 +96,11 @@ public record Vitals(
                         !cluster.hasHungDisk(),
                         "its disk has not finished a write in " + DiskWatch.HUNG_S + " s"),
                 check(
+                        "needs_peer",
+                        false,
+                        !cluster.needsPeerToGrow(),
+                        "it passes no shard on until it is restarted with --peer and the other controllers' addresses"),
+                check(
                         "clock",
                         false,
                         Math.abs(offsetMs) <= MAX_CLOCK_OFFSET_MS,

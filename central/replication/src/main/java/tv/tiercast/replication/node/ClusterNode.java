@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -252,6 +253,24 @@ public final class ClusterNode implements Cluster {
         return store.watch().isHung();
     }
 
+    @Override
+    public long diskSilentMs() {
+        return store.log().silentMs();
+    }
+
+    /** Should a disk from these days come back, only a peer that is given from outside it could tell of the others. */
+    @Override
+    public boolean needsPeerToGrow() {
+        Directory directory = roster.directory();
+        List<Address> others = directory.members().stream()
+                .filter(member -> member.id() != id() && directory.isActive(member.id()))
+                .map(Member::peerAddress)
+                .toList();
+        return directory.keepers().replicas().equals(List.of(id()))
+                && !others.isEmpty()
+                && Collections.disjoint(others, settings.peers());
+    }
+
     private <T> CompletableFuture<T> edit(Edit edit, Function<Editor.Outcome, T> answer) {
         CompletableFuture<T> result = new CompletableFuture<>();
         relay(edit, done -> result.complete(answer.apply(done)), result);
@@ -414,6 +433,9 @@ public final class ClusterNode implements Cluster {
         if (keeper != null && keeper.leads()) {
             keeper.catchUpWith(roster.state());
             roster.declaredGone().forEach(id -> editor.suggest(Edit.gone(id)));
+            if (needsPeerToGrow()) {
+                return;
+            }
             new Balancer(roster.directory(), status(), id -> roster.downMs(id, nowMs))
                     .next()
                     .or(() -> tuner.next(roster.directory(), mesh.measurements()::load, nowMs))

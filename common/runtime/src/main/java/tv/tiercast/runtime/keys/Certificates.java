@@ -1,5 +1,7 @@
 package tv.tiercast.runtime.keys;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -8,11 +10,15 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
@@ -60,6 +66,22 @@ public final class Certificates {
         }
         throw new BadInputException(
                 "the certificate of " + certificate.getSubjectX500Principal() + " names no Tiercast role");
+    }
+
+    /** Why a connection has failed. The libraries' own words for a certificate's fault hide it, or blame good keys. */
+    public static String explain(Throwable failure) {
+        Throwable cause = Throwables.getRootCause(failure);
+        String words = cause.getMessage() == null ? cause.toString() : cause.getMessage();
+        String clock = "), by this machine's clock, which says " + LocalDate.now(ZoneOffset.UTC);
+        if (cause instanceof CertificateNotYetValidException) {
+            return "the other end's certificate is not yet valid (" + words + clock;
+        }
+        if (cause instanceof CertificateExpiredException) {
+            return "the other end's certificate has expired (" + words + clock;
+        }
+        return Ascii.toLowerCase(words).contains("certificate_expired")
+                ? "the other end finds our certificate out of date, so it has expired or that machine's clock is wrong"
+                : words;
     }
 
     /** At least one certificate. */

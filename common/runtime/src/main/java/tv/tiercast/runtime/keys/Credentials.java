@@ -1,9 +1,6 @@
 package tv.tiercast.runtime.keys;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -17,15 +14,15 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.LiveFiles;
 
 /**
  * A node's folder of keys: {@code ca.pem} (every trusted authority), {@code cert.pem} and {@code
@@ -34,22 +31,19 @@ import tv.tiercast.runtime.Identity;
 public final class Credentials {
     public static final String AUTHORITY = "ca.pem";
     static final String CERTIFICATE = "cert.pem";
-    static final String KEY = "key.pem";
-
-    private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
+    public static final String KEY = "key.pem";
 
     /** The files' contents at one moment. */
     public record Material(PrivateKey key, X509Certificate certificate, List<X509Certificate> authorities) {}
 
-    private final Path folder;
-    private List<String> contents;
-    private String lastFailure = "";
-    private Material material;
+    private final LiveFiles<Material> files;
 
     private Credentials(Path folder) {
-        this.folder = folder;
-        this.contents = contents(folder);
-        this.material = read(folder);
+        files = LiveFiles.read(
+                "keys",
+                Stream.of(AUTHORITY, CERTIFICATE, KEY).map(folder::resolve).toList(),
+                () -> read(folder),
+                earlier -> requireUsable(folder, read(folder)));
     }
 
     public static Credentials load(Path folder) {
@@ -67,23 +61,13 @@ public final class Credentials {
     }
 
     /** The newest files that belong together. Until such can be read, the earlier ones; each call tries again. */
-    public synchronized Material material() {
-        List<String> now = contents(folder);
-        if (!now.equals(contents)) {
-            try {
-                material = requireUsable(read(folder));
-                contents = now;
-                lastFailure = "";
-                LOG.info("Using the new keys in {}", folder);
-            } catch (BadInputException e) {
-                String failure = String.valueOf(e.getMessage());
-                if (!failure.equals(lastFailure)) {
-                    lastFailure = failure;
-                    LOG.warn("Keeping the earlier keys: {}", failure);
-                }
-            }
-        }
-        return material;
+    public Material material() {
+        files.refresh();
+        return files.get();
+    }
+
+    public LiveFiles<Material> files() {
+        return files;
     }
 
     public Identity identity() {
@@ -100,20 +84,8 @@ public final class Credentials {
         return context(keys, keys.authorities());
     }
 
-    /** Not the files' dates, which a copy may keep. */
-    private static List<String> contents(Path folder) {
-        try {
-            return List.of(
-                    Files.readString(folder.resolve(AUTHORITY), ISO_8859_1),
-                    Files.readString(folder.resolve(CERTIFICATE), ISO_8859_1),
-                    Files.readString(folder.resolve(KEY), ISO_8859_1));
-        } catch (IOException e) {
-            return List.of(); // read() says why
-        }
-    }
-
     /** Open links are made anew under new keys, so keys that could open none must not replace those that work. */
-    private Material requireUsable(Material keys) {
+    private static Material requireUsable(Path folder, Material keys) {
         try {
             PKIXParameters anchors = new PKIXParameters(keys.authorities().stream()
                     .map(authority -> new TrustAnchor(authority, null))

@@ -53,7 +53,7 @@ final class RealDatagramPort implements DatagramPort {
     private int readInARow;
 
     RealDatagramPort(Address wanted, RealLoop loop, DatagramHandler handler) {
-        InetSocketAddress local = wanted.resolve();
+        InetSocketAddress local = wanted.resolveToListen();
         boolean everyAddress = !local.isUnresolved() && local.getAddress().isAnyLocalAddress();
         Bootstrap bootstrap = bootstrap(loop, new Reader(this, this));
         if (everyAddress && Transport.EPOLL) {

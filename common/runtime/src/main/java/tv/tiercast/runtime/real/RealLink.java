@@ -247,7 +247,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
         FatalErrors.passOn(error);
         if (!closed) {
-            failure = String.valueOf((error.getCause() == null ? error : error.getCause()).getMessage());
+            failure = Certificates.explain(error);
         }
         close();
     }

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.netty.channel.EventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.util.Queue;
@@ -44,7 +44,14 @@ public final class RealLoop implements Loop {
                 .setThreadFactory(new DefaultThreadFactory(name, true))
                 .setUncaughtExceptionHandler((thread, error) -> failed(error))
                 .build();
-        this.netty = new MultiThreadIoEventLoopGroup(1, threads, Transport.ioHandlers()).next();
+        this.netty = new SingleThreadIoEventLoop(null, threads, Transport.ioHandlers()) {
+            // Netty's own queue spins until a writer that has claimed a slot fills it. A real-time reader would keep
+            // that writer from the core.
+            @Override
+            protected Queue<Runnable> newTaskQueue(int unbounded) {
+                return new ConcurrentLinkedQueue<>();
+            }
+        };
     }
 
     /** The event loop, for a Netty server that must share this loop's thread. */

@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +28,7 @@ import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.OperationFailedException;
+import tv.tiercast.runtime.RecentLines;
 import tv.tiercast.runtime.Urgency;
 
 /** TCP with mutual TLS, and UDP. */
@@ -40,9 +42,9 @@ final class RealNetwork implements Network {
     private final Supplier<UrgentThreads> urgent;
     private final ExecutorService lookups = Executors.newCachedThreadPool(new DefaultThreadFactory("lookup", true));
     private final Supplier<Lobby> lobby = Suppliers.memoize(Lobby::new);
+    private final RecentLines refusals = new RecentLines();
     private final LinkGuard guard;
     private @Nullable SenderThreads senders;
-    private volatile String lastRefusal = "";
 
     RealNetwork(@Nullable Tls tls, Supplier<RealLoop> acceptLoop, Supplier<UrgentThreads> urgent) {
         this.urgent = urgent;
@@ -75,16 +77,16 @@ final class RealNetwork implements Network {
                 .option(ChannelOption.SO_RCVBUF, Transport.LINK_RECEIVE_BYTES)
                 .handler(new Acceptor(channel -> {
                     RealLoop loop = (RealLoop) loops.get();
-                    String from = String.valueOf(channel.remoteAddress());
+                    FirstBytes caller = new FirstBytes(channel);
                     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
                     channel.config().setOption(ChannelOption.IP_TOS, Transport.CONTROL_TOS);
                     SslHandler secured = contexts.server(channel.alloc());
-                    new RealLink(channel, secured, loop, handler, guard, why -> refused(from, why)).install();
+                    new RealLink(channel, secured, loop, handler, guard, why -> refused(caller, why, loop)).install();
                     loop.netty().register(channel);
                     strangers.enter(channel);
                     secured.handshakeFuture().addListener(handshake -> strangers.leave(channel));
                 }))
-                .bind(address.resolve());
+                .bind(address.resolveToListen());
         Channel server = bound(bind, address);
         Transport.markAsControl(server);
         Address actual = addressOf(server, address);
@@ -101,10 +103,11 @@ final class RealNetwork implements Network {
         };
     }
 
-    private void refused(String from, String cause) {
-        if (!cause.equals(lastRefusal)) {
-            lastRefusal = cause;
-            LOG.info("No link with {}: {}", from, cause);
+    /** A caller that has said nothing is a health check or a scan. */
+    private void refused(FirstBytes caller, String cause, Loop loop) {
+        String line = "No link with " + caller.host() + ": " + cause;
+        if (caller.haveCome() && refusals.admit(line, loop.nowMs())) {
+            LOG.info("{}", line);
         }
     }
 
@@ -121,8 +124,8 @@ final class RealNetwork implements Network {
                 .option(ChannelOption.SO_RCVBUF, Transport.LINK_RECEIVE_BYTES)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
         lookups.execute(() -> {
-            InetSocketAddress resolved = address.resolve();
-            if (resolved.isUnresolved()) {
+            List<InetSocketAddress> resolved = address.resolveAll();
+            if (resolved.isEmpty()) {
                 failed.accept("unknown host " + address.host());
                 return;
             }
@@ -139,12 +142,29 @@ final class RealNetwork implements Network {
                     new RealLink(channel, secured.newHandler(channel.alloc()), loop, handler, guard, failed).install();
                 }
             });
-            loop.execute(() -> bootstrap.connect(resolved).addListener(connect -> {
-                if (!connect.isSuccess()) {
-                    failed.accept(String.valueOf(connect.cause().getMessage()));
-                }
-            }));
+            loop.execute(() -> connectInTurn(bootstrap, resolved, failed));
         });
+    }
+
+    /** A name may have an address at which nobody listens, such as an IPv6 one. */
+    private static void connectInTurn(Bootstrap bootstrap, List<InetSocketAddress> addresses, Consumer<String> failed) {
+        InetSocketAddress first = addresses.get(0);
+        Transport.withSmallSegments(bootstrap, first.getAddress())
+                .connect(first)
+                .addListener(connect -> {
+                    if (connect.isSuccess()) {
+                        return;
+                    }
+                    String cause = String.valueOf(connect.cause().getMessage());
+                    if (addresses.size() == 1) {
+                        failed.accept(cause);
+                    } else {
+                        connectInTurn(
+                                bootstrap,
+                                addresses.subList(1, addresses.size()),
+                                later -> failed.accept(cause + "; " + later));
+                    }
+                });
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Disk;
+import tv.tiercast.runtime.LiveFiles;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
@@ -28,6 +30,7 @@ public final class RealPlatform implements Platform {
 
     private final List<RealLoop> loops = new CopyOnWriteArrayList<>();
     private final List<RealDisk> disks = new CopyOnWriteArrayList<>();
+    private final List<LiveFiles<?>> followed = new CopyOnWriteArrayList<>();
     private final CompletableFuture<OperationFailedException> failure = new CompletableFuture<>();
     private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     private final SecureRandom random = new SecureRandom();
@@ -40,7 +43,9 @@ public final class RealPlatform implements Platform {
     }
 
     public static RealPlatform start(Credentials credentials) {
-        return new RealPlatform(new Tls(credentials));
+        RealPlatform platform = new RealPlatform(new Tls(credentials));
+        platform.followed.add(credentials.files()); // the links' sweep reads them
+        return platform;
     }
 
     /** For the one node of a process: an {@link Error} on any of the process's threads stops it. */
@@ -102,6 +107,25 @@ public final class RealPlatform implements Platform {
         } catch (IOException e) {
             throw new OperationFailedException("cannot open the folder " + folder + ": " + e, e);
         }
+    }
+
+    /** Looks at the files every second, and lists them among the {@link #refusedFiles} while they cannot be used. */
+    public void follow(LiveFiles<?> files) {
+        followed.add(files);
+        newLoop("files").every(1, TimeUnit.SECONDS, files::look);
+    }
+
+    @Override
+    public List<String> refusedFiles() {
+        for (LiveFiles<?> files : followed) { // an agent asks for each site at each tick
+            if (files.refusal() != null) {
+                return followed.stream()
+                        .map(LiveFiles::refusal)
+                        .filter(Objects::nonNull)
+                        .toList();
+            }
+        }
+        return List.of();
     }
 
     @Override

@@ -3,6 +3,7 @@ package tv.tiercast.runtime.real;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
@@ -21,6 +22,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.Socket;
+import java.net.InetAddress;
 import tv.tiercast.runtime.Network;
 
 /** Netty's classes for this machine: epoll on Linux, which batches datagrams, and NIO elsewhere. */
@@ -39,7 +41,22 @@ public final class Transport {
     private static final ChannelOption<Integer> LISTENER_TOS = new IntegerUnixChannelOption("IP_TOS", 0, 1);
     private static final ChannelOption<Integer> LISTENER_TCLASS = new IntegerUnixChannelOption("IPV6_TCLASS", 41, 67);
 
+    private static final ChannelOption<Integer> SEGMENT_BYTES = new IntegerUnixChannelOption("TCP_MAXSEG", 6, 2);
+
+    /** With its headers, it fits the least MTU that IPv6 allows, and so any tunnel. */
+    private static final int SMALL_SEGMENT_BYTES = 1_220;
+
     private Transport() {}
+
+    /**
+     * A path may start to drop large packets in silence, as after a failover to a tunnel, and Linux does not probe for that by
+     * default. The dialler's limit binds both ends.
+     */
+    static Bootstrap withSmallSegments(Bootstrap dialler, InetAddress peer) {
+        return EPOLL && !peer.isLoopbackAddress()
+                ? dialler.clone().option(SEGMENT_BYTES, SMALL_SEGMENT_BYTES)
+                : dialler;
+    }
 
     /** Netty has no such option for a listening socket, whose answers to new callers would then go unmarked. */
     static void markAsControl(Channel listener) {

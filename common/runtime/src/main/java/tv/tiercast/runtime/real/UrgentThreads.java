@@ -2,7 +2,11 @@ package tv.tiercast.runtime.real;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.base.Throwables;
+import io.netty.channel.epoll.Epoll;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Backstage;
@@ -12,6 +16,8 @@ import tv.tiercast.runtime.Urgency;
 /**
  * Gives a node's urgent threads real-time priority, where Linux allows it. A cut wakes some ten threads in a row, and on
  * a busy machine each would wait milliseconds for a core. The figures are in journal/waiting-for-a-core.md.
+ * Such a thread must never spin while it waits for another, which it would keep from the core; see
+ * journal/real-time-and-spinning.md.
  */
 final class UrgentThreads {
     private static final Logger LOG = LoggerFactory.getLogger(UrgentThreads.class);
@@ -29,7 +35,7 @@ final class UrgentThreads {
     UrgentThreads(RealLoop loop, int cores) {
         this.loop = loop;
         governor = new RealTimeGovernor(cores);
-        allowed = CompletableFuture.supplyAsync(() -> Transport.EPOLL && !Backstage.isHere() && start(), loop.netty());
+        allowed = CompletableFuture.supplyAsync(() -> !Backstage.isHere() && start(), loop.netty());
     }
 
     /** The same for a loop, which need not wait the tenths of a second that the first native call takes. */
@@ -52,22 +58,34 @@ final class UrgentThreads {
     }
 
     private boolean start() {
-        try {
-            ThreadScheduling own = new ThreadScheduling(GOVERNORS_PRIORITY);
-            if (own.isNiced() || !own.setRealTime(true)) {
-                LOG.info(
-                        "Running without real-time priority, so a cut is slower on a busy machine. It needs 'ulimit -r {}'"
-                                + " or CAP_SYS_NICE, and no 'nice'",
-                        GOVERNORS_PRIORITY);
-                return false;
-            }
-        } catch (LinkageError e) {
-            LOG.info("Running without real-time priority: {}", e.getMessage());
+        String obstacle = raiseGovernor();
+        if (obstacle != null) {
+            LOG.info("Running without real-time priority, so a cut is slower on a busy machine: {}", obstacle);
             return false;
         }
         reviewedNanos = System.nanoTime();
         loop.every(REVIEW_MS, MILLISECONDS, this::review);
         return true;
+    }
+
+    /** Gives the calling thread the governor's priority, or returns why no thread may have one. */
+    private static @Nullable String raiseGovernor() {
+        if (!Transport.EPOLL) {
+            return "Netty's library for Linux cannot be loaded, which also slows datagrams: "
+                    + Throwables.getRootCause(Epoll.unavailabilityCause());
+        }
+        if (ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .anyMatch(collector -> collector.getName().startsWith("Shenandoah"))) {
+            return "such threads would spin on the Shenandoah collector's lock, and keep its holder from the core";
+        }
+        try {
+            ThreadScheduling own = new ThreadScheduling(GOVERNORS_PRIORITY);
+            return own.isNiced() || !own.setRealTime(true)
+                    ? "it needs 'ulimit -r " + GOVERNORS_PRIORITY + "' or CAP_SYS_NICE, and no 'nice'"
+                    : null;
+        } catch (LinkageError e) {
+            return e.toString();
+        }
     }
 
     private void review() {

@@ -2,12 +2,18 @@ package tv.tiercast.runtime.keys;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.security.cert.CertificateException;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,9 +48,23 @@ class CredentialsTest {
         FileTime date = Files.getLastModifiedTime(key);
         Files.setLastModifiedTime(Files.writeString(key, whole.substring(0, 40)), date);
         assertThat(running.identity()).isEqualTo(first);
+        assertThat(running.files().refusal()).contains("key.pem");
 
         Files.setLastModifiedTime(Files.writeString(key, whole), date);
         assertThat(running.identity().expires()).isAfter(first.expires());
+        assertThat(running.files().refusal()).isNull();
+    }
+
+    @Test
+    void aHandshakeThatFailsOverDatesNamesTheClock() {
+        Throwable early =
+                catchThrowable(() -> running.material().certificate().checkValidity(Date.from(Instant.EPOCH)));
+        Throwable wrapped = new DecoderException(
+                new SSLException("General OpenSslEngine problem", new CertificateException(early)));
+
+        assertThat(Certificates.explain(wrapped)).contains("not yet valid", "this machine's clock");
+        assertThat(Certificates.explain(new SSLException("SSLV3_ALERT_CERTIFICATE_EXPIRED")))
+                .contains("that machine's clock");
     }
 
     @Test

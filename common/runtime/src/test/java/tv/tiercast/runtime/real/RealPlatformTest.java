@@ -189,7 +189,7 @@ class RealPlatformTest {
         dialer.network().dial(address, loop, client);
         assertThat(client.next()).isEqualTo("open hub all");
 
-        synchronized (keys) { // as while new ones are read
+        synchronized (keys.files()) { // as while new ones are read
             CompletableFuture<Void> ran = new CompletableFuture<>();
             dialer.network().dial(address, loop, client);
             loop.schedule(200, TimeUnit.MILLISECONDS, () -> ran.complete(null));

@@ -272,7 +272,10 @@ public final class AgentSite implements Standing {
                     leaderClient.tellReplicas(shard, keys, nowMs);
                 }
                 Attendance standby = ownerDetector.readyStandby();
-                digests.setVitals(standby, concerns.review(standby != null, ownerDetector.failures(), nowMs));
+                digests.setVitals(
+                        standby,
+                        concerns.review(
+                                standby != null, ownerDetector.failures(), ownerDetector.refusedFiles(), nowMs));
             }
         }
 

@@ -123,6 +123,7 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
                         || attendance.getEpoch() != ownership.epoch()
                         || attendance.getInTouch() != hearing.inTouch()
                         || !attendance.getFailure().equals(failure.shown(nowMs))
+                        || hasNewsOfFiles()
                         || !attendance.getFollowed().equals(followed))) {
             attendance = introduction(nowMs)
                     .setEpoch(ownership.epoch())
@@ -132,6 +133,11 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
                     .build();
             attend(attendance);
         }
+    }
+
+    private boolean hasNewsOfFiles() {
+        return attendance != null
+                && !attendance.getRefusedFilesList().equals(lane.platform().refusedFiles());
     }
 
     void stepBack(long nowMs) {
@@ -146,6 +152,7 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
                 .setTakesFallbacks(true)
                 .setTakesPasses(true)
                 .setMaxFallbackRecords(FallbackOverlay.MAX_RECORDS)
+                .addAllRefusedFiles(lane.platform().refusedFiles())
                 .setFailure(failure.shown(nowMs));
     }
 
@@ -165,10 +172,20 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
                         .toList();
     }
 
+    /** Which of the site's agents cannot use some of their files, and why. */
+    List<String> refusedFiles() {
+        return roster == null
+                ? List.of()
+                : roster.getEntriesList().stream()
+                        .flatMap(entry -> entry.getAttendance().getRefusedFilesList().stream()
+                                .map(why -> entry.getName() + " says that " + why))
+                        .toList();
+    }
+
     /** In place of {@link #advance}, for a site at rest. Returns whether it may rest on. */
     boolean listen(ShardRoute shard, long nowMs) {
         hearing.look(shard, lane.forwarder(), nowMs);
-        return hearing.isSteady();
+        return hearing.isSteady() && !hasNewsOfFiles();
     }
 
     /** Whether the site has an owner that gives no cause for doubt, and we hear all that we should. */

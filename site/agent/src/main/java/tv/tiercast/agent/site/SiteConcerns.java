@@ -48,8 +48,8 @@ final class SiteConcerns {
         standbyDueMs = nowMs + (hadSecondAgent ? NO_STANDBY_MS : FIRST_STANDBY_MS);
     }
 
-    List<Concern> review(boolean hasStandby, List<String> failures, long nowMs) {
-        List<Concern> concerns = new ArrayList<>();
+    List<Concern> review(boolean hasStandby, List<String> failures, List<String> refusedFiles, long nowMs) {
+        List<Concern> concerns = new ArrayList<>(Concerns.ofRefusedFiles(refusedFiles));
         standbyDueMs = hasStandby ? nowMs + NO_STANDBY_MS : standbyDueMs;
         hadSecondAgent |= hasStandby;
         if (nowMs >= standbyDueMs) {

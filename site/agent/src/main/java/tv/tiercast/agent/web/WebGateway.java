@@ -1,7 +1,5 @@
 package tv.tiercast.agent.web;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import com.google.common.base.Throwables;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -70,7 +68,7 @@ public final class WebGateway extends ChannelInitializer<Channel> {
                 new UnfinishedMessages(Runtime.getRuntime().maxMemory() / MEMORY_DIVISOR);
         WebCertificate tls = settings.loadTls();
         if (tls != null) {
-            platform.newLoop("web-certificate").every(1, SECONDS, tls::refresh);
+            platform.follow(tls.files());
         }
         lanes.forEach(lane -> new WebGateway(lane, connections, unfinished, tls).listen(platform, lane));
     }
@@ -84,7 +82,7 @@ public final class WebGateway extends ChannelInitializer<Channel> {
                 // The read that ends one message may begin the next, which is then not counted as unfinished.
                 .childOption(
                         ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 1_024, MAX_MESSAGE_BYTES))
-                .bind(lane.address().resolve())
+                .bind(lane.address().resolveToListen())
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
             throw new OperationFailedException(

@@ -24,7 +24,7 @@ public record WebSettings(
 
     /** Throws if tickets would reach this address in the clear, over a network that nobody has vouched for. */
     public void requireSafeAt(Address listen) {
-        InetAddress host = listen.resolve().getAddress();
+        InetAddress host = listen.resolveToListen().getAddress();
         if (certificate == null && !shielded && host != null && !host.isLoopbackAddress()) {
             throw new BadInputException("web players would send their tickets' secrets to " + listen
                     + " in the clear; give --tls-cert and --tls-key, or --plain-http if a proxy or a trusted network"

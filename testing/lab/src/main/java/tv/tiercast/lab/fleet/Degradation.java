@@ -79,6 +79,11 @@ public final class Degradation {
         }
 
         @Override
+        public List<String> refusedFiles() {
+            return real.refusedFiles();
+        }
+
+        @Override
         public long wallMs() {
             return real.wallMs() + (long) (clockOffsetS * 1000);
         }

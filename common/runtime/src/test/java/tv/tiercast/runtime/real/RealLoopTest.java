@@ -1,0 +1,60 @@
+package tv.tiercast.runtime.real;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.netty.channel.SingleThreadIoEventLoop;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class RealLoopTest {
+    private static final int TASKS_IN_A_ROW = 200;
+
+    /** The loop's timer takes the core from the writer at any instruction. Only the loop's own CPU time is judged. */
+    @Test
+    void aRealTimeLoopDoesNotSpinOnAWriterThatItHasInterrupted() throws Exception {
+        assumeTrue(Transport.EPOLL);
+        try (RealPlatform platform = RealPlatform.withoutLinks()) {
+            RealLoop loop = platform.newLoop("reader");
+            ThreadScheduling reader =
+                    loop.netty().submit(RealLoopTest::onLastCore).get();
+            reader.setRealTime(true); // without the privilege, the test is an easy one
+            AtomicLong lastNanos = new AtomicLong(reader.cpuNanos());
+            AtomicLong longestNanos = new AtomicLong();
+            loop.every(100, MICROSECONDS, () -> {
+                long nowNanos = reader.cpuNanos();
+                longestNanos.accumulateAndGet(nowNanos - lastNanos.getAndSet(nowNanos), Math::max);
+            });
+
+            FutureTask<Boolean> writer = new FutureTask<>(() -> {
+                onLastCore();
+                for (long endNanos = System.nanoTime() + SECONDS.toNanos(3); System.nanoTime() < endNanos; ) {
+                    for (int task = 0; task < TASKS_IN_A_ROW; task++) {
+                        ((SingleThreadIoEventLoop) loop.netty()).lazyExecute(() -> {});
+                    }
+                }
+                return true;
+            });
+            new Thread(writer, "writer").start();
+            writer.get();
+
+            assertThat(longestNanos.get()).isLessThan(MILLISECONDS.toNanos(300));
+        }
+    }
+
+    private static ThreadScheduling onLastCore() throws Exception {
+        Path self = Path.of("/proc/thread-self").toRealPath();
+        String core = Files.readString(self.resolve("status"))
+                .replaceFirst("(?s).*Cpus_allowed_list:\\s+\\S*?(\\d+)\\n.*", "$1");
+        Process taskset =
+                new ProcessBuilder("taskset", "-pc", core, self.getFileName().toString()).start();
+        assertThat(taskset.waitFor()).isZero();
+        return new ThreadScheduling(1);
+    }
+}
