@@ -50,3 +50,4 @@ These lost on reading, and were not built.
 
 `PutOffChangeTest` has a case for each kind, and 300 random runs of eight harmful changes in which nobody may be parked and an empty site must keep nothing. `NoParkingTest` runs three simulated controllers, with a restart.
 With `SiteTerms` made to follow the settings always, every case of both fails, but for the two that expect parking.
+`tools/rechecks/change-races-with-a-viewer.py` wins the race against the API's check on real processes, and then cuts the link. It passes with a forwarder of 0.5.0 too.
