@@ -16,7 +16,9 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -34,8 +36,10 @@ class ReleasedDataIT {
     private static final String FORWARDER = "127.0.0.1:19150";
     private static final int CLAIM_PORT = 19100;
     private static final Pattern CLOCKS = Pattern.compile(".*holds\\.(now|wall|site)_ms");
-    private static final Pattern RENEWED_BY_A_RESTORE =
-            Pattern.compile("config/versions|config.version|.*ledger.(version|config_version|owner|through_seq|holds)");
+
+    /** An adoption is a new record, and a version and a stamp together name a record. */
+    private static final Pattern RENEWED_BY_A_RESTORE = Pattern.compile(
+            "config/versions|config.version|.*ledger.(version|stamp|config_version|owner|through_seq|holds)");
 
     private final HttpClient http = HttpClient.newHttpClient();
 
@@ -168,12 +172,15 @@ class ReleasedDataIT {
 
     private static <T> T eventually(Callable<T> attempt) throws Exception {
         long deadline = System.nanoTime() + MINUTES.toNanos(3);
+        // A silent viewer's claim lapses meanwhile, so the last failure may hide the one that mattered.
+        Set<String> failures = new LinkedHashSet<>();
         while (true) {
             try {
                 return attempt.call();
             } catch (AssertionError | BindException notYet) {
+                failures.add(notYet.getMessage());
                 if (System.nanoTime() > deadline) {
-                    throw notYet;
+                    throw new AssertionError(String.join("\nand then ", failures), notYet);
                 }
                 Thread.sleep(200);
             }
