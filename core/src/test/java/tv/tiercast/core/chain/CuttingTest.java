@@ -60,7 +60,7 @@ class CuttingTest extends ScriptedChain {
         owner.reachControllers(false);
         run(600);
         for (int reading = 0; reading < 1_000; reading++) {
-            site.readLink(5_000 - reading);
+            site.readLink(reading % 2 == 0 ? 5_000 : ModelShard.UPLINK_KBPS);
             run(5);
         }
         site.readLink(ModelShard.UPLINK_KBPS);
@@ -285,5 +285,60 @@ class CuttingTest extends ScriptedChain {
         run(20);
 
         assertThat(tv.kbps).isEqualTo(4_500);
+    }
+
+    @Test
+    void aLaggingReplicaBringsBackNoCutThatHasEnded() {
+        ModelAgent standby = standby();
+        owner.kill();
+        standby.hearsControllers = false;
+        shard.declare(1_000);
+        DeclaredBudget ended = shard.keeper.declared().message();
+        run(10);
+        standby.hearsControllers = true;
+        shard.declare(ModelShard.UPLINK_KBPS);
+        run(10);
+
+        standby.handle(() -> standby.steward.onDeclared(ended, standby.nowMs()));
+        run(10);
+
+        assertThat(forwarder.fallback).isNull();
+    }
+
+    @Test
+    void aStandbyThatComesAfterAFenceDoesNotCutUnderIt() {
+        ModelAgent successor = standby();
+        owner.kill();
+        ModelSite.claim(successor);
+        await(() -> shard.end().owner().getEpoch() == 2);
+        successor.pause(true);
+        standby();
+
+        site.readLink(5_000);
+        run(10);
+
+        assertThat(forwarder.fallback).isNull();
+    }
+
+    @Test
+    void nobodyUsesTheNumberOfAStandbysCutThatARefillLacks() {
+        int oldDisk = forwarder.ownDisk();
+        ModelAgent standby = standby();
+        shard.hasQuorum = false;
+        owner.closeForwarderLink();
+        owner.dialsForwarder = false;
+        site.readLink(5_000);
+        await(() -> tv.kbps == 4_500);
+        standby.kill();
+        forwarder.restart(oldDisk);
+        owner.dialsForwarder = true;
+        run(200);
+        owner.kill();
+        standby();
+
+        site.readLink(1_000);
+        run(10);
+
+        assertThat(forwarder.fallback).isNull();
     }
 }

@@ -284,4 +284,33 @@ class OpeningTest extends ScriptedChain {
         assertThat(holds(shard.base(), newcomer.admitted)).isTrue();
         assertThat(shard.keeper.isInForce(shard.keeper.declared().revision())).isTrue();
     }
+
+    @Test
+    void anOwnerWithAnUnconfirmedInstallDoesNotTakeItsOwnCopyForWhole() {
+        int oldDisk = forwarder.ownDisk();
+        site.refusesEarlierRequests = true;
+        owner.forwarderEvents.hold(true);
+        Request join = site.ask(newcomer, 2);
+        await(() -> holds(forwarder.table, join));
+
+        forwarder.restart(oldDisk);
+        owner.forwarderEvents.hold(false);
+
+        await(() -> newcomer.admitted == join);
+    }
+
+    @Test
+    void aStandbyThatMissedAnOperatorsCutDoesNotRefillAboveIt() {
+        ModelAgent standby = standby();
+        standby.forwarderEvents.hold(true);
+        long revision = shard.declare(1_000);
+        await(() -> shard.keeper.isInForce(revision));
+        owner.kill();
+
+        forwarder.restart(0);
+        standby.forwarderEvents.hold(false);
+        run(500);
+
+        assertThat(forwarder.table.loadKbps()).isLessThanOrEqualTo(1_000);
+    }
 }

@@ -241,4 +241,34 @@ class VoidingTest extends ScriptedChain {
         shard.hasQuorum = true;
         await(owner::owns);
     }
+
+    @Test
+    void aVoidedRecordIsNotRepeatedAheadOfTheVoid() {
+        shard.hasQuorum = false;
+        Request join = site.ask(newcomer, 2);
+        await(() -> holds(planned(), join));
+        shard.declare(12_000);
+        run(100);
+
+        shard.hasQuorum = true;
+        await(() -> newcomer.admitted == join);
+
+        assertThat(shard.brokenRules).isEmpty();
+    }
+
+    @Test
+    void aTailThatEndsWithinTheLinkIsVoidedIfItPassesAboveIt() {
+        shard.hasQuorum = false;
+        Request join = site.ask(newcomer, 2);
+        await(() -> holds(planned(), join));
+        site.ask(tv, 0);
+        await(() -> !planned().contains(tv.id));
+        site.readLink(10_000);
+        run(10);
+
+        shard.hasQuorum = true;
+        await(() -> newcomer.admitted == join);
+
+        assertThat(site.judge.cases).containsKey(ChainJudge.Case.VOID);
+    }
 }
