@@ -202,6 +202,21 @@ class SiteProtocolTest {
     }
 
     @Test
+    void keepsTheOtherMonitorsReadingsButNotEachWobble() {
+        agent.capacityKbps = 9000L;
+        for (long[] saidAndKept :
+                new long[][] {{20_000, 20_000}, {20_500, 20_000}, {19_900, 19_900}, {30_000, 30_000}}) {
+            Digest.Builder about = Digest.newBuilder().setLinkMonitor("near");
+            about.addHigherReadingsBuilder().setMonitor("far").setKbps(saidAndKept[0]);
+            agent.aboutLink = about.build();
+            cluster.run(1500);
+            assertThat(agent.ledger.budget().getHigherReadings(0).getKbps()).isEqualTo(saidAndKept[1]);
+        }
+        agent.aboutLink = Digest.newBuilder().setLinkMonitor("near").build();
+        cluster.await("the withdrawal", () -> agent.ledger.budget().getHigherReadingsCount() == 0);
+    }
+
+    @Test
     void notesWhoseReadingItHas() {
         agent.capacityKbps = 9000L;
         for (String name : new String[] {"near", "far"}) {

@@ -301,6 +301,7 @@ public final class Budgets {
                             .clearLinkKbps()
                             .clearLinkShare()
                             .clearLinkMonitor()
+                            .clearHigherReadings()
                             .build()
                     : budget;
         }

@@ -8,9 +8,11 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.MonitorReadings;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.SavedReadings;
 import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.MonitorReading;
 import tv.tiercast.protocol.ledger.TableReading;
 import tv.tiercast.runtime.Link;
 
@@ -117,6 +119,7 @@ final class SiteReadings {
             long kbps = tableKbps.orElse(Long.MAX_VALUE);
             sources.removeIf(
                     source -> source.link == null && (source.name.equals(TABLE) || tvKbps(source.reading) < kbps));
+            takeHigherReadings(table);
             if (tableKbps.isPresent() && isForgotten(table.getLinkMonitor())) {
                 sources.add(new Source(
                         table.getLinkMonitor(),
@@ -128,6 +131,19 @@ final class SiteReadings {
                     && tableKbps.isPresent()) {
                 sources.add(new Source(
                         TABLE, LinkCapacity.newBuilder().setKbps(kbps).build(), null));
+            }
+        }
+    }
+
+    /** Only for want of any other memory. A disk or an agent would know of a withdrawal that the table has yet to get. */
+    private void takeHigherReadings(Budget table) {
+        for (MonitorReading higher : table.getHigherReadingsList()) {
+            if (inheritedWallMs == 0 && isForgotten(higher.getMonitor())) {
+                LinkCapacity.Builder reading = LinkCapacity.newBuilder().setKbps(higher.getKbps());
+                sources.add(new Source(
+                        higher.getMonitor(),
+                        reading.setUplinkKbps(higher.getUplinkKbps()).build(),
+                        null));
             }
         }
     }
@@ -229,9 +245,7 @@ final class SiteReadings {
 
     /** The lower of what a monitor allows TV, and the site's share of its link. */
     long tvKbps(LinkCapacity reading) {
-        return reading.getUplinkKbps() > 0
-                ? Math.min(reading.getKbps(), Budgets.tvKbps((double) reading.getUplinkKbps(), share))
-                : reading.getKbps();
+        return MonitorReadings.tvKbps(reading.getKbps(), reading.getUplinkKbps(), share);
     }
 
     /** The monitors whose readings stand, and that are or are not heard. */

@@ -14,7 +14,6 @@ import tv.tiercast.protocol.forwarder.SavedReadings;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.Identity.Role;
-import tv.tiercast.testing.KnownBug;
 
 /** What agents are told of a site's link, whatever its monitors and the forwarder go through. */
 class LinkReadingsTest {
@@ -205,7 +204,6 @@ class LinkReadingsTest {
     }
 
     @Test
-    @KnownBug("the ledger holds only the lowest reading, so a higher one is lost with the disk and all agents")
     void soDoesTheReadingOfASecondStoppedMonitor() {
         var far = rig.connect(Role.MONITOR, "far", "0");
         say(far, kbps(4_000));
@@ -216,10 +214,29 @@ class LinkReadingsTest {
         loseDisk();
         SiteSnapshot.Builder ledger = SiteSnapshot.newBuilder().setVersion(9);
         ledger.getBudgetBuilder().setBaseKbps(10_000).setLinkKbps(2_000).setLinkMonitor("near");
+        ledger.getBudgetBuilder().addHigherReadingsBuilder().setMonitor("far").setKbps(4_000);
         agent.install(ForwarderRig.install(1).setSnapshot(ledger).setRestores(true));
         say(rig.connect(Role.MONITOR, "near", "0"), kbps(9_000));
 
         assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(4_000);
+    }
+
+    @Test
+    void theLedgerRevivesNoHigherReadingThatTheDiskKnowsToBeWithdrawn() {
+        var far = rig.connect(Role.MONITOR, "far", "0");
+        say(far, kbps(4_000));
+        say(near, kbps(2_000));
+        commitReading(1, 2_000);
+        far.link.close();
+        withdraw();
+        restart();
+        SiteSnapshot.Builder ledger = SiteSnapshot.newBuilder().setVersion(9);
+        ledger.getBudgetBuilder().setBaseKbps(10_000).setLinkKbps(1_500).setLinkMonitor("near");
+        ledger.getBudgetBuilder().addHigherReadingsBuilder().setMonitor("far").setKbps(4_000);
+        agent.install(ForwarderRig.install(1).setSnapshot(ledger));
+        say(rig.connect(Role.MONITOR, "near", "0"), kbps(9_000));
+
+        assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(9_000);
     }
 
     @Test

@@ -1,7 +1,9 @@
 package tv.tiercast.controller.site;
 
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.ledger.MonitorReading;
 import tv.tiercast.protocol.ledger.TableReading;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FallbackNotice;
@@ -40,6 +42,7 @@ final class SiteContact {
     private @Nullable OptionalLong capacityKbps;
     private double linkShare;
     private String linkMonitor = "";
+    private @Nullable List<MonitorReading> higherReadings;
     private long doubtedBelowVersion;
     private boolean forwarderDown;
     private long sentBytes;
@@ -86,6 +89,7 @@ final class SiteContact {
             return true; // a cut planned here would move the site's viewers a second time
         }
         linkShare = digest.getLinkShare();
+        higherReadings = digest.getLinkAssumed() ? null : digest.getHigherReadingsList();
         if (digest.getLinkAssumed() && !replaces(digest, committedKbps)) {
             capacityKbps = null;
         } else if (digest.hasLinkCapacityKbps() && digest.getLinkCapacityKbps() >= 0) {
@@ -107,6 +111,12 @@ final class SiteContact {
     /** Whose reading {@link #capacityKbps} is; empty if unknown. */
     String linkMonitor() {
         return linkMonitor;
+    }
+
+    /** The other monitors' readings; null if unknown. */
+    @Nullable
+    List<MonitorReading> higherReadings() {
+        return higherReadings;
     }
 
     /** The part of the whole link that {@link #capacityKbps} is; 0 if unknown. */

@@ -12,6 +12,7 @@ import tv.tiercast.controller.wire.SiteStep;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.MonitorReadings;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.link.LinkState;
@@ -19,6 +20,7 @@ import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.core.plan.Work;
 import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.MonitorReading;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -348,6 +350,8 @@ public final class SiteLead {
             return budget;
         }
         Budget read = Budgets.withLinkShare(Budgets.withLink(budget, capacity), site.session.contact.linkShare());
+        List<MonitorReading> higher = site.session.contact.higherReadings();
+        read = higher == null ? read : MonitorReadings.withHigher(read, higher);
         return Budgets.withLinkMonitor(read, site.session.contact.linkMonitor());
     }
 

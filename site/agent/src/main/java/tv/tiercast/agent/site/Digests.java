@@ -81,7 +81,12 @@ final class Digests {
         boolean unseen = backlog.trust().restsOnDisk()
                 && !Budgets.link(backlog.budget())
                         .equals(Budgets.link(backlog.installed().budget()));
-        if (known.takeUnseen(unseen ? backlog.budget() : Budget.getDefaultInstance())) {
+        Budget lost = unseen ? backlog.budget() : Budget.getDefaultInstance();
+        // A forwarder that has kept its disk lacks a higher reading only because that was withdrawn.
+        if (lost.getHigherReadingsCount() > 0 && backlog.installed().version() > 0) {
+            lost = lost.toBuilder().clearHigherReadings().build();
+        }
+        if (known.takeUnseen(lost)) {
             followKnown();
         }
     }

@@ -1,7 +1,15 @@
 package tv.tiercast.agent.site;
 
+import com.google.common.collect.Streams;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.MonitorReadings;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.MonitorReading;
 import tv.tiercast.protocol.site.Digest;
 
 /**
@@ -38,19 +46,51 @@ final class KnownReading {
 
     /** {@link Long#MAX_VALUE} unless a monitor has measured a limit. */
     long measuredKbps() {
-        return isUnseenLowest() ? unseen.getLinkKbps() : ownKbps();
+        MonitorReading lost = lowestIfLost();
+        return lost != null ? tvKbps(lost) : ownKbps();
     }
 
     private long ownKbps() {
         return reading.hasKbps() && !isAssumed() ? reading.getKbps() : Long.MAX_VALUE;
     }
 
-    private boolean isUnseenLowest() {
-        return !isAssumed()
-                && unseen.hasLinkKbps()
-                && !unseen.getLinkMonitor().isEmpty()
-                && unseen.getLinkKbps() < ownKbps()
-                && !reading.getAll().getMonitorList().contains(unseen.getLinkMonitor());
+    /** Null unless the lowest of all readings is one that only the ledger has. */
+    private @Nullable MonitorReading lowestIfLost() {
+        return isAssumed() || !unseen.hasLinkKbps()
+                ? null
+                : lost().filter(lost -> tvKbps(lost) < ownKbps())
+                        .min(Comparator.comparingLong(this::tvKbps))
+                        .orElse(null);
+    }
+
+    /** The ledger's readings by monitors of which the forwarder knows nothing. */
+    private Stream<MonitorReading> lost() {
+        MonitorReading lowest = MonitorReading.newBuilder()
+                .setMonitor(unseen.getLinkMonitor())
+                .setKbps(unseen.getLinkKbps())
+                .build();
+        return Stream.concat(Stream.of(lowest), unseen.getHigherReadingsList().stream())
+                .filter(kept -> unseen.hasLinkKbps()
+                        && !kept.getMonitor().isEmpty()
+                        && !reading.getAll().getMonitorList().contains(kept.getMonitor()));
+    }
+
+    private long tvKbps(MonitorReading kept) {
+        return MonitorReadings.tvKbps(kept.getKbps(), kept.getUplinkKbps(), Budgets.tvShare(unseen));
+    }
+
+    private List<MonitorReading> readingsBeside(String lowest) {
+        Stream<MonitorReading> standing = Streams.zip(
+                reading.getAll().getMonitorList().stream(),
+                reading.getAll().getReadingList().stream(),
+                (monitor, said) -> MonitorReading.newBuilder()
+                        .setMonitor(monitor)
+                        .setKbps(said.getKbps())
+                        .setUplinkKbps(said.getUplinkKbps())
+                        .build());
+        return Stream.concat(standing, lost())
+                .filter(other -> !other.getMonitor().equals(lowest))
+                .toList();
     }
 
     /** @param countedKbps what the site makes of the measured readings */
@@ -59,8 +99,12 @@ final class KnownReading {
         if (kbps != Long.MAX_VALUE) {
             digest.setLinkCapacityKbps(kbps);
         }
-        digest.setLinkMonitor(isUnseenLowest() ? unseen.getLinkMonitor() : reading.getMonitor());
-        if (reading.getUplinkKbps() > 0 && !isUnseenLowest()) {
+        MonitorReading lost = lowestIfLost();
+        digest.setLinkMonitor(lost != null ? lost.getMonitor() : reading.getMonitor());
+        if (!isAssumed() && reading.getAll().getMonitorCount() + unseen.getHigherReadingsCount() > 0) {
+            digest.addAllHigherReadings(readingsBeside(digest.getLinkMonitor()));
+        }
+        if (reading.getUplinkKbps() > 0 && lost == null) {
             digest.setLinkShare((double) reading.getKbps() / reading.getUplinkKbps());
         }
         digest.setLinkAssumed(isAssumed());

@@ -1,0 +1,49 @@
+package tv.tiercast.core.ledger;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.MonitorReading;
+
+/** The readings that a budget keeps beside its lowest, so that a forwarder which loses its disk gets every monitor's back. */
+public final class MonitorReadings {
+    private static final int MOST_KEPT = 16;
+    private static final int MAX_NAME_CHARS = 255;
+
+    /** A rise by less than one part in this many is not worth a record, since readings wobble. */
+    private static final long LEAST_RISE_DIVISOR = 20;
+
+    private MonitorReadings() {}
+
+    /** The lower of what a monitor allows TV, and the site's share of its link if that is known. */
+    public static long tvKbps(long kbps, long uplinkKbps, double share) {
+        return uplinkKbps > 0 ? Math.min(kbps, Budgets.tvKbps((double) uplinkKbps, share)) : kbps;
+    }
+
+    /** The very same budget if it has them already, or as good as. */
+    public static Budget withHigher(Budget budget, List<MonitorReading> readings) {
+        List<MonitorReading> kept = budget.getHigherReadingsList();
+        if (!budget.hasLinkKbps() || (readings.isEmpty() && kept.isEmpty())) {
+            return budget;
+        }
+        List<MonitorReading> next = readings.stream()
+                .filter(reading -> reading.getMonitor().length() <= MAX_NAME_CHARS && reading.getKbps() >= 0)
+                .limit(MOST_KEPT)
+                .toList();
+        boolean known = next.size() == kept.size()
+                && IntStream.range(0, next.size()).allMatch(i -> standsFor(kept.get(i), next.get(i)));
+        return known
+                ? budget
+                : budget.toBuilder()
+                        .clearHigherReadings()
+                        .addAllHigherReadings(next)
+                        .build();
+    }
+
+    private static boolean standsFor(MonitorReading kept, MonitorReading next) {
+        long riseKbps = next.getKbps() - kept.getKbps();
+        return kept.getMonitor().equals(next.getMonitor())
+                && riseKbps >= 0
+                && riseKbps <= kept.getKbps() / LEAST_RISE_DIVISOR;
+    }
+}
