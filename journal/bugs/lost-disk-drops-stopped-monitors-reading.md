@@ -23,3 +23,12 @@ That costs one record for each site with a monitor after the upgrade, and one af
 **Tests.** `LinkReadingsTest.anAgentHandsAStoppedMonitorsReadingBackToAnEmptyDisk` and `whatAnAgentHandsBackUndoesNothingLater`.
 
 On real processes the budget rose from 4,000 to 50,000 kbit/s before, and stays now. Tests of the rest: `aStoppedMonitorsReadingOutlastsTheDiskAndAllAgents`, whose ledger now has the name, `theLedgersReadingYieldsToItsOwnMonitorAndToAWithdrawal`, `RestartsTest.aNewAgentDoesNotReportALinkAboveTheReadingOfAMonitorThatTheForwarderHasLost` and `SiteProtocolTest.notesWhoseReadingItHas`.
+
+**How it ended, for an empty disk.** A budget now also lists the other monitors' readings, which bind nothing while the lowest stands. A forwarder that has no memory of any reading takes them from the table, and until then the agent counts them itself.
+On real processes, with monitors stopped at 9,400 and 18,800 kbit/s and the lower one back at 32,900, the budget rose to 32,900 on 0.5.0. It now stops at 18,800, whether that monitor or the agent returns first (one run each).
+
+Making each monitor a source like a poller was the other design. It would move the readings' home from the forwarder to the ledger, and a cut-off site needs that home. Listing only stopped monitors would save records, but misses one that dies with its forwarder.
+So running ones are listed too, and a rise of under 5% makes no record.
+
+**What is still left.** A disk that is older than a monitor looks like one that has seen its withdrawal, while the ledger has not. Reviving a withdrawn reading seemed the worse error, so any disk with readings ignores the list (`LinkReadingsTest.anOldDiskGetsASecondStoppedMonitorsReadingBack` is expected to fail).
+Telling them apart needs the forwarder's stamp of its readings in the ledger, which is simple once the site writes its own records.

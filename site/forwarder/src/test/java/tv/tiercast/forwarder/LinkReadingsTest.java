@@ -14,6 +14,7 @@ import tv.tiercast.protocol.forwarder.SavedReadings;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.Identity.Role;
+import tv.tiercast.testing.KnownBug;
 
 /** What agents are told of a site's link, whatever its monitors and the forwarder go through. */
 class LinkReadingsTest {
@@ -214,6 +215,21 @@ class LinkReadingsTest {
         loseDisk();
         SiteSnapshot.Builder ledger = SiteSnapshot.newBuilder().setVersion(9);
         ledger.getBudgetBuilder().setBaseKbps(10_000).setLinkKbps(2_000).setLinkMonitor("near");
+        ledger.getBudgetBuilder().addHigherReadingsBuilder().setMonitor("far").setKbps(4_000);
+        agent.install(ForwarderRig.install(1).setSnapshot(ledger).setRestores(true));
+        say(rig.connect(Role.MONITOR, "near", "0"), kbps(9_000));
+
+        assertThat(agent.open(0).getCapacity().getKbps()).isEqualTo(4_000);
+    }
+
+    @Test
+    @KnownBug("a disk that is older than a monitor looks like one that has seen its withdrawal")
+    void anOldDiskGetsASecondStoppedMonitorsReadingBack() {
+        say(near, kbps(2_000));
+        commitReading(1, 2_000);
+        restart();
+        SiteSnapshot.Builder ledger = SiteSnapshot.newBuilder().setVersion(9);
+        ledger.getBudgetBuilder().setBaseKbps(10_000).setLinkKbps(1_500).setLinkMonitor("near");
         ledger.getBudgetBuilder().addHigherReadingsBuilder().setMonitor("far").setKbps(4_000);
         agent.install(ForwarderRig.install(1).setSnapshot(ledger).setRestores(true));
         say(rig.connect(Role.MONITOR, "near", "0"), kbps(9_000));
