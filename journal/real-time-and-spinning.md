@@ -23,7 +23,7 @@ Each run had 18 sites and 12,000 viewers under ZGC, with 54 link cuts to 30%. Al
 A build ran beside part of the last run. A first run with real time, to try the set-up, gave 8.2, 14 and 131.
 
 Real time is three times as fast as ordinary priority at the median, and five times at p90, so it stays, and with it the governor. Weight and slices got most of the way, but starved the lab's viewers far more, since nothing takes a weight back under load.
-They would need a governor too, and would depend on how the host groups its services. That path is commit TRIAL.
+They would need a governor too, and would depend on how the host groups its services. That path is commit `835b9411`.
 
 ## A collector that does not spin
 
