@@ -41,8 +41,16 @@ We first built ZGC, expecting some 180 MB a process. Its heap grows in large pag
 The serial collector is the smallest and cheapest, and needs no `HeapLimit`, which is deleted. Its price is a stop of 2 ms every few seconds, and a rare full collection, which took 30 to 50 ms in the earlier trial; none came in this run.
 That grows with the heap, so a node with over 3,000 viewers still needs `-Xms`, which selects ZGC.
 
+## A wrong guess: that this was all
+
+With the serial collector and the new queue, the one-core trial still failed, at its fourth start, and a repeat at its sixteenth. A thread dump showed a pulse in its first dial, at a line that loads a class. It had used 0.95 s, of which the first half second was all in the kernel, as yielding is.
+We believe that it waited for a bucket of the JVM's symbol table, which yields without a limit. So the JVM has such waits of its own, under any collector, and no choice of ours removes them all.
+
+What can be removed is a spin that nothing ends. The governor ended those of the lanes, but pulses were exempt from it, and under Shenandoah it spun itself. It now judges each pulse by that pulse's own use, and loads its own classes before it takes its priority.
+
 ## What holds now
 
+- The governor ends any other thread's spin within two reviews, which is under half a second. On one core that can still make a node late.
 - A node that is given Shenandoah takes no real-time priority, and says so.
 - A loop's queues never make its reader wait for a writer.
 - The units have `LimitRTTIME=5s`. Should some other spin outlast the governor, the kernel ends the node and systemd starts it again. We had rejected that limit because it kills, but a hung node is worse. It was not tried under systemd.

@@ -14,6 +14,9 @@ final class RealTimeGovernor {
     /** An ordinary thread that is this seldom asleep is behind, however little of a core it gets. */
     private static final double MOST_AWAKE = 0.92;
 
+    /** A pulse has next to no work, so one that takes this much is spinning on a lock inside the JVM. */
+    private static final double MOST_FOR_A_PULSE = 0.5;
+
     private static final int CALM_REVIEWS = 4;
 
     /** A thread. */
@@ -39,6 +42,19 @@ final class RealTimeGovernor {
             awakeNanos = thread.awakeNanos();
         }
 
+        long takeCpuNanos() {
+            long beforeNanos = cpuNanos;
+            cpuNanos = thread.cpuNanos();
+            return cpuNanos - beforeNanos;
+        }
+
+        void setRealTime(boolean on) {
+            if (realTime != on && thread.setRealTime(on)) {
+                realTime = on;
+                takeAwakeNanos();
+            }
+        }
+
         long takeAwakeNanos() {
             long beforeNanos = awakeNanos;
             awakeNanos = thread.awakeNanos();
@@ -48,6 +64,7 @@ final class RealTimeGovernor {
 
     private final int cores;
     private final List<Account> accounts = new ArrayList<>();
+    private final List<Account> pulses = new ArrayList<>();
     private int calmReviews;
 
     RealTimeGovernor(int cores) {
@@ -58,16 +75,25 @@ final class RealTimeGovernor {
         accounts.add(new Account(thread));
     }
 
+    /** A pulse matters most when the node is busy, so it answers only for itself. */
+    void addPulse(Subject thread) {
+        Account pulse = new Account(thread);
+        pulse.setRealTime(true);
+        pulses.add(pulse);
+    }
+
     /** Call it a few times a second, with the time since the last call. */
     void review(long elapsedNanos) {
+        for (Account pulse : pulses) {
+            pulse.setRealTime(pulse.takeCpuNanos() <= MOST_FOR_A_PULSE * elapsedNanos);
+        }
         long busiestNanos = 0;
         long totalNanos = 0;
         boolean behind = false;
         for (Account account : accounts) {
-            long beforeNanos = account.cpuNanos;
-            account.cpuNanos = account.thread.cpuNanos();
-            busiestNanos = Math.max(busiestNanos, account.cpuNanos - beforeNanos);
-            totalNanos += account.cpuNanos - beforeNanos;
+            long usedNanos = account.takeCpuNanos();
+            busiestNanos = Math.max(busiestNanos, usedNanos);
+            totalNanos += usedNanos;
             behind |= !account.realTime && account.takeAwakeNanos() > MOST_AWAKE * elapsedNanos;
         }
         boolean busy =
@@ -75,10 +101,7 @@ final class RealTimeGovernor {
         calmReviews = busy || behind ? 0 : Math.min(CALM_REVIEWS, calmReviews + 1);
         boolean realTime = calmReviews == CALM_REVIEWS;
         for (Account account : accounts) {
-            if (account.realTime != realTime && account.thread.setRealTime(realTime)) {
-                account.realTime = realTime;
-                account.takeAwakeNanos();
-            }
+            account.setRealTime(realTime);
         }
     }
 }

@@ -16,7 +16,7 @@ import tv.tiercast.runtime.Urgency;
 /**
  * Gives a node's urgent threads real-time priority, where Linux allows it. A cut wakes some ten threads in a row, and on
  * a busy machine each would wait milliseconds for a core. The figures are in journal/waiting-for-a-core.md.
- * Such a thread must never spin while it waits for another, which it would keep from the core; see
+ * Such a thread that spins while it waits for another keeps that one from the core, until the governor ends it; see
  * journal/real-time-and-spinning.md.
  */
 final class UrgentThreads {
@@ -50,7 +50,7 @@ final class UrgentThreads {
         if (allowed.join()) {
             ThreadScheduling thread = new ThreadScheduling(urgency.ordinal() + 1);
             if (urgency == Urgency.PULSE) {
-                thread.setRealTime(true); // it does next to nothing, and matters most when the node is busy
+                loop.execute(() -> governor.addPulse(thread));
             } else {
                 loop.execute(() -> governor.add(thread));
             }
@@ -58,14 +58,14 @@ final class UrgentThreads {
     }
 
     private boolean start() {
+        reviewedNanos = System.nanoTime();
+        Loop.Timer reviews = loop.every(REVIEW_MS, MILLISECONDS, this::review);
         String obstacle = raiseGovernor();
         if (obstacle != null) {
             LOG.info("Running without real-time priority, so a cut is slower on a busy machine: {}", obstacle);
-            return false;
+            reviews.cancel();
         }
-        reviewedNanos = System.nanoTime();
-        loop.every(REVIEW_MS, MILLISECONDS, this::review);
-        return true;
+        return obstacle == null;
     }
 
     /** Gives the calling thread the governor's priority, or returns why no thread may have one. */
@@ -80,6 +80,10 @@ final class UrgentThreads {
         }
         try {
             ThreadScheduling own = new ThreadScheduling(GOVERNORS_PRIORITY);
+            // Loading a class may spin, and nothing would stop the governor, so it tries its own code out first.
+            RealTimeGovernor trial = new RealTimeGovernor(1);
+            trial.add(own);
+            trial.review(1);
             return own.isNiced() || !own.setRealTime(true)
                     ? "it needs 'ulimit -r " + GOVERNORS_PRIORITY + "' or CAP_SYS_NICE, and no 'nice'"
                     : null;

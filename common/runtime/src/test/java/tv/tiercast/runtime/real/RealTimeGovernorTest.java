@@ -79,6 +79,20 @@ class RealTimeGovernorTest {
     }
 
     @Test
+    void aPulseKeepsItsPriorityInABusyNodeButNotWhileItSpins() {
+        FakeThread pulse = new FakeThread();
+        governor.addPulse(pulse);
+        spend(2, 100, 100, 0);
+        assertThat(pulse.realTime).isTrue();
+
+        pulse.cpuNanos += 60;
+        spend(1, 0, 0, 0);
+        assertThat(pulse.realTime).isFalse();
+        spend(1, 0, 0, 0);
+        assertThat(pulse.realTime).isTrue();
+    }
+
+    @Test
     void linuxCountsAThreadsOwnTimeAndChangesItsPolicyIfItMay() throws Exception {
         assumeTrue(Transport.EPOLL);
         FutureTask<String> policies = new FutureTask<>(() -> {
