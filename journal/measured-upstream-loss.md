@@ -73,6 +73,8 @@ Release 0.5.0 raised such a viewer if the loss was older than its last raise. Th
 
 Another wrong guess was to ask for 2% of *own* loss before calling a report an overflow. A line that lost 3% under a feed's 3% then hovered at that limit, and its reports were never all of one kind. Any own loss in an overflow now counts.
 
+`tiercast compare` with seed 101 gave the same figures before and after, to the last digit, in `evening`, `dip`, `flapping` and `half-need`. It has no upstream loss, so that shows only that viewers' own loss is handled as before.
+
 ## The lab
 
 Byte counters see no packets, so the lab's `upstream_loss` event tells them what to report. The checker still reads the viewers' raw reports, and never the forwarder's figure.

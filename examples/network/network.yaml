@@ -14,7 +14,7 @@ channels:
     name: news
     complexity: 0.6
     hls: news.m3u8
-    addresses: {574: "239.20.1.1:5004", 1722: "239.20.1.2:5004", 3062: "239.20.1.3:5004"}
+    addresses: {566: "239.20.1.1:5004", 1698: "239.20.1.2:5004", 3018: "239.20.1.3:5004"}
   - number: 2
     name: sport
     complexity: 2

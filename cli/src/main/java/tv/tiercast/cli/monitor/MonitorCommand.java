@@ -70,8 +70,8 @@ public final class MonitorCommand implements Runnable {
             names = "--tv-share",
             paramLabel = "SHARE",
             description =
-                    "The most of the link that TV may use, less headers. A site's own tv_share counts if it is lower.")
-    private double tvShare = 0.94;
+                    "The most of the link that TV may use, headers included. A site's own tv_share counts if it is lower.")
+    private double tvShare = 1;
 
     @Option(
             names = "--withdraw",

@@ -25,9 +25,6 @@ import tv.tiercast.runtime.BadInputException;
 
 /** Makes a channel's tiers from the tracks of its manifest, and from what the channel adds to them. */
 final class ManifestLadder {
-    /** RTP, UDP, IPv4 and Ethernet add 58 bytes to a payload of 1,316, which is 4.4%. */
-    static final double USUAL_OVERHEAD_PERCENT = 4.5;
-
     private static final int MAX_LISTED_TRACKS = 30;
 
     private final YamlMap channel;

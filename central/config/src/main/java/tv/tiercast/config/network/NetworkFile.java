@@ -15,6 +15,7 @@ import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.CodecRule;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.quality.Codec;
+import tv.tiercast.protocol.WireBytes;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -97,7 +98,7 @@ public final class NetworkFile {
             throw root.require("list_tiers").error("'list_tiers' is for a 'catalog' that is an .m3u list");
         }
         root.get("catalog").ifPresent(this::addCatalog);
-        double overheadPercent = root.number("packet_overhead_percent", ManifestLadder.USUAL_OVERHEAD_PERCENT, 0, 100);
+        double overheadPercent = root.number("packet_overhead_percent", WireBytes.USUAL_PERCENT, 0, 100);
         for (YamlValue channel : root.list("channels")) {
             addChannel(
                     ChannelSection.read(channel.map(), network.getDevicesList(), overheadPercent, warnings),

@@ -115,13 +115,13 @@ class ManifestLadderTest extends NetworkFolder {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            signer             | [1702, 6404] | 'signer' (428 kbit/s, h264, 360 lines), as its role is sign; 'camera2'
-            trick-supplemental | [1702, 6404] |
-            dolby              | [3135, 9405] | it needs one with 'hdr: [dolby-vision]'
-            inverted           | [1672, 2508] | 240p25 at 2508 kbit/s costs more than 720p25 at 1672 kbit/s
-            decimal-fps        | [5359]       |
-            max-fps            | [5359]       |
-            same-rate          | [3269, 3270] | viewers on phone, tablet, tv keep to h264, so they never get 1080p25
+            signer             | [1726, 6496] | 'signer' (428 kbit/s, h264, 360 lines), as its role is sign; 'camera2'
+            trick-supplemental | [1726, 6496] |
+            dolby              | [3180, 9540] | it needs one with 'hdr: [dolby-vision]'
+            inverted           | [1696, 2544] | 240p25 at 2544 kbit/s costs more than 720p25 at 1696 kbit/s
+            decimal-fps        | [5436]       |
+            max-fps            | [5436]       |
+            same-rate          | [3316, 3317] | viewers on phone, tablet, tv keep to h264, so they never get 1080p25
             """)
     void theMainPicturesTracksAreChargedWithTheirPacketHeaders(String name, String rates, String warning) {
         assertThat(rates(input(name))).hasToString(rates);
@@ -134,11 +134,11 @@ class ManifestLadderTest extends NetworkFolder {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            advert-first.mpd | the periods differ: 'p0' has [1028] kbit/s, 'p1' has [1628, 6128] | period: p1 | [1702, 6404]
-            av1.m3u8         | needs a measured score   | tracks: h264                                     | [1568, 5225]
-            av1.m3u8         | needs a measured score   | scores: {2500: {phone: 4.5, tablet: 4.4, tv: 4.2}} | [1568, 2613, 5225]
-            no-codecs.m3u8   | give its channel 'codec' | fps: 25, codec: H.264                            | [836, 3135]
-            eighteen.m3u8    | Choose some with 'tracks' | tracks: [300, v1.m3u8, v17.m3u8]                | [314, 627, 2874]
+            advert-first.mpd | the periods differ: 'p0' has [1028] kbit/s, 'p1' has [1628, 6128] | period: p1 | [1726, 6496]
+            av1.m3u8         | needs a measured score   | tracks: h264                                     | [1590, 5300]
+            av1.m3u8         | needs a measured score   | scores: {2500: {phone: 4.5, tablet: 4.4, tv: 4.2}} | [1590, 2650, 5300]
+            no-codecs.m3u8   | give its channel 'codec' | fps: 25, codec: H.264                            | [848, 3180]
+            eighteen.m3u8    | Choose some with 'tracks' | tracks: [300, v1.m3u8, v17.m3u8]                | [318, 636, 2915]
             """)
     void whatAManifestLeavesOpenTheChannelCanSettle(String manifest, String refusal, String keys, String rates) {
         assertThatThrownBy(() -> input(manifest.replaceFirst("\\..*", ""))).hasMessageContaining(refusal);
@@ -151,7 +151,7 @@ class ManifestLadderTest extends NetworkFolder {
                         .getChannels(0)
                         .getTiersList())
                 .extracting(tier -> tier.getKbps() + " " + GroupAddress.of(tier))
-                .containsExactly("448 239.9.9.9:5004");
+                .containsExactly("454 239.9.9.9:5004");
         refused(from("same-rate.mpd", "addresses: {3128: '239.9.9.9:5004'}"), "several tracks answer to '3128'");
         refused(
                 from("signer.mpd", "tracks: [m3]"),
@@ -229,17 +229,17 @@ class ManifestLadderTest extends NetworkFolder {
     void fieldRateAndWidthCountInTheScore() {
         int tv = 2;
         assertThat(Lineup.of(input("interlaced")).ladder("one").score(tv, 1))
-                .isEqualTo(Lineup.of(read(channel("tiers: [{kbps: 8494, height: 1080, fps: 50, codec: h264}]")))
+                .isEqualTo(Lineup.of(read(channel("tiers: [{kbps: 8616, height: 1080, fps: 50, codec: h264}]")))
                         .ladder("a")
                         .score(tv, 0));
         Ladder scope = Lineup.of(input("scope")).ladder("one");
         // As sharp as 1080 lines, with fewer pixels to share the bits.
-        Ladder full = Lineup.of(read(channel("tiers: [{kbps: 6270, height: 1080, fps: 25, codec: h264}]")))
+        Ladder full = Lineup.of(read(channel("tiers: [{kbps: 6360, height: 1080, fps: 25, codec: h264}]")))
                 .ladder("a");
         assertThat(scope.score(tv, 1) - full.score(tv, 0)).isBetween(0.01, 0.1);
         assertThat(rates(read(from("scope.m3u8", "fps: 25")
                         + "devices: [{name: box, distance_heights: 3, screen_lines: 1080, max_height: 900}]")))
-                .containsExactly(2613);
+                .containsExactly(2650);
     }
 
     private static String from(String manifest, String keys) {

@@ -1,6 +1,7 @@
 package tv.tiercast.agent.web;
 
 import tv.tiercast.agent.viewer.TierInUse;
+import tv.tiercast.protocol.WireBytes;
 import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.viewer.Report;
 
@@ -30,7 +31,7 @@ record Throughput(int kbps, long trackKbps, long bufferMs, boolean stalled, long
     private static final long SWITCH_MS = 9_000;
 
     /** A tier costs more than its track's rate: it has packet headers, and in DASH the sound is a track of its own. */
-    private static final double MOST_OVERHEAD = 1.05;
+    private static final double MOST_OVERHEAD = 1.005 + WireBytes.USUAL_PERCENT / 100;
 
     private static final int MOST_SOUND_KBPS = 400;
 

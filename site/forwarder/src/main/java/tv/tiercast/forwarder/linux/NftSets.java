@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.protocol.WireBytes;
 
 /** Reads an {@link NftTable}, and what its rules have seen. A table that is missing has seen nothing. One thread uses it. */
 final class NftSets implements AutoCloseable {
@@ -34,7 +35,6 @@ final class NftSets implements AutoCloseable {
     private static final int EXPR_DATA = 2;
     private static final int COUNTER_BYTES = 1;
     private static final int COUNTER_PACKETS = 2;
-    private static final int ETHERNET_HEADER_BYTES = 14;
 
     private final Netlink netlink = new Netlink(Netlink.NETFILTER);
     private final String table;
@@ -91,8 +91,7 @@ final class NftSets implements AutoCloseable {
             bytes.put(
                     new Flow((int) key.bigEndian(0, 4), (int) key.bigEndian(4, 4)),
                     counter.get(COUNTER_BYTES).bigEndian(0, 8)
-                            + ETHERNET_HEADER_BYTES
-                                    * counter.get(COUNTER_PACKETS).bigEndian(0, 8));
+                            + WireBytes.ETHERNET * counter.get(COUNTER_PACKETS).bigEndian(0, 8));
         }
         return bytes;
     }

@@ -97,7 +97,7 @@ class LinuxBridgeIT {
             assertThat(heard.poll(1, MINUTES)).isEqualTo(new Flow(ANY_SOURCE.group(), HEAD_END));
             assertThat(heard.poll(1, MINUTES)).isEqualTo(ONE_SOURCE);
             await(() -> bridge.receivedBytes().containsKey(ONE_SOURCE));
-            assertThat(bridge.receivedBytes()).containsEntry(ONE_SOURCE, 1_316L + 12 + 42);
+            assertThat(bridge.receivedBytes()).containsEntry(ONE_SOURCE, 1_316L + 78);
         }
 
         private static void countsWhatIsLostUpstream(LinuxBridge bridge) throws Exception {

@@ -3,6 +3,7 @@ package tv.tiercast.lab.video;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.nio.ByteBuffer;
+import tv.tiercast.protocol.WireBytes;
 import tv.tiercast.protocol.ts.TsPackets;
 
 /**
@@ -15,7 +16,7 @@ final class PaddedStream {
     /** An encoder's rate is set just under the tier's. */
     private static final double FILL = 0.98;
 
-    private static final int UDP_IP_ETHERNET_BYTES = 42;
+    private static final int UDP_IP_ETHERNET_BYTES = WireBytes.IP_AND_UDP + WireBytes.ETHERNET;
     /** What a packet holds beside an adaptation field with a clock. */
     private static final int MOST_PAYLOAD = TsPackets.BYTES - 12;
 

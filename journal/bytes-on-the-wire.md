@@ -1,0 +1,27 @@
+# Overhead is counted on the wire, once
+
+## The problem
+
+Three parts each had their own idea of a datagram's cost. This was found by calculation, and not on a link.
+
+| Part | Added to 1,316 bytes of RTP payload |
+|---|---|
+| A manifest's tiers | 58 bytes, rounded to 4.5% |
+| The forwarder's counters | 54 bytes |
+| The monitor | It took 6% off the link, for headers that the tiers had already paid for. |
+| An Ethernet link | 78 bytes, or 5.9%, since the preamble and the gap between frames take its time too |
+
+So a site with no monitor could fill 101.4% of its link, and one with a monitor left nearly 5% unused in a cut, when room is dearest.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Tiers cost their payload, and every budget has the headers taken off | Lost. Declarations, `uplink_mbps` and readings would each need the deduction, and every hand-written tier includes its headers. |
+| Charge 6%, and keep the monitor's 0.94 as a margin | Lost. It is safe, but hides a margin that only monitored sites have. A site that wants one has `tv_share`. |
+| **Tiers and counters include all of it, and links count whole** | Chosen. `WireBytes` has the figures. |
+
+## Costs
+
+A Linux shaper counts only 14 bytes of Ethernet, so behind one a tier is charged 1.8% too much. A VLAN tag adds 0.3%, which needs `packet_overhead_percent`.
+An operator whose tiers left headers out, against the manual, was covered by the monitor's deduction, and now needs the changelog's step.
