@@ -20,6 +20,6 @@ A check-in at a standby ends its own viewer's silence, but is no witness for the
 **What we nearly got wrong.** The first sketch moved the clock at the next survey. A viewer that ended a gap of 14 s would have been stamped before that, and charged for the gap. `aViewerThatWasHeardLastBeforeAnOutageHasItsWhole260SecondsAfterIt` guards this.
 Seven tests failed because their only viewer no longer expired. Worse, about fifteen that say that a lone viewer does *not* expire now passed whatever the code did. All of them now have a neighbour that is heard. With the rule for stranded viewers taken out, three fail again, as they should.
 
-**The checker** never had the threshold. It reports every loss of a group by a viewer that was neither asleep nor leaving.
+**The checker** never had the threshold. It reports every loss of a group by a viewer that was neither asleep nor leaving. It did read the promise narrowly in another way: for a sleeper it left out time without an agent only where a site had just one. It now does so whenever all of a site's agents are down.
 
 **What is left.** A viewer whose own path fails while others are heard still looks switched off.

@@ -65,6 +65,14 @@ class RealPlayersIT {
         awaitVideo("video.currentTime > 3");
         origin.linkKbps = 3_400;
         browser.shows("#assignment", "^(2400|900) own_link");
+
+        String calls = "performance.getEntriesByType('resource').filter(call => call.name.includes('/v1/cmcd'))";
+        assertThat(browser.script("return " + calls
+                        + ".some(call => call.name.includes('&sent_ms=') && call.responseStatus == 200)"))
+                .as("a call dated in site time")
+                .isEqualTo(true);
+        assertThat(browser.script("return " + calls + ".some(call => call.name.includes('ticket='))"))
+                .isEqualTo(false);
     }
 
     @Test

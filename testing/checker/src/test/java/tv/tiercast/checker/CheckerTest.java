@@ -275,6 +275,16 @@ class CheckerTest {
     }
 
     @Test
+    void norIsTimeInWhichTheStandbyIsDownToo() {
+        for (int standbyDownS : new int[] {2, 50}) {
+            Story story = asleep().at(10).coveredPause("a0", 100).at(20).coveredPause("a1", standbyDownS);
+            story.header.setAgentsPerSite(2);
+            assertThat(story.at(280).delivers(holds(4, 0, 0, Reason.EXPIRED)).broken())
+                    .isEqualTo(standbyDownS == 2 ? List.of() : List.of("never_dropped"));
+        }
+    }
+
+    @Test
     void aSleepersSessionExpiresNeitherEarlyNorNever() {
         assertThat(asleep().at(265)
                         .delivers(holds(4, 0, 0, Reason.EXPIRED))

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
 
@@ -48,6 +49,30 @@ public final class Outages {
                 .toList();
         return faults.stream().anyMatch(fault -> fault.getKind() == Fault.Kind.KILL)
                 && faults.stream().map(Fault::getNodesList).distinct().count() >= agents;
+    }
+
+    /** For how long so many agents were dead or paused at once, between these times. */
+    long agentsDownUs(int agents, long fromUs, long untilUs) {
+        List<FaultSpan> down = agentFaults.stream()
+                .filter(span ->
+                        span.is(Fault.Kind.KILL, Fault.Target.AGENT) || span.is(Fault.Kind.PAUSE, Fault.Target.AGENT))
+                .toList();
+        long[] edgesUs = down.stream()
+                .flatMapToLong(span -> LongStream.of(span.fromUs(), span.untilUs()))
+                .map(atUs -> Math.max(fromUs, Math.min(untilUs, atUs)))
+                .sorted()
+                .toArray();
+        long sumUs = 0;
+        for (int i = 1; i < edgesUs.length; i++) {
+            long atUs = edgesUs[i - 1];
+            long count = down.stream()
+                    .filter(span -> span.fromUs() <= atUs && atUs < span.untilUs())
+                    .map(span -> span.fault().getNodesList())
+                    .distinct()
+                    .count();
+            sumUs += agents > 0 && count >= agents ? edgesUs[i] - atUs : 0;
+        }
+        return sumUs;
     }
 
     /** A failed owner's successor may come well after the fault has ended, and viewers can find it only then. */

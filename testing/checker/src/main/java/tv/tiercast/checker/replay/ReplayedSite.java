@@ -183,17 +183,7 @@ public final class ReplayedSite {
 
     /** For how long, at least, no agent could be reached between these times. */
     public long unreachableUs(long fromUs, long untilUs) {
-        long sumUs = 0;
-        long countedUs = fromUs;
-        for (FaultSpan span : outages().during(fromUs, untilUs)) {
-            if (run.agentsPerSite() == 1
-                    && (span.is(Fault.Kind.KILL, Fault.Target.AGENT)
-                            || span.is(Fault.Kind.PAUSE, Fault.Target.AGENT))) {
-                sumUs += Math.max(0, Math.min(untilUs, span.untilUs()) - Math.max(countedUs, span.fromUs()));
-                countedUs = Math.max(countedUs, span.untilUs());
-            }
-        }
-        return sumUs;
+        return outages().agentsDownUs(run.agentsPerSite(), fromUs, untilUs);
     }
 
     /** Whether the forwarder's disk was spoiled between these times, and no agent was free of faults to put its table back. */
