@@ -15,6 +15,7 @@ One case could not be mended: the first request of an old player is the very mes
 | Write a renewal as a request for the same channel | The viewer would get a new number, and `why` would list a request that it never made. So a record has `renewals`, which move nobody. |
 
 **Cost.** A Hello is 9 bytes longer. A ledger takes 16 bytes more for each viewer, and a snapshot 9 to 13, all by calculation. The terms lie in an array of their own that copies share, so the copy that a cut makes has not grown.
+Two tickets for one viewer are no longer the same text. We had not thought of that, and a script that fetched a ticket for each click made the example page start afresh each time.
 A renewal takes one request to the controllers. A forwarder of 0.5.0 drops the terms from its table. An agent that has only that table believes the first ticket that it is shown, and asks for no renewals, so that an upgrade starts no storm.
 
 **Tickets without an issue time** count as the oldest. Between two of them the rules of 0.5.0 that need no timer remain: a request or a player's own exchange decides, and otherwise the higher priority.

@@ -4,6 +4,14 @@
 const trueNow = Date.now;
 Date.now = () => trueNow() - 3_600_000;
 
+// The browser lists a call among its resources only once the answer has been read.
+const trueFetch = window.fetch;
+window.fetch = async (...call) => {
+  const response = await trueFetch(...call);
+  await response.clone().arrayBuffer();
+  return response;
+};
+
 const video = document.getElementById("video");
 window.onunhandledrejection = ({ reason }) => document.getElementById("assignment").append(` (${reason})`);
 const players = {
