@@ -13,3 +13,7 @@
 **Test.** `RouterPortCureTest`. The tester's script showed the bug before the change and passed after it.
 
 **Seen failing.** A second reader took out, one at a time, the memory of arriving groups, that of groups asked for, the skipped reading and the end of the suspicion. Each failed one of the four cases.
+
+**How it ended.** A flush no longer arms the cure. A packet socket, which no flush touches, sees each query, router advertisement or PIM message that really leaves by the uplink, and only that does.
+Making the cure an alarm was the other lead. It would have left the uplink overfilled for 255 s after every boot of a bridge that queries early, to spare a rare half second. The socket costs one more short filter for each packet on the uplink, which was not measured.
+At a start, a querier without rules is still taken to have queried. The story `aFlushThatLetNoQueryOutDropsNoUplink` fails on the old code.

@@ -13,3 +13,5 @@ The wrong guess was that the names in the table are true. Only a running forward
 **What to try.** Let the guard lapse unless the forwarder renews it, by an element with a timeout; a saved copy must not bring that element back. It would not guard while the forwarder is stopped. Listening for the kernel's link events would shorten the second but not close it. On a kernel that has `meta ibrname`, drop only an unknown port's IGMP and what it sends, and never what it is sent.
 
 **Tests.** `RealNetworkIT.aNewPortIsGuardedAtOnce` and `aNewPortsQueryFloodsNoLine` are expected to fail.
+
+**How it ended.** The rules now [guard what an unknown port sends](../new-ports.md).

@@ -2,11 +2,13 @@ package tv.tiercast.forwarder.linux;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
@@ -24,6 +26,10 @@ final class BridgeKeeper implements AutoCloseable {
     private final NftSets sets;
     private final NftTable rules;
     private final DeliveryCheck delivery = new DeliveryCheck();
+    private final ByteBuffer scratch = ByteBuffer.allocateDirect(64);
+    /** Sees what the rules would have stopped, had they not been flushed. */
+    private @Nullable PacketSocket escapes;
+
     private Map<Flow, Long> received = Map.of();
 
     BridgeKeeper(String bridge, String uplink, Set<Flow> passed) {
@@ -45,6 +51,7 @@ final class BridgeKeeper implements AutoCloseable {
 
     /** The rules come first, so that no query ever leaves by the uplink. */
     void takeOver(BridgeSurvey now) {
+        escapes = new PacketSocket(now.uplinkIndex(), PacketFilter.outgoingRouterSigns());
         rules.takeOver(now);
         new BridgeSettings(links, now).steer();
         cure.onAskedFor(flowsOf(table.read(now)));
@@ -52,8 +59,9 @@ final class BridgeKeeper implements AutoCloseable {
 
     /** Call it every second. Returns the faults, each with its remedy. */
     List<String> tend(BridgeSurvey now) {
-        if (!rules.keep(now)) {
-            cure.onUnguarded();
+        rules.keep(now);
+        if (hasQueryEscaped(now)) {
+            cure.onQueryEscaped();
         }
         new BridgeSettings(links, now).steer();
         Set<Entry> entries = table.read(now);
@@ -96,9 +104,20 @@ final class BridgeKeeper implements AutoCloseable {
 
     @Override
     public void close() {
+        if (escapes != null) {
+            escapes.close();
+        }
         sets.close();
         table.close();
         links.close();
+    }
+
+    private boolean hasQueryEscaped(BridgeSurvey now) {
+        if (escapes == null || now.uplinkIndex() == 0) {
+            return false;
+        }
+        escapes.bindTo(now.uplinkIndex());
+        return escapes.drain(scratch);
     }
 
     private static Set<Flow> flowsOf(Set<Entry> entries) {

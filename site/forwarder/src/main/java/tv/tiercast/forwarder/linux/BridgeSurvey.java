@@ -52,16 +52,17 @@ record BridgeSurvey(
         Surveyor surveyor = new Surveyor(bridge, uplink);
         link(netlink, RTM_GETLINK, 0, 0, 0);
         netlink.put(IFLA_IFNAME, bridge);
-        if (netlink.send(surveyor::onBridge) != 0) {
-            surveyor.faults.add("there is no interface " + bridge + ": run 'ip link add " + bridge + " type bridge'");
-        } else {
-            link(netlink, RTM_GETLINK, Netlink.DUMP, Netlink.AF_BRIDGE, 0);
-            int errno = netlink.send(surveyor::onPort);
-            if (errno != 0) {
-                throw new OperationFailedException("the kernel did not list all ports (errno " + errno + ")");
-            }
+        boolean exists = netlink.send(surveyor::onBridge) == 0;
+        link(netlink, RTM_GETLINK, Netlink.DUMP, Netlink.AF_BRIDGE, 0);
+        int errno = netlink.send(surveyor::onPort);
+        if (errno != 0) {
+            throw new OperationFailedException("the kernel did not list all ports (errno " + errno + ")");
+        }
+        if (exists) {
             surveyor.require(
                     surveyor.uplinkIndex != 0, uplink + " is not a port of " + bridge, uplink + " master " + bridge);
+        } else {
+            surveyor.faults.add("there is no interface " + bridge + ": run 'ip link add " + bridge + " type bridge'");
         }
         return new BridgeSurvey(
                 surveyor.bridgeIndex,

@@ -64,8 +64,8 @@ final class NftSets implements AutoCloseable {
         return parts;
     }
 
-    Set<String> lines() {
-        return elements("lines").stream().map(element -> keyOf(element).text()).collect(toSet());
+    Set<String> names(String set) {
+        return elements(set).stream().map(element -> keyOf(element).text()).collect(toSet());
     }
 
     Set<Integer> passed() {

@@ -3,14 +3,18 @@ package tv.tiercast.forwarder.linux;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
 import com.google.common.net.InetAddresses;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.protocol.GroupAddress;
+import tv.tiercast.runtime.OperationFailedException;
 
 /**
  * The forwarder's nftables table for one bridge. It keeps all IGMP from the bridge: a viewer's report would bypass
@@ -26,19 +30,24 @@ final class NftTable {
      */
     static final int MOST_REPORTED = 21_000;
 
+    private static final Logger LOG = LoggerFactory.getLogger(NftTable.class);
     private static final String REMOVAL = """
             add table bridge %1$s
             delete table bridge %1$s
             """;
 
     /**
-     * A query of IGMPv2 has 8 bytes after its IP header. The bridge's own queries skip the postrouting hook. ICMPv6 type
+     * A query of IGMPv2 has 8 bytes after its IP header. The bridge's own queries skip the forward hook. ICMPv6 type
      * 151 is a multicast router advertisement. The {@link HandoffSets} hold a port, a group and a source, which is 0.0.0.0
      * for any.
+     *
+     * <p>A port that has just joined the bridge is not among the lines yet. No rule keeps video from a port for its name,
+     * since the names may be those of an old copy. See journal/new-ports.md.
      */
     private static final String RULES = """
             table bridge %1$s {
               set lines { type ifname; }
+              set others { type ifname; }
               set passed { type ipv4_addr; }
               set flows { type ipv4_addr . ipv4_addr; flags dynamic, timeout; timeout 30s; size 65535; }
               set served { type ipv4_addr . iface_index; flags dynamic, timeout; timeout 3s; size 65535; }
@@ -57,6 +66,12 @@ final class NftTable {
                   update @flows { ip daddr . ip saddr counter }
                 ip protocol igmp iifname @lines drop
                 ip daddr 224.0.1.0-239.255.255.255 iifname @lines drop
+                meta pkttype multicast iifname != "%2$s" iifname != @lines %3$s goto unlisted
+              }
+              chain unlisted {
+                ip protocol { igmp, pim } drop
+                icmpv6 type { mld-listener-query, 151 } drop
+                %4$s
               }
               chain queried {
                 igmp group != 0 drop
@@ -66,17 +81,23 @@ final class NftTable {
                 drop
               }
               chain reported {
-                iifname != "%2$s" iifname != @lines accept
+                iifname @others accept
                 update @reporting { iifname limit rate over 1 kbytes/second burst 64 kbytes } drop
               }
               chain leaving {
-                type filter hook postrouting priority 300;
-                oifname "%2$s" goto upstream
-                oifname @lines ip daddr 224.0.1.0-239.255.255.255 goto delivering
+                type filter hook forward priority 300;
+                iifname "%2$s" ip daddr 224.0.1.0-239.255.255.255 goto delivering
+                oifname "%2$s" goto forwarded_upstream
+                ip daddr 224.0.1.0-239.255.255.255 ip daddr . oif @served drop
               }
               chain delivering {
                 jump handing_off
                 update @served { ip daddr . oif }
+              }
+              chain forwarded_upstream {
+                ip protocol igmp drop
+                ip daddr 224.0.1.0-239.255.255.255 drop
+                goto upstream
               }
               chain handing_off {
                 oifname . ip daddr . ip saddr @entering update @fed { oifname } return
@@ -98,6 +119,9 @@ final class NftTable {
             }
             """;
 
+    private static final String OF_BRIDGE = "meta ibrname \"%s\"";
+
+    private final String bridge;
     private final String name;
     private final String uplink;
     private final Set<Integer> passed;
@@ -105,11 +129,15 @@ final class NftTable {
     /** With those that have vanished, so that a line is guarded from the moment that it returns. */
     private Set<String> lines = Set.of();
 
+    /** Whether the kernel can tell a rule which bridge a port is in, which takes its module nft_meta_bridge. */
+    private boolean knowsBridges;
+
     private List<ByteBuffer> installed = List.of();
     /** As of the last time that the table was intact. A saved copy of it may tell of another switch. */
     private IgmpVersion heard = IgmpVersion.UNKNOWN;
 
     NftTable(String bridge, String uplink, Collection<Flow> passed, NftSets kernel) {
+        this.bridge = bridge;
         this.name = nameFor(bridge);
         this.uplink = uplink;
         this.passed = passed.stream().map(Flow::group).collect(toSet());
@@ -126,28 +154,33 @@ final class NftTable {
     }
 
     /** Replaces an earlier forwarder's table, and carries over what that knew of the upstream switch. Its handoffs stay ended. */
-    void takeOver(BridgeSurvey bridge) {
+    void takeOver(BridgeSurvey now) {
         heard = kernel.upstreamVersion();
-        install(bridge, carriedOver(HandoffSets.ENDING) + carriedOver(HandoffSets.ENTERING));
+        knowsBridges =
+                accepts("chain probe { type filter hook prerouting priority 0; " + OF_BRIDGE.formatted(bridge) + "; }");
+        if (!knowsBridges) {
+            LOG.info(
+                    "the kernel lacks nft_meta_bridge, so a new port of any bridge on this host has no IGMP until the forwarder has seen it");
+        }
+        install(now, carriedOver(HandoffSets.ENDING) + carriedOver(HandoffSets.ENTERING));
     }
 
     /**
      * Compares the kernel's table with what it should be, since anyone may flush it or load an old copy, and mends it.
-     * Returns whether its rules were intact.
      */
-    boolean keep(BridgeSurvey bridge) {
+    void keep(BridgeSurvey now) {
         if (installed.isEmpty()
                 || !kernel.definition().equals(installed)
                 || !kernel.passed().equals(passed)) {
-            install(bridge, "");
-            return false;
+            install(now, "");
+            return;
         }
         heard = kernel.upstreamVersion();
-        lines = linesOf(bridge);
-        if (!kernel.lines().equals(lines)) {
-            run("flush set bridge " + name + " lines\n" + elements("lines", quoted(lines)));
+        lines = linesOf(now);
+        String changes = refill("lines", lines) + refill("others", othersOf(now));
+        if (!changes.isEmpty()) {
+            run(changes);
         }
-        return true;
     }
 
     void remove() {
@@ -155,16 +188,44 @@ final class NftTable {
     }
 
     /** Makes the table anew, in one step. */
-    private void install(BridgeSurvey bridge, String handoffs) {
-        lines = linesOf(bridge);
-        run((REMOVAL + RULES).formatted(name, uplink)
+    private void install(BridgeSurvey now, String handoffs) {
+        lines = linesOf(now);
+        run(REMOVAL.formatted(name)
+                + rules()
                 + handoffs
                 + elements("lines", quoted(lines))
+                + elements("others", quoted(othersOf(now)))
                 + elements(
                         "passed",
                         passed.stream().map(GroupAddress::formatSource).toList())
                 + (heard == IgmpVersion.UNKNOWN ? "" : elements("queried_" + heard, quoted(Set.of(uplink)))));
         installed = kernel.definition();
+    }
+
+    /** Where the kernel does not say, any port may be a new line unless it is known as another bridge's. */
+    private String rules() {
+        return knowsBridges
+                ? RULES.formatted(name, uplink, OF_BRIDGE.formatted(bridge), "ip daddr 224.0.1.0-239.255.255.255 drop")
+                : RULES.formatted(name, uplink, "iifname != @others", "");
+    }
+
+    private boolean accepts(String chain) {
+        try {
+            NetworkTools.run("nftables", "table bridge " + name + " { " + chain + "; }", "nft", "--check", "-f", "-");
+            return true;
+        } catch (OperationFailedException e) {
+            return false;
+        }
+    }
+
+    private String refill(String set, Set<String> names) {
+        return kernel.names(set).equals(names)
+                ? ""
+                : "flush set bridge " + name + " " + set + "\n" + elements(set, quoted(names));
+    }
+
+    private static Set<String> othersOf(BridgeSurvey now) {
+        return Sets.filter(now.otherBridgesPorts(), NftTable::canName);
     }
 
     private String carriedOver(String set) {
@@ -181,10 +242,10 @@ final class NftTable {
                         .toList());
     }
 
-    private Set<String> linesOf(BridgeSurvey bridge) {
+    private Set<String> linesOf(BridgeSurvey now) {
         Set<String> next = new TreeSet<>(lines);
-        next.addAll(bridge.ports().keySet());
-        next.removeIf(port -> bridge.otherBridgesPorts().contains(port) || !canName(port));
+        next.addAll(now.ports().keySet());
+        next.removeIf(port -> now.otherBridgesPorts().contains(port) || !canName(port));
         return next;
     }
 

@@ -3,8 +3,11 @@ package tv.tiercast.forwarder.linux;
 import java.nio.ByteBuffer;
 import tv.tiercast.protocol.ts.TsPackets;
 
-/** A classic BPF program over IPv4 packets, so that the kernel copies out only the few that matter. */
+/** A classic BPF program over IP packets, so that the kernel copies out only the few that matter. */
 public final class PacketFilter {
+    private static final int PACKET_TYPE = -0x1000 + 4;
+    private static final int OUTGOING = 4;
+    private static final int PIM = 103;
     private static final int LOAD_BYTE = 0x30;
     private static final int LOAD_HALF = 0x28;
     private static final int LOAD_BYTE_PAST_X = 0x50;
@@ -28,7 +31,15 @@ public final class PacketFilter {
 
     private final ByteBuffer code = KernelSocket.struct(1_024);
 
+    final boolean seesOutgoing;
+
+    private PacketFilter(boolean seesOutgoing) {
+        this.seesOutgoing = seesOutgoing;
+    }
+
+    /** It begins by dropping all but IPv4 multicast. */
     private PacketFilter() {
+        this(false);
         op(LOAD_HALF, ETHER_TYPE).dropUnless(0x800);
         op(LOAD_BYTE, 16).op(AND, 0xF0).dropUnless(0xE0);
     }
@@ -67,6 +78,24 @@ public final class PacketFilter {
         return filter.op(KEEP, 0);
     }
 
+    /** What leaves and makes a switch take the sender for a multicast router: PIM, queries and router advertisements. */
+    static PacketFilter outgoingRouterSigns() {
+        PacketFilter filter = new PacketFilter(true);
+        filter.op(LOAD_HALF, PACKET_TYPE).dropUnless(OUTGOING);
+        filter.op(LOAD_HALF, ETHER_TYPE).skipUnless(IF_EQUAL, 0x800, 12);
+        filter.op(LOAD_BYTE, 9).keepIf(PIM).dropUnless(2);
+        filter.op(HEADER_LENGTH_TO_X, 0)
+                .op(LOAD_BYTE_PAST_X, 0)
+                .keepIf(0x11)
+                .keepIf(0x30)
+                .op(KEEP, 0);
+        // In IPv6, MLD follows a hop-by-hop header of 8 bytes.
+        filter.dropUnless(0x86DD);
+        filter.op(LOAD_BYTE, 6).keepIf(PIM).dropUnless(0);
+        filter.op(LOAD_BYTE, 40).dropUnless(58);
+        return filter.op(LOAD_BYTE, 48).keepIf(130).keepIf(151).op(KEEP, 0);
+    }
+
     byte[] code() {
         byte[] bytes = new byte[code.position()];
         code.get(0, bytes);
@@ -79,6 +108,10 @@ public final class PacketFilter {
 
     private PacketFilter skipUnless(int test, int value, int steps) {
         return add(test, 0, steps, value);
+    }
+
+    private PacketFilter keepIf(int value) {
+        return skipUnless(IF_EQUAL, value, 1).op(KEEP, WHOLE);
     }
 
     private void dropUnless(int value) {

@@ -34,7 +34,7 @@ public final class PacketSocket implements AutoCloseable {
             socket.setOption(KernelSocket.SOL_SOCKET, SO_ATTACH_FILTER, fprog.putLong(8, Pointer.nativeValue(code)));
         }
         socket.setOption(
-                SOL_PACKET, PACKET_IGNORE_OUTGOING, KernelSocket.struct(4).putInt(1));
+                SOL_PACKET, PACKET_IGNORE_OUTGOING, KernelSocket.struct(4).putInt(filter.seesOutgoing ? 0 : 1));
         socket.setOption(
                 KernelSocket.SOL_SOCKET, SO_RCVBUF, KernelSocket.struct(4).putInt(BUFFER_BYTES));
         socket.setOption(
@@ -51,6 +51,15 @@ public final class PacketSocket implements AutoCloseable {
     /** Fills a direct buffer with a packet, from its IP header on. Returns false if none came for a while. */
     public boolean receive(ByteBuffer packet) {
         return socket.receive(packet, true);
+    }
+
+    /** Whether any packet has come since the last call. */
+    boolean drain(ByteBuffer scratch) {
+        boolean any = false;
+        while (socket.receive(scratch, false)) {
+            any = true;
+        }
+        return any;
     }
 
     /** How long ago the kernel saw the packet last received, by the time of day. */

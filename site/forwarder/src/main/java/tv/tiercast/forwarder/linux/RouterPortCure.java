@@ -44,8 +44,8 @@ final class RouterPortCure {
         flows.forEach(flow -> expectedNanos.put(flow.group(), nowNanos));
     }
 
-    /** The rules have been missing for a moment. */
-    void onUnguarded() {
+    /** One was seen to leave by the uplink. */
+    void onQueryEscaped() {
         suspect = true;
         suspectSinceNanos = System.nanoTime();
     }

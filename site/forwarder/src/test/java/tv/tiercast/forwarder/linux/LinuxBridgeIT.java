@@ -202,6 +202,8 @@ class LinuxBridgeIT {
             run("ip", "link", "add", "core", "up", "type", "bridge");
             run("ip", "link", "set", "feed", "master", "core");
             run("bridge", "link", "set", "dev", "feed", "fastleave", "on");
+            await(() -> run("nft", "list", "set", "bridge", "tiercast-br0", "others")
+                    .contains("feed"));
             for (String version : List.of("3", "2")) {
                 run("ip", "link", "set", "core", "down", "type", "bridge", "mcast_igmp_version", version);
                 heard.clear();

@@ -8,6 +8,8 @@ import static tv.tiercast.forwarder.linux.BridgedSite.await;
 import static tv.tiercast.forwarder.linux.BridgedSite.gets;
 import static tv.tiercast.forwarder.linux.BridgedSite.sh;
 
+import java.net.NetworkInterface;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,6 +36,12 @@ class RealNetworkIT {
                 "theSiteNeverPassesForARouter",
                 "aBridgeThatQueriedTooEarlyIsCured",
                 "aQueryThatLeftWhileTheRulesWereFlushedIsCured",
+                "aLinesMldQueryThatLeftWhileTheRulesWereFlushedIsSeen",
+                "aFlushThatLetNoQueryOutDropsNoUplink",
+                "aNewPortIsGuardedAtOnce",
+                "aNewPortsQueryFloodsNoLine",
+                "aNewPortSendsIntoNoGroup",
+                "anotherBridgesNewPortJoinsItsGroups",
                 "aLineThatMovesToAnotherBridgeIsServed",
                 "aBridgeWithANewNameServesNewLines",
                 "anOldCopyOfTheRulesDarkensNoNewerLine",
@@ -47,18 +55,6 @@ class RealNetworkIT {
             })
     void holds(String story) throws Exception {
         assertThat(TestBridge.runInside(Stories.class, story)).contains("all checked");
-    }
-
-    @Test
-    @KnownBug("a port with a new name is guarded only from the next survey")
-    void aNewPortIsGuardedAtOnce() throws Exception {
-        holds("aNewPortIsGuardedAtOnce");
-    }
-
-    @Test
-    @KnownBug("the bridge hears a query from a port with a new name until the next survey, and then ignores its table")
-    void aNewPortsQueryFloodsNoLine() throws Exception {
-        holds("aNewPortsQueryFloodsNoLine");
     }
 
     @Test
@@ -122,6 +118,67 @@ class RealNetworkIT {
                 await("its end", () -> !sh("bridge -d mdb show dev core").contains("router"));
                 watch(bridge);
                 assertThat(gets("up0", OTHER)).isFalse();
+            }
+        }
+
+        static void aLinesMldQueryThatLeftWhileTheRulesWereFlushedIsSeen(BridgedSite site) throws Exception {
+            int uplink = NetworkInterface.getByName("up0").getIndex();
+            sh("ip link add home up type bridge mcast_startup_query_interval 10; ip link set v1 master home");
+            sh("nft 'table bridge v6 { chain in { type filter hook output priority 0; ip protocol igmp drop; }; }'");
+            try (PacketSocket escapes = new PacketSocket(uplink, PacketFilter.outgoingRouterSigns())) {
+                ByteBuffer scratch = ByteBuffer.allocateDirect(64);
+                BridgedSite.reportIpv6Groups("v0", 60);
+                assertThat(escapes.drain(scratch)).isFalse();
+                await("the query", () -> {
+                    sh("ip link set home type bridge mcast_querier 0; ip link set home type bridge mcast_querier 1");
+                    return escapes.drain(scratch);
+                });
+            }
+        }
+
+        static void aFlushThatLetNoQueryOutDropsNoUplink(BridgedSite site) throws Exception {
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                watch(bridge);
+                sh("nft flush ruleset");
+                await("the rules", () -> sh("nft list tables").contains("tiercast"));
+                sh("bridge mdb add dev core port down0 grp 239.1.1.2 permanent");
+                await("the static group", () -> gets("up0", OTHER));
+                String before = sh("ip -s -s link show down0 | tail -1");
+                Thread.sleep(3_500);
+                assertThat(sh("ip -s -s link show down0 | tail -1"))
+                        .as("carrier changes")
+                        .isEqualTo(before);
+            }
+        }
+
+        static void aNewPortSendsIntoNoGroup(BridgedSite site) throws Exception {
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                watch(bridge);
+                bridge.change(List.of(new Entry("p0", TIER.fromAnySource())), List.of());
+                synchronized (bridge) {
+                    site.plugLine(2);
+                    await("the port", () -> crosses("v2", "v0", "ip", "192.0.2.12", "224.0.0.251"));
+                    for (String device : List.of("v0", "down0")) {
+                        assertThat(arrives(device, "ip saddr 192.0.2.12 ip daddr 239.1.1.1", () -> {
+                                    BridgedSite.send("v2", "192.0.2.12", "239.1.1.1");
+                                    return null;
+                                }))
+                                .as(device)
+                                .isFalse();
+                    }
+                }
+            }
+        }
+
+        /** That holds also while the forwarder's own bridge is missing. */
+        static void anotherBridgesNewPortJoinsItsGroups(BridgedSite site) throws Exception {
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                sh("ip link del br0; ip link add guest master core up type veth peer name box; ip link set box up");
+                await("the alarm", () -> !bridge.faults().isEmpty());
+                await("its group", () -> {
+                    sh("ip addr flush dev box; ip addr add 239.1.1.2/32 dev box autojoin; sleep 0.1");
+                    return sh("bridge mdb show dev core").contains("port guest grp 239.1.1.2");
+                });
             }
         }
 

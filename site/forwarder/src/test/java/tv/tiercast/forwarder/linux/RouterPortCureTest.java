@@ -53,7 +53,7 @@ class RouterPortCureTest {
 
     /** The round that puts the rules back reads counters that are new. */
     private void flush() {
-        cure.onUnguarded();
+        cure.onQueryEscaped();
         assertThat(cure.findsFlood(Map.of())).isFalse();
     }
 }
