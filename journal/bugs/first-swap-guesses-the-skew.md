@@ -9,3 +9,5 @@ The same holds for [a swap among unending scene cuts](bridge-swap-with-scene-cut
 **Test.** `MulticastPlaneTest.aSitesFirstSwapAllowsForATierThatComesVeryEarly` is expected to fail. It used to demand the new tier at 225 ms before the key frame and the old one at 150 ms before it, which no fix could have met. It now demands only the first.
 
 `aRestartKeepsHowEarlyATierComes` shows what a restart forgets, and is expected to fail too.
+
+**How the restart ended.** The forwarder saves each pair's figure in the file `skews`, at most once a minute and only for a change of over 20 ms. A saved figure is one sample among the three that are kept, so a head-end that has changed is learnt again as before. The first swap of a new site stays a guess.

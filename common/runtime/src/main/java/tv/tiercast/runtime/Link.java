@@ -14,6 +14,14 @@ public interface Link {
     /** Writes what is queued now, if the caller is on the link's loop. Otherwise that waits until the loop's turn ends. */
     default void flush() {}
 
+    /**
+     * Runs a short task, on any thread, once the system has taken all frames that were sent so far. They then outlive a crash
+     * of this process. It never runs if the link closes first. Do not call it while the link moves.
+     */
+    default void afterWriting(Runnable task) {
+        task.run();
+    }
+
     /** Bytes queued and not yet taken by the network. */
     long queuedBytes();
 

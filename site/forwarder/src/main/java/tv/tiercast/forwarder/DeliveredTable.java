@@ -27,6 +27,7 @@ final class DeliveredTable {
         committed = saved.ledger();
         fallback = saved.fallback();
         fanout = new Fanout(new Ledger(committed.site()), plane, nowUs);
+        plane.recall(() -> Fanout.feedsOf(ledger()));
     }
 
     /** Begins to deliver. */

@@ -6,7 +6,9 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongLists;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Groups;
@@ -163,8 +165,11 @@ final class Fanout implements Holdings {
         if (slot == Ledger.NONE) {
             return null;
         }
-        Feed feed = new Feed(ledger.channel(slot), ledger.kbps(slot), ledger.address(slot), ledger.source(slot));
-        return new Seat(feed, handoffs.of(viewer) != null, ledger.reason(slot) != Reason.LOSS, ledger.rank(slot));
+        return new Seat(
+                feedOf(ledger, slot),
+                handoffs.of(viewer) != null,
+                ledger.reason(slot) != Reason.LOSS,
+                ledger.rank(slot));
     }
 
     @Override
@@ -180,6 +185,21 @@ final class Fanout implements Holdings {
     @Override
     public long roomKbps() {
         return Math.min(ledger.budgetKbps(), capacityKbps.orElse(Long.MAX_VALUE));
+    }
+
+    /** Of the viewers that have a picture. */
+    static Map<Long, Feed> feedsOf(Ledger table) {
+        Map<Long, Feed> feeds = new HashMap<>();
+        for (int slot = 0; slot < table.size(); slot++) {
+            if (table.kbps(slot) > 0) {
+                feeds.put(table.viewer(slot), feedOf(table, slot));
+            }
+        }
+        return feeds;
+    }
+
+    private static Feed feedOf(Ledger table, int slot) {
+        return new Feed(table.channel(slot), table.kbps(slot), table.address(slot), table.source(slot));
     }
 
     private LongList deliver(LongList changed, long nowUs) {

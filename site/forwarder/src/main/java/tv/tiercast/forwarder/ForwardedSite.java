@@ -135,6 +135,11 @@ final class ForwardedSite {
             colleagues.sendNowToOthers(from); // so that a second copy is on its way before any viewer hears of it
             outbox.sendNow(from); // viewers are waiting to be told
         }
+        Runnable unconfirmed = plane().takeUnconfirmed();
+        if (unconfirmed != null) {
+            outbox.sendNow(from);
+            from.afterWriting(unconfirmed);
+        }
         if (wasReleased && (!changed.isEmpty() || delivered.ledger().version() != numberBefore)) {
             announce(changed, decisions.get(), nowUs, nowUs - acceptedUs);
         }

@@ -59,6 +59,7 @@ public final class ForwarderNode {
                 .addAllConcerns(ExpiryConcern.of(
                         platform.network().guard().expiring(), Instant.ofEpochMilli(platform.wallMs())))
                 .build();
+        DataPlane.Factory remembering = new SkewKeeper(platform, folder.disk()).serve(planes);
         List<ForwarderLane> lanes = new ArrayList<>();
         LinkFence fence = new LinkFence();
         Pulses pulses =
@@ -70,7 +71,7 @@ public final class ForwarderNode {
             lanes.add(new ForwarderLane(
                     loop,
                     folder,
-                    planes,
+                    remembering,
                     pulses,
                     fence,
                     vitals,

@@ -14,7 +14,7 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.storage.SnapshotFile;
 
-/** A file beside the tables, whose contents agents can bring again. Nothing waits for it, and it is written on a loop of its own. */
+/** A file beside the tables, whose contents can be had again. Nothing waits for it, and it is written on a loop of its own. */
 final class SideFile {
     private static final Logger LOG = LoggerFactory.getLogger(SideFile.class);
     private static final long RETRY_S = 5;
@@ -34,7 +34,7 @@ final class SideFile {
         try {
             return SnapshotFile.read(disk, name).orElse(List.of());
         } catch (IOException e) {
-            LOG.warn("Starting without the {}, until an agent connects: {}", name, e.getMessage());
+            LOG.warn("Starting without the saved {}: {}", name, e.getMessage());
             return List.of();
         }
     }

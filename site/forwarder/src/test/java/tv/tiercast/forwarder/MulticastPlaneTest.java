@@ -8,8 +8,8 @@ import static tv.tiercast.protocol.ledger.Reason.OWN_LINK;
 import static tv.tiercast.protocol.ledger.Reason.RECOVERY;
 import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
 
+import com.google.common.reflect.Reflection;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.forwarder.FakeSwitch.Moment;
+import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastPlane;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
@@ -35,10 +36,13 @@ class MulticastPlaneTest {
     private Map<Long, String> ports = Map.of(1L, "p1", 2L, "p2", 3L, "p1", 4L, "p4");
     private Duration leaveTime = Duration.ZERO;
     private final ForwarderRig rig = new ForwarderRig(
-            1, (site, loop, clockUs) -> new MulticastPlane(device(), leaveTime, () -> ports, loop, clockUs));
+            1,
+            (site, loop, clockUs) ->
+                    behindSlowLink(new MulticastPlane(device(), leaveTime, () -> ports, loop, clockUs)));
     private final FakeSwitch device = new FakeSwitch(rig.world);
     private ForwarderRig.Peer agent = rig.connect(Role.AGENT, "0");
     private long version;
+    private long writeMs;
 
     @ParameterizedTest
     @ValueSource(ints = {0, 500, 1_000, 1_500, 1_850, 1_950})
@@ -180,12 +184,35 @@ class MulticastPlaneTest {
     void aHandoffReachesThePortOnlyOnceItIsConfirmed() {
         settle(300, place(1, 7, 2_500, REQUESTED));
         agent.events.clear();
-        List<Boolean> confirmed = new ArrayList<>();
-        device.onAdded = () -> confirmed.add(agent.events.stream().anyMatch(ForwarderEvent::hasInstalled));
+        device.onAdded = rig.forwarder::kill;
         commit(10_000, place(1, 7, 4_500, RECOVERY));
 
         assertThat(device.gets("p1")).containsOnly(2_500, 4_500);
-        assertThat(confirmed).containsExactly(true);
+        assertThat(rig.forwarder.isRunning()).isFalse();
+        assertThat(agent.events).anyMatch(ForwarderEvent::hasInstalled);
+    }
+
+    @Test
+    void aHandoffWaitsForAsLongAsItsConfirmationIsUnwritten() {
+        settle(300, place(1, 7, 2_500, REQUESTED));
+        writeMs = 300;
+        commit(10_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofMillis(270));
+        assertThat(device.gets("p1")).containsExactly(2_500);
+
+        rig.world.runFor(ofMillis(40));
+        assertThat(device.gets("p1")).containsOnly(2_500, 4_500);
+    }
+
+    @Test
+    void aHandoffThatIsNeverConfirmedBecomesASwap() {
+        List<Moment> moments = settle(300, place(1, 7, 2_500, REQUESTED));
+        writeMs = 60_000;
+        commit(10_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(4));
+
+        assertThat(moments).allMatch(moment -> moment.kbps().size() == 1);
+        assertThat(device.gets("p1")).containsExactly(4_500);
     }
 
     @Test
@@ -423,7 +450,6 @@ class MulticastPlaneTest {
     }
 
     @Test
-    @KnownBug("how early a tier comes is kept only in memory, so the first swap after a restart misses its key frame")
     void aRestartKeepsHowEarlyATierComes() {
         oneSwapTeachesHowEarlyATierComesOnThatChannelAndOthers(7, 220);
         commit(5_000, gone(1));
@@ -504,10 +530,33 @@ class MulticastPlaneTest {
     }
 
     @Test
-    @KnownBug(
-            "a table that no owner has vouched for is not delivered, so a move from it passes for a join and is made at once")
     void aMoveInTheFirstInstallAfterARestartWaitsToo() {
         assertAMoveWaitsAfterARestartAnd(() -> {});
+    }
+
+    @Test
+    void aCutInTheFirstInstallAfterARestartDoesNotWait() {
+        settle(300, place(1, 7, 4_500, REQUESTED));
+        rig.restart();
+        agent = rig.connect(Role.AGENT, "0");
+        commit(3_000, place(1, 7, 2_500, BUDGET));
+        rig.world.runFor(ofMillis(20));
+
+        assertThat(device.gets("p1")).containsExactly(2_500);
+        assertThat(device.loadKbps()).isEqualTo(2_500);
+    }
+
+    @Test
+    void aGroupThatOnlyTheDiskRecallsIsNotDelivered() {
+        settle(300, place(1, 7, 2_500, REQUESTED));
+        rig.restart();
+        device.table.clear();
+        List<Moment> moments = device.record("p1");
+        agent = rig.connect(Role.AGENT, "0");
+        commit(10_000, place(1, 7, 4_500, OWN_LINK));
+
+        assertThat(device.gets("p1")).containsExactly(4_500);
+        assertThat(moments).noneMatch(moment -> moment.kbps().contains(2_500));
     }
 
     private void assertAMoveWaitsAfterARestartAnd(Runnable firstWord) {
@@ -521,7 +570,6 @@ class MulticastPlaneTest {
         commit(10_000, place(1, 7, 4_500, OWN_LINK));
         rig.world.runFor(ofSeconds(3));
 
-        // The restart has also forgotten how early a tier may come.
         assertThat(at(moments, keyMs - 150)).containsExactly(2_500);
         assertThat(at(moments, keyMs - 5)).containsExactly(4_500);
     }
@@ -888,6 +936,16 @@ class MulticastPlaneTest {
                         .filter(concern -> concern.getName().equals(name))
                         .map(Concern::getDetail)
                         .toList());
+    }
+
+    /** The simulator's links write at once, so this holds back the word that one has written. */
+    private DataPlane behindSlowLink(DataPlane plane) {
+        return Reflection.newProxy(DataPlane.class, (proxy, method, arguments) -> {
+            Object result = method.invoke(plane, arguments);
+            return writeMs > 0 && result instanceof Runnable written
+                    ? (Runnable) () -> rig.world.after(ofMillis(writeMs), written)
+                    : result;
+        });
     }
 
     private FakeSwitch device() {

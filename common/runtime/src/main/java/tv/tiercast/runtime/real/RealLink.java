@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -60,6 +61,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicBoolean flushDue = new AtomicBoolean();
     private final Runnable writeQueued = this::writeQueued;
+    private volatile ChannelFuture lastWrite;
     private volatile boolean closed;
     private volatile @Nullable Identity peer;
     private volatile boolean opened;
@@ -75,6 +77,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
             Consumer<String> onNeverOpened) {
         this.guard = guard;
         this.channel = channel;
+        this.lastWrite = channel.newSucceededFuture();
         this.tls = tls;
         this.loop = loop;
         this.handler = handler;
@@ -118,6 +121,18 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
         }
     }
 
+    @Override
+    public void afterWriting(Runnable task) {
+        loop.afterTurn(() -> {
+            writeQueued();
+            lastWrite.addListener(done -> {
+                if (done.isSuccess() && !closed && !loop.stopped()) {
+                    task.run();
+                }
+            });
+        });
+    }
+
     private void writeQueued() {
         if (!loop.netty().inEventLoop()) {
             loop.afterTurn(writeQueued); // the link has moved since this was queued
@@ -132,7 +147,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
             batch.writeInt(frame.length).writeBytes(frame);
         }
         int bytes = batch.readableBytes();
-        channel.writeAndFlush(batch).addListener(done -> {
+        lastWrite = channel.writeAndFlush(batch).addListener(done -> {
             queuedBytes.addAndGet(-bytes);
             if (!done.isSuccess()) {
                 FatalErrors.passOn(done.cause());

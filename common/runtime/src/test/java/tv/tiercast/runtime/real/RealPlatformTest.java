@@ -63,6 +63,23 @@ class RealPlatformTest {
     }
 
     @Test
+    void aTaskWaitsForTheWriteOfALinkWhoseLoopIsBusy() throws Exception {
+        Pki pki = Pki.create(folder);
+        connect(node(pki, "hub", "all"), node(pki, "edge", "1"));
+        CompletableFuture<Void> freed = new CompletableFuture<>();
+        CompletableFuture<Long> queuedThen = new CompletableFuture<>();
+        client.link.loop().execute(freed::join);
+
+        client.link.send("x".repeat(16 << 20).getBytes(UTF_8));
+        client.link.afterWriting(() -> queuedThen.complete(client.link.queuedBytes()));
+        boolean ranEarly = queuedThen.isDone();
+        freed.complete(null);
+
+        assertThat(ranEarly).isFalse();
+        assertThat(queuedThen.get(1, TimeUnit.MINUTES)).isZero();
+    }
+
+    @Test
     void aMovedLinkGoesOnWithItsNewHandler() throws Exception {
         Pki pki = Pki.create(folder);
         RealPlatform hub = node(pki, "hub", "all");

@@ -3,10 +3,14 @@ package tv.tiercast.forwarder.plane;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongLists;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.PortList;
+import tv.tiercast.protocol.forwarder.SavedSkews;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Loop;
 
@@ -19,6 +23,20 @@ public interface DataPlane {
 
     /** Follows a change, of the room or of these viewers, some of whom may be listed twice. */
     void deliver(Holdings holdings, LongList viewers, long nowUs);
+
+    /** Gives each viewer's group by the table that was on the disk at the start, which may be an old one. */
+    default void recall(Supplier<Map<Long, Feed>> reloaded) {}
+
+    /** Gives what was learnt before the start, and where to put what is learnt from now on. */
+    default void keepSkews(SavedSkews before, Consumer<SavedSkews> save) {}
+
+    /**
+     * What must be run, on any thread, once the confirmation of all that has been delivered is written. Null if no handoff
+     * has begun to wait for that since the last call.
+     */
+    default @Nullable Runnable takeUnconfirmed() {
+        return null;
+    }
 
     /** The longest that a handoff may last. */
     long handoffUs();

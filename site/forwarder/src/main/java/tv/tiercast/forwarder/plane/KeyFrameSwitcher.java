@@ -27,12 +27,6 @@ final class KeyFrameSwitcher {
     /** Time for the viewer to hear of its move, with one repeat, and to open a socket. */
     private static final long TELLING_US = 100_000;
 
-    /**
-     * The confirmation is written as the loop's turn ends. Were the port changed before that, a crash in between would have
-     * the switch end the only group that the viewer knows of.
-     */
-    private static final long CONFIRMING_US = 1_000;
-
     /** The old group runs on for this long after the key frame, so that its own last frames arrive. */
     private static final long TAIL_US = 100_000;
 
@@ -44,8 +38,9 @@ final class KeyFrameSwitcher {
     private final Tuners tuners;
     private final UpstreamMemberships upstream;
     private final KeyFrameClocks clocks = new KeyFrameClocks();
-    private final TierSkews skews = new TierSkews(clocks);
+    final TierSkews skews = new TierSkews(clocks);
     private final LongSet finished = new LongOpenHashSet();
+    private long handoffsBegun;
     private long learningUntilUs = Long.MIN_VALUE;
 
     KeyFrameSwitcher(Tuners tuners, UpstreamMemberships upstream) {
@@ -71,6 +66,22 @@ final class KeyFrameSwitcher {
             skews.onSeated(seat.feed());
             tuner.rank = seat.rank();
             move(tuner, seat, isCut, nowUs);
+        }
+    }
+
+    long handoffsBegun() {
+        return handoffsBegun;
+    }
+
+    /**
+     * Lets the handoffs up to this one reach their ports. Were a port changed sooner, a crash in between would have the switch
+     * end the only group that the viewer knows of.
+     */
+    void onConfirmed(long handoff, long nowUs) {
+        for (Tuner tuner : tuners.moving()) {
+            if (tuner.stage == Stage.CONFIRMING && tuner.handoff <= handoff) {
+                tuner.dueUs = nowUs;
+            }
         }
     }
 
@@ -161,7 +172,7 @@ final class KeyFrameSwitcher {
 
     void tend(long nowUs) {
         clocks.forgetIdle(nowUs);
-        skews.summarize();
+        skews.tend(nowUs);
     }
 
     /** A key frame that came early has started the encoder's count again, so none will come when it was foretold. */
@@ -272,7 +283,8 @@ final class KeyFrameSwitcher {
                         && likelyUs == keyFrameUs(from, to, nowUs, skews.measuredUs(from, to)));
         // A handoff pays for the group of its last place, which one that was still waiting has never had.
         if (hasOld && seat.handoff() && from.equals(tuner.feed) && mayCome) {
-            tuner.dueUs = nowUs + CONFIRMING_US;
+            tuner.dueUs = Long.MAX_VALUE;
+            tuner.handoff = ++handoffsBegun;
             tuners.set(tuner, Stage.CONFIRMING, from, to);
             return;
         }

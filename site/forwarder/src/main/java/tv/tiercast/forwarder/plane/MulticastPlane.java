@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.PortList;
+import tv.tiercast.protocol.forwarder.SavedSkews;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Loop;
 
@@ -48,6 +50,8 @@ public final class MulticastPlane implements DataPlane {
     private final LongList beforeStart = new LongArrayList();
     private @Nullable Holdings holdings;
     private Loop.@Nullable Timer timer;
+    private Map<Long, Feed> recalled = Map.of();
+    private long handoffsTaken;
     private boolean started;
     private List<Concern> concerns = List.of();
 
@@ -88,6 +92,29 @@ public final class MulticastPlane implements DataPlane {
                 loop.execute(() -> start(next));
             }
         }
+    }
+
+    @Override
+    public void recall(Supplier<Map<Long, Feed>> reloaded) {
+        recalled = reloaded.get();
+    }
+
+    @Override
+    public void keepSkews(SavedSkews before, Consumer<SavedSkews> save) {
+        switcher.skews.keep(before, save);
+    }
+
+    @Override
+    public @Nullable Runnable takeUnconfirmed() {
+        long begun = switcher.handoffsBegun();
+        if (begun == handoffsTaken) {
+            return null;
+        }
+        handoffsTaken = begun;
+        return () -> loop.execute(() -> {
+            switcher.onConfirmed(begun, clockUs.getAsLong());
+            step();
+        });
     }
 
     @Override
@@ -135,19 +162,38 @@ public final class MulticastPlane implements DataPlane {
     private void start(Holdings table) {
         started = true;
         tuners.setPorts(ports.get());
+        Set<MulticastSwitch.Entry> present = device.entries();
+        seatAsFound(table, present);
+        switcher.onListening(clockUs.getAsLong());
         seat(table, beforeStart, clockUs.getAsLong());
         beforeStart.clear();
-        for (MulticastSwitch.Entry found : device.entries()) {
+        for (MulticastSwitch.Entry found : present) {
             upstream.inherit(found.flow());
         }
         step();
         entries.mend();
         device.disarmAllHandoffs();
         audit.answer(0, clockUs.getAsLong());
-        switcher.onListening(clockUs.getAsLong());
         device.listen(new UplinkListener());
         device.tap(loss);
         loop.every(1, SECONDS, this::tend);
+    }
+
+    /** A viewer whose port still has the group that the disk recalls, and not its new one, has a move before it. */
+    private void seatAsFound(Holdings table, Set<MulticastSwitch.Entry> present) {
+        Map<Long, String> lines = ports.get();
+        recalled.forEach((viewer, feed) -> {
+            Holdings.Seat seat = table.seat(viewer);
+            String port = lines.get(viewer);
+            if (seat != null
+                    && port != null
+                    && present.contains(new MulticastSwitch.Entry(port, feed.flow()))
+                    && !present.contains(
+                            new MulticastSwitch.Entry(port, seat.feed().flow()))) {
+                tuners.add(viewer, feed, seat.rank());
+            }
+        });
+        recalled = Map.of();
     }
 
     private void seat(Holdings table, LongList viewers, long nowUs) {

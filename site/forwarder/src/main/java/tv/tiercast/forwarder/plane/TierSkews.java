@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import tv.tiercast.protocol.forwarder.SavedSkews;
 
 /**
  * How much sooner one tier's key frames arrive than another's. They bear the same timestamps, but each multiplexer
@@ -18,6 +20,11 @@ final class TierSkews {
     private static final long MOST_US = 400_000;
 
     private static final int SAMPLES_KEPT = 3;
+
+    /** A change is saved only if it is over half a picture, and at most this often, to spare a small box's flash. */
+    private static final long SAVE_EVERY_US = 60_000_000;
+
+    private static final long SAME_US = 20_000;
 
     private record Move(Flow from, Flow to) {}
 
@@ -35,10 +42,25 @@ final class TierSkews {
     private final Map<Integer, Set<Flow>> byChannel = new HashMap<>();
     private final Map<Flow, Set<Flow>> tiersBeside = new HashMap<>();
     private final Map<Move, Samples> samples = new HashMap<>();
+    private final Map<Move, Long> savedUs = new HashMap<>();
+    private Consumer<SavedSkews> saver = learnt -> {};
+    private long maySaveUs = Long.MIN_VALUE;
     private long usualUs = BLIND_US;
 
     TierSkews(KeyFrameClocks clocks) {
         this.clocks = clocks;
+    }
+
+    void keep(SavedSkews before, Consumer<SavedSkews> save) {
+        saver = save;
+        for (SavedSkews.Skew skew : before.getSkewsList()) {
+            Move move = new Move(
+                    new Flow(skew.getFromGroup(), skew.getFromSource()),
+                    new Flow(skew.getToGroup(), skew.getToSource()));
+            add(move, skew.getEarlyUs());
+            savedUs.put(move, skew.getEarlyUs());
+        }
+        summarize();
     }
 
     void onSeated(Feed feed) {
@@ -71,7 +93,35 @@ final class TierSkews {
     }
 
     /** Call it about once a second. */
-    void summarize() {
+    void tend(long nowUs) {
+        summarize();
+        if (nowUs >= maySaveUs
+                && samples.entrySet().stream().anyMatch(each -> isNews(each.getKey(), each.getValue()))) {
+            maySaveUs = nowUs + SAVE_EVERY_US;
+            save();
+        }
+    }
+
+    private boolean isNews(Move move, Samples known) {
+        Long beforeUs = savedUs.get(move);
+        return beforeUs == null || Math.abs(known.mostUs() - beforeUs) > SAME_US;
+    }
+
+    private void save() {
+        SavedSkews.Builder learnt = SavedSkews.newBuilder();
+        samples.forEach((move, known) -> {
+            savedUs.put(move, known.mostUs());
+            learnt.addSkewsBuilder()
+                    .setFromGroup(move.from.group())
+                    .setFromSource(move.from.source())
+                    .setToGroup(move.to.group())
+                    .setToSource(move.to.source())
+                    .setEarlyUs(known.mostUs());
+        });
+        saver.accept(learnt.build());
+    }
+
+    private void summarize() {
         long[] sorted =
                 samples.values().stream().mapToLong(Samples::mostUs).sorted().toArray();
         usualUs = sorted.length == 0 ? BLIND_US : sorted[sorted.length * 9 / 10];

@@ -45,6 +45,9 @@ final class Tuners {
         /** When it must have been swapped, even if no key frame is in sight. */
         long latestUs;
 
+        /** Its last handoff's place among the site's. */
+        long handoff;
+
         long dueUs;
         /** When the switch ends its handoff, if the forwarder has not. */
         long bothUntilUs;

@@ -95,12 +95,12 @@ final class UpstreamMemberships {
         }
     }
 
-    /** An earlier forwarder had joined this flow. If it is no longer wanted its rate is unknown, so it takes all room. */
+    /** An earlier forwarder had joined this flow. If nobody has wanted it since, its rate is unknown, so it takes all room. */
     void inherit(Flow flow) {
         Demand demand = demands.computeIfAbsent(flow, Demand::new);
         demand.joined = true;
         if (demand.viewers == 0) {
-            demand.kbps = UNKNOWN_KBPS;
+            demand.kbps = demand.kbps == 0 ? UNKNOWN_KBPS : demand.kbps;
             unsettled.add(demand);
         } else {
             unsettled.remove(demand);
