@@ -27,6 +27,7 @@ def check(cluster, control):
     ip(f"addr add {STANDBY}/24 dev home0")
     host.ip(f"addr add {OWNER}/24 dev eth0")
     cluster.prefixes["a"] = host.prefix
+    cluster.flags = dict.fromkeys("ab", ["--plain-http"])
     cluster.start()
     # One ticket for all, since the page starts afresh when it is given another.
     ticket, page = cluster.ticket(1), Browser(cluster, examples(cluster.launcher) / "browser/index.html")
