@@ -386,6 +386,27 @@ class UplinkDampingTest {
         assertThat(site.ledger.loadKbps()).isGreaterThan(lowKbps);
     }
 
+    /** A review falls into the hold. It could pay for raises by regrouping or lowering others, whom no fit would then move. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void aFirstHoldKeepsTheLoadWithinTheBudgetOfTheCut(int seed) {
+        TestSite site = new Crowd(LINEUP, seed).site(0, 667);
+        long cutKbps = site.needKbps() / 2;
+        site.budget(cutKbps);
+        site.run(20_000);
+        for (long viewer = 1; viewer <= 100; viewer++) {
+            site.leave(viewer);
+            site.report(100 + viewer, TestSite.FAST);
+        }
+        site.budget(AMPLE_KBPS);
+        site.takeOver(false);
+        site.run(1_500);
+
+        assertThat(site.ledger.loadKbps()).isLessThanOrEqualTo(cutKbps);
+        site.run(5_000);
+        assertThat(site.ledger.loadKbps()).isGreaterThan(cutKbps);
+    }
+
     /** Cuts a site again after a recovery, which makes its hold 30 s. */
     private static void flap(TestSite site, long lowKbps) {
         site.budget(lowKbps);
