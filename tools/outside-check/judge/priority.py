@@ -52,12 +52,17 @@ def nobody_is_admitted_to_the_slate(e: Evidence) -> Iterator[str | None]:
 
 
 def refused_only_when_nothing_makes_room(e: Evidence) -> Iterator[str | None]:
-    """Nothing is kept from a request that takes no more uplink."""
+    """Nothing is kept from a request that takes no more uplink.
+
+    Each priority's room is reckoned with all below it fallen. So leaving a group in which they could all have met takes
+    room from a priority above them, though it takes none beside the groups as they are.
+    """
     for commit in commits(e):
         for viewer, (channel, _, priority) in commit.refusals:
             cost: float = commit.ledger.cost_with(viewer, channel, LOWEST, priority - 1)
-            if _least_cost_if_it_stays(e, commit, viewer, priority) < cost <= commit.budget:
-                cost += commit.kept_kbps(priority) + _wanted_above(e, commit, priority)
+            costly = [keep for keep in range(priority) if _takes_uplink(e, commit, viewer, channel, keep)]
+            if costly and cost <= commit.budget:
+                cost += commit.kept_kbps(priority) + _wanted_above(e, commit, max(costly) + 1)
             if cost < math.inf:
                 yield unless(
                     cost > commit.budget,
@@ -65,13 +70,14 @@ def refused_only_when_nothing_makes_room(e: Evidence) -> Iterator[str | None]:
                 )
 
 
-def _least_cost_if_it_stays(e: Evidence, commit: Commit, viewer: int, priority: int) -> int:
-    """It need not keep a group of its own, if its link carries one that a higher priority has on its channel."""
+def _takes_uplink(e: Evidence, commit: Commit, viewer: int, channel: int, keep: int) -> bool:
+    """With priorities through `keep` in their groups. If its link carries one of those, it needs none where it is."""
     ledger, seat = commit.ledger, commit.ledger.seats.get(viewer)
-    kept = (s.kbps for s in ledger.seats.values() if seat and s.channel == seat.channel and s.priority < priority)
+    kept = (s.kbps for s in ledger.seats.values() if seat and s.channel == seat.channel and s.priority <= keep)
     rides = any(kbps and _link_carries(e, commit, viewer, kbps) for kbps in kept)
     with ledger.supposing({viewer: None} if rides else {}):
-        return ledger.cost(priority - 1)
+        staying = ledger.cost(keep)
+    return staying < ledger.cost_with(viewer, channel, LOWEST, keep)
 
 
 def _link_carries(e: Evidence, commit: Commit, viewer: int, kbps: int) -> bool:

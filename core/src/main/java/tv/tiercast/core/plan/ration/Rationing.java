@@ -389,7 +389,8 @@ public final class Rationing {
                 return 0; // the rank waits out the uplink's hold
             }
         }
-        // Nobody is lowered while the real budget has room, so under a hold only what is free can be spent within the cap.
+        // Nobody is lowered while the real budget has room, so under a hold only what is free can be spent within the
+        // cap.
         long freeKbps = holdsBack(capKbps) ? capKbps - draft.loadKbps() : Long.MAX_VALUE;
         if (bar.narrows(rank)) {
             freeKbps = Math.min(freeKbps, roomAsItStandsKbps(rank, channels, capKbps));
