@@ -19,4 +19,9 @@ public final class Allowance {
         spentUntilUs = Math.max(spentUntilUs, nowUs) + amount * 1_000_000 / perSecond;
         return true;
     }
+
+    /** Takes back so much of what was drawn. */
+    void refund(long amount) {
+        spentUntilUs -= amount * 1_000_000 / perSecond;
+    }
 }

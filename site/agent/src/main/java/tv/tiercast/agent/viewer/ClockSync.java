@@ -92,6 +92,7 @@ final class ClockSync extends PackedRow {
             setCell(READ_MS, nowMs);
         }
         set(MAY_HAVE_SLEPT, false);
+        set(NEEDS_HELLO, false);
         if (get(RECALLS) > 0 && nowMs >= cell(RECALL_AT_MS)) { // or else it is a repeat
             setCell(RECALL_AT_MS, nowMs + (FIRST_RECALL_GAP_MS << (get(RECALLS) - 1)));
             set(RECALLS, Math.min(MAX_RECALL_DOUBLINGS + 1, get(RECALLS) + 1));

@@ -27,12 +27,18 @@ final class DatagramShedder {
     private static final int BACKLOG_PER_PRIORITY = 4;
 
     /**
-     * After a restart every viewer must say Hello again, and so must a crowd that wakes. Those that only report are asked to at these rates, so that the
+     * After a restart every viewer must say Hello again. Those that only report are asked to at these rates, so that the
      * others, which wait for an answer or an assignment, do not queue behind them.
      */
     private static final int RECALLS_PER_S = 10_000;
 
     private static final int RECALLS_WHEN_BEHIND_PER_S = 500;
+
+    /**
+     * A crowd that wakes is unmeasured until it has said Hello. Each answer pays for another call, so the crowd is asked as
+     * fast as the lane hears it, and only about 500 Hellos can stand before a request.
+     */
+    private static final long RESYNC_BURST_MS = 50;
 
     // What one sender may have: 2,000 messages and 20 Hellos a second, and 1,000 bad tickets from one address.
     private static final long MESSAGE_US = 500;
@@ -43,6 +49,7 @@ final class DatagramShedder {
 
     private final Allowance recalls = new Allowance(RECALLS_PER_S, 20);
     private final Allowance recallsWhenBehind = new Allowance(RECALLS_WHEN_BEHIND_PER_S, 20);
+    private final Allowance resyncs = new Allowance(RECALLS_PER_S, RESYNC_BURST_MS);
     private final SenderLimits messages = new SenderLimits();
     private final SenderLimits hellos = new SenderLimits();
     private final SenderLimits badTickets = new SenderLimits();
@@ -99,7 +106,13 @@ final class DatagramShedder {
 
     /** The same for one whose message could be taken. While the lane is behind, a report may be late by its own fault. */
     boolean wantsResync(ClockSync clock, long nowMs) {
-        return clock.needsHello() && (clock.isDoubted() || !isBehind(nowMs)) && mayRecall(nowMs);
+        return clock.needsHello()
+                && (isBehind(nowMs) ? clock.isDoubted() && mayRecall(nowMs) : resyncs.draw(1, nowMs));
+    }
+
+    /** Call it before the clock hears of the Hello. */
+    void onHello(ClockSync clock) {
+        resyncs.refund(clock.needsHello() ? 1 : 0);
     }
 
     private boolean isBehind(long nowMs) {

@@ -208,6 +208,9 @@ public final class ViewerUdpPort implements ViewerLane.Door {
         if (message.hasCheckIn()) {
             return checkIn(reception, message, from, data, ticket, nowMs);
         }
+        if (session != null) {
+            shedder.onHello(session.clock());
+        }
         reception.onHello(viewer, ticket, hello.getNonce(), sender(from, Datagrams.site(data), viewer, ticket), nowMs);
         return null;
     }

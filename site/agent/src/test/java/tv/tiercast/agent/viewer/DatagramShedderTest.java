@@ -2,6 +2,7 @@ package tv.tiercast.agent.viewer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,33 @@ class DatagramShedderTest {
     void aCrowdIsAskedForHellosAtABoundedRateAndSlowlyWhileTheLaneIsBehind() {
         assertThat(recallsInASecond(1, 10_000)).isBetween(10_000L, 10_210L);
         assertThat(recallsInASecond(DatagramShedder.BEHIND + 1, 20_000)).isBetween(500L, 515L);
+    }
+
+    @Test
+    void aCrowdThatWakesIsAskedAsFastAsItAnswers() {
+        assertThat(wokenAskedInASecond(false, 100_000)).isBetween(10_000L, 10_510L);
+        assertThat(wokenAskedInASecond(true, 200_000)).isEqualTo(40_000);
+    }
+
+    /** Of 40,000 whose reports are read every 10 ms. Their Hellos, if any, come before the next reading. */
+    private long wokenAskedInASecond(boolean answers, long fromMs) {
+        long asked = 0;
+        for (long nowMs = fromMs; nowMs <= fromMs + 990; nowMs += 10) {
+            List<ClockSync> called = new ArrayList<>();
+            for (int viewer = 0; viewer < 400; viewer++) {
+                ClockSync clock = new ClockSync(new long[ClockSync.CELLS], 0);
+                clock.begin();
+                clock.date(true, nowMs - 12_000, nowMs);
+                if (shedder.wantsResync(clock, nowMs)) {
+                    called.add(clock);
+                }
+            }
+            asked += called.size();
+            if (answers) {
+                called.forEach(shedder::onHello);
+            }
+        }
+        return asked;
     }
 
     private long recallsInASecond(int readInARow, long fromMs) {
