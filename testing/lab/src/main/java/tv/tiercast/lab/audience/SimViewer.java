@@ -169,7 +169,8 @@ final class SimViewer {
         boolean natOpen =
                 from.equals(agents.agent()) || (alsoOpenTo.contains(from) && site.lane.inbox.clockUs() < openUntilUs);
         if (natOpen && !isAsleep()) {
-            session.onDatagram(data, length, ownClockUs());
+            // Heard when a late lane gets to it, a Welcome would make all the viewer's reports look late from then on.
+            session.onDatagram(data, length, site.lane.inbox.nowUs() - site.lane.inbox.waitedUs() - sleptUs);
         }
     }
 
@@ -191,8 +192,7 @@ final class SimViewer {
     }
 
     /** Half of those who wake a device do it by asking for a channel. */
-    void wakeToZap() {
-        wake();
+    void zapOnWaking() {
         AudienceLane lane = site.lane;
         if (lane.random.nextBoolean()) {
             tune(lane.population.habits().nextChannel(channel(), lane.random), lane.pacer.dueUs());

@@ -90,7 +90,11 @@ final class SiteScript implements AudienceScript.Stage<SimViewer> {
         List<SimViewer> sleepers = viewers()
                 .filter(viewer -> lane.random.nextDouble() < share && viewer.fallAsleep())
                 .toList();
-        at(untilS, () -> sleepers.forEach(SimViewer::wakeToZap));
+        // Requests make a lane late, so every site's sleepers wake before any asks. Or they would sleep through a cut.
+        at(untilS, () -> {
+            sleepers.forEach(SimViewer::wake);
+            at(untilS, () -> sleepers.forEach(SimViewer::zapOnWaking));
+        });
     }
 
     private void renewTickets(double share) {
