@@ -386,11 +386,18 @@ class UplinkDampingTest {
         assertThat(site.ledger.loadKbps()).isGreaterThan(lowKbps);
     }
 
-    /** A review falls into the hold. It could pay for raises by regrouping or lowering others, whom no fit would then move. */
+    /** A review falls into the hold. It could pay for raises by regrouping others, whom no fit would then move. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
     void aFirstHoldKeepsTheLoadWithinTheBudgetOfTheCut(int seed) {
-        TestSite site = new Crowd(LINEUP, seed).site(0, 667);
+        Crowd crowd = new Crowd(LINEUP, seed);
+        TestSite site = new TestSite(LINEUP, AMPLE_KBPS);
+        site.submit(LongStream.rangeClosed(1, 667)
+                .mapToObj(id -> crowd.join(site, id).toBuilder()
+                        .setPriority(Priority.STANDARD)
+                        .build())
+                .toList());
+        site.run(30_000);
         long cutKbps = site.needKbps() / 2;
         site.budget(cutKbps);
         site.run(20_000);
@@ -403,7 +410,7 @@ class UplinkDampingTest {
         site.run(1_500);
 
         assertThat(site.ledger.loadKbps()).isLessThanOrEqualTo(cutKbps);
-        site.run(5_000);
+        site.run(8_000);
         assertThat(site.ledger.loadKbps()).isGreaterThan(cutKbps);
     }
 

@@ -389,9 +389,7 @@ public final class Rationing {
                 return 0; // the rank waits out the uplink's hold
             }
         }
-        // Nobody is lowered while the real budget has room, so under a hold only what is free can be spent within the
-        // cap.
-        long freeKbps = holdsBack(capKbps) ? capKbps - draft.loadKbps() : Long.MAX_VALUE;
+        long freeKbps = spendableKbps(rank, capKbps);
         if (bar.narrows(rank)) {
             freeKbps = Math.min(freeKbps, roomAsItStandsKbps(rank, channels, capKbps));
         }
@@ -406,6 +404,17 @@ public final class Rationing {
                 !holds.isRestless() && !holdsBack(holds.raisingCapKbps(Priorities.COUNT - 1)));
         grant(rank, offer, Long.MAX_VALUE);
         return offer.price();
+    }
+
+    /**
+     * Nobody is lowered or regrouped while the real budget has room, so a long hold can spend only what is free. A first one
+     * must not put off those who were passed over before it, so it counts lower priorities' room too.
+     */
+    private long spendableKbps(int rank, long capKbps) {
+        if (holdsBack(holds.placingCapKbps(rank))) {
+            return capKbps - draft.loadKbps();
+        }
+        return holdsBack(capKbps) ? claims.roomKbps(rank, capKbps) : Long.MAX_VALUE;
     }
 
     /** Whatever higher priorities wait for must still fit without taking back what this rank is given. */

@@ -106,8 +106,7 @@ final class DatagramShedder {
 
     /** The same for one whose message could be taken. While the lane is behind, a report may be late by its own fault. */
     boolean wantsResync(ClockSync clock, long nowMs) {
-        return clock.needsHello()
-                && (isBehind(nowMs) ? clock.isDoubted() && mayRecall(nowMs) : resyncs.draw(1, nowMs));
+        return clock.needsHello() && (isBehind(nowMs) ? clock.isDoubted() && mayRecall(nowMs) : resyncs.draw(1, nowMs));
     }
 
     /** Call it before the clock hears of the Hello. */
