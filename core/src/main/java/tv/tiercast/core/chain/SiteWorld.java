@@ -55,6 +55,7 @@ public interface SiteWorld {
 
     void send(SiteAppend append);
 
+    /** On the link that the steward was last told of, and on no later one. */
     void send(ForwarderCall call);
 
     /** The site is open, and this ledger settles every earlier request: one that it does not show had no effect. */

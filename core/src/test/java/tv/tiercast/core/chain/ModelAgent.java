@@ -56,6 +56,10 @@ final class ModelAgent implements SiteWorld {
     private long wakeMs = Long.MAX_VALUE;
     private int recordsLeft;
     private int link;
+
+    /** A process that has not yet read of a link's end still writes to that link. */
+    private int knownLink;
+
     private boolean linked;
     private boolean knowsReading;
 
@@ -173,7 +177,11 @@ final class ModelAgent implements SiteWorld {
         });
         if (alive && !linked && dialsForwarder && site.forwarder.up && pausedSinceMs == Long.MAX_VALUE) {
             linked = true;
-            handle(() -> steward.onForwarderLink(true));
+            int opened = link;
+            handle(() -> {
+                knownLink = opened;
+                steward.onForwarderLink(true);
+            });
             onReading(site.reading);
         }
         return alive;
@@ -310,8 +318,8 @@ final class ModelAgent implements SiteWorld {
     @Override
     public void send(ForwarderCall call) {
         site.judge.onSent(this, call.getInstall());
-        int onLink = link;
-        if (linked) {
+        int onLink = knownLink;
+        if (linked && onLink == link) {
             toForwarder.add(1, () -> site.forwarder.onCall(this, onLink, call));
         }
     }
