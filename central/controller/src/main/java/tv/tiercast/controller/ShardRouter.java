@@ -19,11 +19,9 @@ import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.NodeContext;
-import tv.tiercast.controller.node.PeerFormats;
 import tv.tiercast.controller.rehearsal.Drills;
 import tv.tiercast.controller.restore.LostSettings;
 import tv.tiercast.controller.shard.ShardStateMachine;
-import tv.tiercast.controller.site.Formats;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.ClusterHandler;
@@ -58,13 +56,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         this.operator = operator;
         ClusterClock clock = new ClusterClock(platform::wallMs, cluster.loop()::nowMs);
         this.node = new NodeContext(
-                cluster.id(),
-                () -> requireNonNull(fleet),
-                this::send,
-                clock,
-                platform::wallMs,
-                new Counters(),
-                new PeerFormats());
+                cluster.id(), () -> requireNonNull(fleet), this::send, clock, platform::wallMs, new Counters());
         this.guard = platform.network().guard();
         this.lostSettings = new LostSettings(
                 platform, operator, operator::isRecovering, settings.foundingKey(), platform.newLoop("hand-back"));
@@ -172,7 +164,6 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
     private void deliver(int from, int shard, PeerMessage message) {
         if (message.hasWallMs()) {
             node.clock().heard(from, message.getWallMs());
-            node.peerFormats().heard(from, message.getEntryFormat());
             operator.onVitals(from, message.getVitals());
         } else if (shard == Cluster.NO_SHARD) {
             operator.onAnswer(from, message);
@@ -187,7 +178,6 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
     private void shareClockAndVitals() {
         PeerMessage message = PeerMessage.newBuilder()
                 .setWallMs(node.wallMs().getAsLong())
-                .setEntryFormat(Formats.SEVERAL_STEPS)
                 .setVitals(operator.ownVitals())
                 .build();
         for (Member member : node.fleet().directory().members()) {

@@ -15,6 +15,7 @@ import tv.tiercast.protocol.site.KeyNote;
 import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.runtime.Release;
 import tv.tiercast.runtime.SiteSet;
 
 class SiteProtocolTest {
@@ -305,41 +306,31 @@ class SiteProtocolTest {
     }
 
     @Test
-    void anAgentThatMayBeOfTheFirstReleaseTakesNoSiteFromAHealthyLaterOne() {
+    void anAgentThatIsTooOldTakesNoSiteAndIsToldWhy() {
         cluster.run(500);
         long epoch = cluster.ledger(0, 0).owner().getEpoch();
-        TestAgent earlier = new TestAgent(cluster.world, 0, SiteSet.ALL);
-        earlier.datesFrames = false;
-        earlier.relays = true;
+        TestAgent old = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        old.keepsKeys = false;
+        old.relays = true;
         cluster.run(10_000);
+
+        assertThat(old.received).anyMatch(message -> message.getError().equals(Release.TOO_OLD));
         assertThat(agent.owns()).isTrue();
         assertThat(cluster.ledger(0, 0).owner().getEpoch()).isEqualTo(epoch);
-
-        // Only 0.2.0 and later can say that the owner has failed.
-        FromSite.Builder claim = earlier.claim();
-        claim.getAttachBuilder().setFailedEpoch(epoch);
-        earlier.send(claim);
-        cluster.run(500);
-        assertThat(earlier.owns()).isTrue();
-
-        TestAgent successor = new TestAgent(cluster.world, 0, SiteSet.ALL);
-        successor.datesFrames = false;
-        cluster.run(1_000);
-        assertThat(successor.owns()).as("0.2.0 takes over from 0.2.0").isTrue();
     }
 
     @Test
-    void anAgentOfTheFirstReleaseIsRefusedAndToldWhy() {
+    void anOwnerThatIsTooOldIsRefusedAndToldWhy() {
         cluster.run(500);
         TestAgent old = new TestAgent(cluster.world, 1, SiteSet.ALL);
-        old.vitals = null;
-        agent.vitals = null;
+        old.vitals = old.vitals.toBuilder().setVersion("0.4.0").build();
+        agent.vitals = agent.vitals.toBuilder().setVersion("0.5.0").build();
         cluster.run(2_000);
         old.request(1, 1);
         agent.request(21, 1);
         cluster.run(10_000);
-        assertThat(old.received).anyMatch(message -> message.getError().contains("0.1.0"));
+        assertThat(old.received).anyMatch(message -> message.getError().equals(Release.TOO_OLD));
         assertThat(cluster.ledger(0, 1).size()).isZero();
-        assertThat(agent.ledger.size()).as("later digests need no vitals").isEqualTo(21);
+        assertThat(agent.ledger.size()).isEqualTo(21);
     }
 }

@@ -19,6 +19,7 @@ import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ShardPresence;
+import tv.tiercast.protocol.site.SiteKeys;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.vitals.NodeVitals;
@@ -48,7 +49,7 @@ final class TestAgent implements LinkHandler {
     long keysVersion;
     int topologiesHeard;
     NodeVitals vitals = NodeVitals.newBuilder().setRole("agent").build();
-    boolean datesFrames = true;
+    boolean keepsKeys = true;
     Priority priority = Priority.STANDARD;
     boolean measures = true;
     boolean offersLedger = true;
@@ -154,10 +155,11 @@ final class TestAgent implements LinkHandler {
     }
 
     FromSite.Builder claim() {
-        return header().setAttach(Attach.newBuilder()
+        FromSite.Builder claim = header().setAttach(Attach.newBuilder()
                 .setViewerAddress(address)
                 .setStandby(standby)
                 .setTableUnread(tableUnread));
+        return keepsKeys ? claim.setKeptKeys(SiteKeys.getDefaultInstance()) : claim;
     }
 
     FromSite.Builder header() {
@@ -175,7 +177,7 @@ final class TestAgent implements LinkHandler {
 
     void send(FromSite.Builder message) {
         sendBytes(AgentFrame.newBuilder()
-                .setNowMs(datesFrames ? nowMs() : 0)
+                .setNowMs(nowMs())
                 .addMessages(message)
                 .build()
                 .toByteArray());

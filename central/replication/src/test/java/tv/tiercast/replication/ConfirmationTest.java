@@ -3,11 +3,8 @@ package tv.tiercast.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import tv.tiercast.replication.wire.Notice;
-import tv.tiercast.replication.wire.PeerMessage;
 
 class ConfirmationTest {
     @Test
@@ -58,38 +55,5 @@ class ConfirmationTest {
         cluster.others(0).forEach(machine -> machine.resume());
         cluster.run(3_000);
         assertThat(cluster.await(cluster.node(0).cluster.confirm())).isTrue();
-    }
-
-    @Test
-    void duringAnUpgradeTheWordOfAnEarlierReleaseWillDo() {
-        ReplicationCluster cluster = ReplicationCluster.started(4, 3, 1);
-        int upgraded = (cluster.node(0).cluster.status().directory().leader() + 1) % 3;
-        cluster.world
-                .network()
-                .tapFrames((from, to, frame) -> to.equals(cluster.machine(upgraded)) ? aged(frame) : frame);
-        cluster.run(600);
-        assertThat(cluster.await(cluster.node(upgraded).cluster.confirm())).isTrue();
-
-        cluster.others(upgraded).forEach(machine -> machine.kill());
-        cluster.run(100);
-        assertThat(cluster.await(cluster.node(upgraded).cluster.confirm())).isFalse();
-    }
-
-    /** As from 0.4.0, which neither answers the question nor says that it would. */
-    private static byte[] aged(byte[] frame) {
-        try {
-            if (Notice.parseFrom(frame).getConfirms()) {
-                return Notice.parseFrom(frame).toBuilder()
-                        .clearConfirms()
-                        .build()
-                        .toByteArray();
-            }
-            PeerMessage message = PeerMessage.parseFrom(frame);
-            return message.hasConfirmAnswer()
-                    ? message.toBuilder().clearBody().build().toByteArray()
-                    : frame;
-        } catch (InvalidProtocolBufferException e) {
-            return frame;
-        }
     }
 }

@@ -3,37 +3,50 @@ package tv.tiercast.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.replication.wire.Hello;
-import tv.tiercast.replication.wire.PeerMessage;
+import tv.tiercast.replication.wire.Notice;
+import tv.tiercast.runtime.Release;
 
-/** Controller 2's frames are made to look like those of 0.2.0, which names no release, or of 0.1.0, which has only empty pulses too. */
+/** Controller 2 is made to name another release when it dials. */
 class EarlierReleasesTest {
+    private final Set<String> refusals = new HashSet<>();
+
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void onlyTheFirstReleaseIsRefused(boolean first) {
+    @CsvSource({"'', true", "0.3.0, true", "0.4.0, true", "0.5.0, false", "0.10.0, false", "1.0.0, false"})
+    void aControllerThatIsTooOldIsRefusedAndToldWhy(String release, boolean refused) {
         ReplicationCluster cluster = ReplicationCluster.started(1, 3, 1);
         cluster.world
                 .network()
-                .tapFrames((from, to, frame) -> from.equals(cluster.machine(2)) ? aged(frame, first) : frame);
+                .tapFrames((from, to, frame) -> from.equals(cluster.machine(2)) ? naming(release, frame) : read(frame));
         cluster.machine(2).restart();
         cluster.run(3_000);
         cluster.awaitProgress();
 
-        assertThat(cluster.node(0).cluster.status().reachable().contains(2)).isEqualTo(!first);
-        assertThat(cluster.node(2).cluster.status().serves(2, 0)).isEqualTo(!first);
+        assertThat(cluster.node(0).cluster.status().reachable().contains(2)).isEqualTo(!refused);
+        assertThat(cluster.node(2).cluster.status().serves(2, 0)).isEqualTo(!refused);
+        assertThat(refusals.contains(Release.TOO_OLD)).isEqualTo(refused);
     }
 
-    private static byte[] aged(byte[] frame, boolean first) {
+    private static byte[] naming(String release, byte[] frame) {
         try {
             Hello hello = Hello.parseFrom(frame);
-            if (hello.getIncarnation() != 0) {
-                return hello.toBuilder().clearRelease().build().toByteArray();
-            }
-            PeerMessage message = PeerMessage.parseFrom(frame);
-            return first && (message.hasProbe() || message.hasUnheardTicks()) ? new byte[0] : frame;
-        } catch (InvalidProtocolBufferException e) {
+            return hello.getIncarnation() == 0
+                    ? frame
+                    : hello.toBuilder().setRelease(release).build().toByteArray();
+        } catch (InvalidProtocolBufferException notAHello) {
+            return frame;
+        }
+    }
+
+    private byte[] read(byte[] frame) {
+        try {
+            refusals.add(Notice.parseFrom(frame).getRefusal());
+            return frame;
+        } catch (InvalidProtocolBufferException notANotice) {
             return frame;
         }
     }

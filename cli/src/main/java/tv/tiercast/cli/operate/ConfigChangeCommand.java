@@ -18,7 +18,7 @@ abstract class ConfigChangeCommand extends ClientCommand {
     private boolean everySite;
 
     ConfigPreview preview(OperatorClient client, ConfigChange.Builder change) {
-        return client.call(Endpoints.CONFIG_PREVIEW, change.setEverySite(true).build());
+        return client.call(Endpoints.CONFIG_PREVIEW, change.build());
     }
 
     static void print(ConfigPreview preview, Screen screen) {

@@ -36,7 +36,6 @@ public final class WhatIfCommand extends ClientCommand {
     int run(OperatorClient client) {
         WhatIfRequest request = WhatIfRequest.newBuilder()
                 .addBudgets(figure.entry())
-                .setEverySite(true)
                 .setSource(source == null ? "" : source)
                 .build();
         return show(client.call(Endpoints.WHAT_IF, request), ImpactReport::print);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
@@ -44,6 +45,7 @@ final class ShadowController implements LinkHandler {
     private final Ledger ledger = new Ledger(ShadowSite.SITE);
     private final TicketKey master;
     private final Loop loop;
+    private final LongSupplier wallMs;
     private @Nullable Link agent;
     private long servingSinceMs;
     private long agentMs;
@@ -53,9 +55,10 @@ final class ShadowController implements LinkHandler {
     private @Nullable Declaration passedOn;
     private long budgetVersion;
 
-    ShadowController(TicketKey master, Loop loop) {
+    ShadowController(TicketKey master, Loop loop, LongSupplier wallMs) {
         this.master = master;
         this.loop = loop;
+        this.wallMs = wallMs;
         loop.every(PRESENCE_MS, MILLISECONDS, this::announce);
     }
 
@@ -226,7 +229,7 @@ final class ShadowController implements LinkHandler {
         if (agent != null) {
             frame.setEcho(Echo.newBuilder().setAgentMs(agentMs))
                     .setPresence(Presence.newBuilder()
-                            .setTakesFallbacks(true)
+                            .setWallMs(wallMs.getAsLong())
                             .addShards(ShardPresence.newBuilder()
                                     .setTerm(1)
                                     .setLeader(0)

@@ -77,7 +77,7 @@ public final class ShadowSite implements LinkHandler {
         TicketKey master = MasterKeys.generate(1, outside::randomLong);
         SiteSet sites = SiteSet.of(IntStream.of(SITE));
         loop = outside.newLoop("outside");
-        controller = new ShadowController(master, loop);
+        controller = new ShadowController(master, loop, outside::wallMs);
         outside.network().listen(CONTROLLER, () -> loop, controller);
         new ForwarderNode(parts.apply(Identity.Role.FORWARDER), new ForwarderSettings(FORWARDER, Path.of(""), sites));
         AgentNode agent = new AgentNode(

@@ -5,17 +5,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.regex.Pattern;
 
 /** The release that this code belongs to. */
 public final class Release {
     /** As in the build's {@code pom.xml}. */
     public static final String VERSION = read();
 
-    /** Why links from the first release are refused. */
+    /** Why their links are refused. */
     public static final String TOO_OLD =
-            "nodes of 0.1.0 cannot work with this release; upgrade every node to 0.2.0 first, or stop them all and start this one";
+            "nodes of 0.4.0 and older cannot work with this release; upgrade every node to 0.5.0 first, or stop them all and start this one";
+
+    private static final Pattern REFUSED = Pattern.compile("0\\.[1-4]\\..*");
 
     private Release() {}
+
+    public static boolean isTooOld(String version) {
+        return REFUSED.matcher(version).matches();
+    }
 
     private static String read() {
         try {

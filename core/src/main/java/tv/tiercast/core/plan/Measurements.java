@@ -23,7 +23,6 @@ public final class Measurements {
     private final ViewerIndex links = new ViewerIndex();
     private final LongArrayList changed = new LongArrayList();
     private final LongSet ignored = new LongOpenHashSet(0);
-    private @Nullable UntimedSilences untimed;
     private boolean allChanged;
     private boolean complete;
     private boolean news;
@@ -56,10 +55,6 @@ public final class Measurements {
         }
         if (digest.getFull()) {
             links.clear();
-            allChanged = true;
-            untimed = digest.getTimesSilence() ? null : new UntimedSilences(digest);
-        }
-        if (untimed != null && untimed.follow(digest, this::noteChange)) {
             allChanged = true;
         }
         for (int i = 0; i < digest.getViewerCount(); i++) {
@@ -125,10 +120,7 @@ public final class Measurements {
 
             @Override
             public boolean hasLapsed(long viewer) {
-                return fresh
-                        && (untimed == null
-                                ? link(viewer) == LinkState.LAPSED
-                                : untimed.hasLapsed(viewer, link(viewer)));
+                return fresh && link(viewer) == LinkState.LAPSED;
             }
 
             @Override

@@ -195,7 +195,6 @@ final class ModelAgent implements SiteWorld {
         Digest.Builder digest = Digest.newBuilder()
                 .setSeq(++surveys)
                 .setFull(surveyed.isEmpty())
-                .setTimesSilence(true)
                 .setSurveyedVersion(chain.base().version())
                 .setOldestMeasurementMs(nowMs() - site.reportAgeMs);
         for (ModelViewer viewer : site.viewers) {

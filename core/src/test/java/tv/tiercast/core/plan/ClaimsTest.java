@@ -266,10 +266,9 @@ class ClaimsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 14, 1", "true, 17, 0", "false, 14, 1", "false, 17, 0"})
-    void changesOfLeaderNeitherProlongNorShortenAClaim(boolean agentTimesSilence, int seconds, int refusals) {
+    @CsvSource({"14, 1", "17, 0"})
+    void changesOfLeaderNeitherProlongNorShortenAClaim(int seconds, int refusals) {
         TestSite site = loweredPremium();
-        site.timesSilence = agentTimesSilence;
         site.takeOver(true);
         site.run(20_000);
         site.report(1, LinkState.NONE);
@@ -308,11 +307,9 @@ class ClaimsTest {
         assertThat(site.records).hasSize(before);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aNewLeaderGivesNoClaimToALongSilentViewerThatItLowers(boolean agentTimesSilence) {
+    @Test
+    void aNewLeaderGivesNoClaimToALongSilentViewerThatItLowers() {
         TestSite site = new TestSite(LINEUP, 100_000);
-        site.timesSilence = agentTimesSilence;
         site.takeOver(true);
         site.join(1, 1, PREMIUM, 800);
         site.join(2, 2, BASIC, 400);

@@ -30,7 +30,6 @@ final class TestSite {
     SitePlanner planner = new SitePlanner();
     Consumer<SiteRecord> afterRecord = record -> {};
     boolean reporting = true;
-    boolean timesSilence = true;
     long nowMs = 10_000;
 
     private final Map<Long, Integer> unsentLinks = new LinkedHashMap<>();
@@ -240,10 +239,7 @@ final class TestSite {
     Digest nextDigest() {
         Digest.Builder digest =
                 Digest.newBuilder().setSeq(++digestSeq).setFull(digestSeq == 1).setOldestMeasurementMs(nowMs - 3000);
-        if (timesSilence) {
-            digest.setTimesSilence(true);
-            timeSilences();
-        }
+        timeSilences();
         unsentLinks.forEach((viewer, link) -> digest.addViewer(viewer).addLink(link));
         unsentLinks.clear();
         return digest.build();

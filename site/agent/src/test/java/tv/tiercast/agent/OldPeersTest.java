@@ -8,10 +8,9 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.ControllerFrame;
-import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.simulator.Machine;
 
-/** A peer's frames are made to look like those of 0.1.0. */
+/** A peer's frames are made to look like those of a release that is too old. */
 class OldPeersTest {
     private interface Ageing {
         byte[] apply(byte[] frame) throws InvalidProtocolBufferException;
@@ -34,12 +33,12 @@ class OldPeersTest {
     }
 
     @Test
-    void aControllerThatKnowsNoOverridesIsRefused() {
+    void aControllerThatTellsNoTimeIsRefused() {
         restartBeside(rig.cluster, bytes -> {
             ControllerFrame.Builder frame = ControllerFrame.parseFrom(bytes).toBuilder();
-            frame.getMessagesBuilderList().stream()
-                    .filter(ToSite.Builder::hasKeys)
-                    .forEach(message -> message.getKeysBuilder().clearOverrides());
+            if (frame.hasPresence()) {
+                frame.getPresenceBuilder().clearWallMs();
+            }
             return frame.build().toByteArray();
         });
         rig.controllers.move(1, 800, 0);

@@ -83,7 +83,9 @@ final class ScriptedControllers {
     boolean hadSecondAgent;
     boolean mendsAreStale;
     long staleAgeMs = 6_000;
-    boolean takesFallbacks;
+    /** Without echoes the site has no lease, and never falls back. */
+    private boolean echoes;
+
     /** The last time that they heard of the agent's; 0 while they hear it. */
     long echoedMs;
 
@@ -162,7 +164,7 @@ final class ScriptedControllers {
 
     /** From now on the site may fall back. */
     void allowFallbacks() {
-        takesFallbacks = true;
+        echoes = true;
         commit(SiteRecord.newBuilder().setConfigVersion(BuiltIn.network(120).getVersion()));
     }
 
@@ -375,12 +377,11 @@ final class ScriptedControllers {
                 .setPresence(Presence.newBuilder()
                         .setController(id)
                         .setWallMs(wallMs.getAsLong())
-                        .setTakesFallbacks(takesFallbacks)
                         .addShards(ShardPresence.newBuilder()
                                 .setTerm(term)
                                 .setLeader(leader)
                                 .setServed(served)));
-        if (takesFallbacks) {
+        if (echoes) {
             frame.getEchoBuilder().setAgentMs(echoedMs == 0 ? siteNowMs() : echoedMs);
         }
         link.send(frame.build().toByteArray());

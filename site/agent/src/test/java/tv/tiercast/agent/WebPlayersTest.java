@@ -233,8 +233,8 @@ class WebPlayersTest {
         settled("/v1/tune", TUNE);
         Address next = site.startAgent(WebSettings.PLAIN);
         String secret = ticket.substring(ticket.lastIndexOf('.') + 1);
-        String location =
-                awaitReply("/v1/assignment", reply -> reply.status == 307 && !reply.location.contains(secret)).location;
+        String location = awaitReply("/v1/assignment", reply -> reply.status == 307).location;
+        assertThat(location).doesNotContain(secret);
         String pass = location.substring(location.indexOf('=') + 1);
         origin = "http://" + next;
         ticket = "none";

@@ -113,7 +113,7 @@ public final class RestartSafety {
         if (has(vitals(site, "agent"), Concerns.FILE_REFUSED)) {
             return FILE_REFUSED;
         }
-        return standby.hasReadyS() && standby.getReadyS() < STANDBY_READY_S
+        return standby.getReadyS() < STANDBY_READY_S
                 ? "the standby has been ready for less than " + STANDBY_READY_S + " s"
                 : null;
     }

@@ -18,7 +18,7 @@ final class OpenDeclaration {
 
     private final SiteDeclaration.Builder asked;
     private final int callSize;
-    private boolean unnumbered;
+    private final boolean unnumbered;
     private int position;
     private @Nullable DeclarationOutcome outcome;
 
@@ -60,21 +60,13 @@ final class OpenDeclaration {
         if (!unnumbered
                 || answer.getState() != State.SUPERSEDED
                 || answer.getTookEffect()
+                || !answer.hasNewest()
                 || position / callSize == MAX_TRIES) {
             outcome = answer;
             return;
         }
-        Declaration tried = asked.getDeclaration();
         position += callSize;
-        // 0.4.0 does not say what is newest, so its replicas get a number from the clock, as their own calls do.
-        unnumbered = answer.hasNewest();
-        asked.setDeclaration(
-                unnumbered
-                        ? Budgets.after(answer.getNewest(), tried)
-                        : tried.toBuilder()
-                                .setSequence(tried.getMadeWallMs())
-                                .clearBorrowed()
-                                .build());
+        asked.setDeclaration(Budgets.after(answer.getNewest(), asked.getDeclaration()));
     }
 
     void fail(State state, String error) {

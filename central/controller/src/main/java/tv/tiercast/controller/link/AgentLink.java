@@ -1,8 +1,7 @@
 package tv.tiercast.controller.link;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.node.Counter;
@@ -22,22 +21,17 @@ public final class AgentLink {
     /** An agent this far behind is dropped; it dials again and catches up from snapshots. */
     private static final long MAX_QUEUED_BYTES = 32 << 20;
 
-    private static final long REFUSED_FOR_MS = 3_000;
-
     private final Link link;
     private final Counters counters;
     private final Int2LongOpenHashMap capacityKbps = new Int2LongOpenHashMap();
     private volatile boolean open = true;
+    private byte @Nullable [] refusal;
 
     /** Ticks of the link's loop since the last frame. */
     int silentTicks;
 
     /** The shards that it has spoken for, by {@link LinkLane#bitOf}. */
     long shardBits;
-
-    boolean sentDigest;
-
-    volatile boolean datesFrames;
 
     ProbeKey probeKey = ProbeKey.getDefaultInstance();
 
@@ -54,11 +48,6 @@ public final class AgentLink {
 
     public boolean isOpen() {
         return open;
-    }
-
-    /** Whether the agent is of 0.1.0 or 0.2.0, which put no time on their frames. */
-    public boolean isOfEarlierRelease() {
-        return !datesFrames;
     }
 
     public void send(byte[] frame) {
@@ -105,12 +94,19 @@ public final class AgentLink {
         }
     }
 
-    /** Tells the agent why nothing more will be said. The link closes a little later, or it would dial again at once. */
+    /** Nothing more is heard or said on this link, except why. */
     void refuse(int site, String cause) {
         LOG.error("Refusing {}: {}", link.peer().name(), cause);
         ToSite.Builder error = ToSite.newBuilder().setSite(site).setError(cause);
-        link.send(ControllerFrame.newBuilder().addMessages(error).build().toByteArray());
-        link.loop().schedule(REFUSED_FOR_MS, MILLISECONDS, link::close);
+        refusal = ControllerFrame.newBuilder().addMessages(error).build().toByteArray();
+        open = false;
+    }
+
+    /** An agent that heard nothing would dial again, and be served until it next showed its release. */
+    void repeatRefusal() {
+        if (refusal != null && link.queuedBytes() == 0) {
+            link.send(refusal);
+        }
     }
 
     void onClosed() {

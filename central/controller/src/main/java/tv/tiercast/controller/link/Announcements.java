@@ -18,10 +18,8 @@ final class Announcements {
     private byte[] withConfig = {};
 
     static byte[] presence(int controller, long wallMs, Iterable<? extends HostedShard> shards) {
-        Presence.Builder presence = Presence.newBuilder()
-                .setController(controller)
-                .setWallMs(wallMs)
-                .setTakesFallbacks(true);
+        Presence.Builder presence =
+                Presence.newBuilder().setController(controller).setWallMs(wallMs);
         shards.forEach(shard -> presence.addShards(shard.presence()));
         return ControllerFrame.newBuilder().setPresence(presence).build().toByteArray();
     }

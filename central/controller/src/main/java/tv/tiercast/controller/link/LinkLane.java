@@ -15,6 +15,7 @@ import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.restore.LostSettings;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.Echo;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SiteKeys;
@@ -36,7 +37,6 @@ final class LinkLane implements LinkHandler {
     private final Loop loop;
     private final NodeContext node;
     private final LinkGuard guard;
-    private final OldAgents oldAgents;
     private final ProbePort probes;
     private final LostSettings lostSettings;
     private final Announcements announcements;
@@ -56,7 +56,6 @@ final class LinkLane implements LinkHandler {
             Loop loop,
             NodeContext node,
             LinkGuard guard,
-            OldAgents oldAgents,
             ProbePort probes,
             LostSettings lostSettings,
             Announcements announcements,
@@ -65,7 +64,6 @@ final class LinkLane implements LinkHandler {
         this.loop = loop;
         this.node = node;
         this.guard = guard;
-        this.oldAgents = oldAgents;
         this.probes = probes;
         this.lostSettings = lostSettings;
         this.announcements = announcements;
@@ -132,9 +130,6 @@ final class LinkLane implements LinkHandler {
         try {
             AgentFrame parsed = AgentFrame.parseFrom(frame);
             agent.agentMs = parsed.getNowMs();
-            if (agent.agentMs != 0) {
-                agent.datesFrames = true;
-            }
             agent.readMs = loop.nowMs();
             if (guard.revoke(parsed.getRevocationsList())) {
                 lostSettings.wake();
@@ -142,8 +137,7 @@ final class LinkLane implements LinkHandler {
             if (parsed.hasCatalog()) {
                 lostSettings.onCatalog(parsed.getCatalog(), link.peer().name());
             }
-            if (oldAgents.sent(agent, parsed.getMessagesList())) {
-                onClose(link);
+            if (parsed.getMessagesList().stream().anyMatch(LinkLane::isTooOld)) {
                 agent.refuse(parsed.getMessages(0).getSite(), Release.TOO_OLD);
             } else {
                 route(agent, parsed.getMessagesList());
@@ -161,6 +155,16 @@ final class LinkLane implements LinkHandler {
             probes.withdraw(agent.probeKey);
             linkCount = links.size();
         }
+    }
+
+    /** An owner names its release in its first digest on a link. A standby sends only claims. */
+    private static boolean isTooOld(FromSite message) {
+        Digest digest = message.getDigest();
+        return (message.hasAttach() && !message.hasKeptKeys())
+                || (digest.getFull()
+                        && digest.getVitalsList().stream()
+                                .anyMatch(
+                                        node -> node.getRole().equals("agent") && Release.isTooOld(node.getVersion())));
     }
 
     private void route(AgentLink agent, List<FromSite> messages) {
@@ -212,6 +216,7 @@ final class LinkLane implements LinkHandler {
 
     private void beat(List<AgentLink> due) {
         for (AgentLink agent : due) {
+            agent.repeatRefusal();
             if (++agent.silentTicks > MAX_SILENT_TICKS) {
                 agent.drop("it has been silent for " + MAX_SILENT_TICKS * PRESENCE_MS / 1000 + " s");
             }

@@ -36,13 +36,11 @@ public final class SitePort implements LinkHandler {
         this.network = platform.network();
         this.probes = new ProbePort(platform);
         Announcements announcements = new Announcements();
-        OldAgents oldAgents = new OldAgents();
         for (int i = 0; i < Math.min(MAX_LANES, platform.cores()); i++) {
             lanes.add(new LinkLane(
                     platform.newLoop("sites-" + i),
                     node,
                     network.guard(),
-                    oldAgents,
                     probes,
                     lostSettings,
                     announcements,

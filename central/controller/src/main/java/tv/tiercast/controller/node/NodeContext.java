@@ -5,20 +5,9 @@ import java.util.function.Supplier;
 
 /** What the parts of one controller share. Any thread may use any of it. */
 public record NodeContext(
-        int id,
-        Supplier<ClusterView> fleets,
-        Peers peers,
-        ClusterClock clock,
-        LongSupplier wallMs,
-        Counters counters,
-        PeerFormats peerFormats) {
+        int id, Supplier<ClusterView> fleets, Peers peers, ClusterClock clock, LongSupplier wallMs, Counters counters) {
 
     public ClusterView fleet() {
         return fleets.get();
-    }
-
-    public boolean allControllersRead(int entryFormat) {
-        return fleet().directory().members().stream()
-                .allMatch(member -> member.id() == id || peerFormats.reads(member.id(), entryFormat));
     }
 }

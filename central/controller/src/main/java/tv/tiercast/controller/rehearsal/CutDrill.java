@@ -10,7 +10,6 @@ import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.NodeContext;
-import tv.tiercast.controller.node.PeerFormats;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.shard.ShardStateMachine;
 import tv.tiercast.controller.site.Formats;
@@ -60,8 +59,7 @@ public final class CutDrill implements ShardStateMachine.Watcher {
                 (to, number, message) -> pass(overTheWire(message)),
                 clock,
                 replica::nowMs,
-                counters,
-                new PeerFormats());
+                counters);
         this.shard = new ShardStateMachine(replica, node, (view, query) -> query, this);
         this.calls = new DeclareCalls(replica, node, controller -> true);
     }

@@ -15,8 +15,8 @@ import tv.tiercast.runtime.OperationFailedException;
 
 /** Encodes and decodes what a shard stores. Anything unreadable stops the node, with the cause. */
 public final class Formats {
-    /** The format of an entry in which a site has several steps. It is written only once all controllers read it. */
-    public static final int SEVERAL_STEPS = 2;
+    /** The format of an entry in which a site has several steps. */
+    private static final int SEVERAL_STEPS = 2;
 
     static final int VERSION = 1;
 

@@ -33,7 +33,6 @@ final class OwnershipClaims {
     private final LedgerAdoption adoption;
     private final Set<AgentLink> standbys = new LinkedHashSet<>(0);
     private @Nullable Claim claim;
-    private boolean ownerIsOfEarlierRelease;
     private boolean heardSecondAgent;
     private boolean lostStandby;
     private long firstBidMs = Long.MIN_VALUE / 2;
@@ -45,26 +44,21 @@ final class OwnershipClaims {
         this.host = host;
     }
 
-    void onOwner(ReplicatedSite.Origin origin, FromSite message) {
+    void onOwner(FromSite message) {
         // The owner may know of a standby that died before this controller started.
         for (NodeVitals node : message.getDigest().getVitalsList()) {
             lostStandby |= node.getConcernsList().stream()
                     .anyMatch(concern -> concern.getName().equals(Concerns.NO_STANDBY) && !concern.getAdvice());
-        }
-        AgentLink link = origin.link();
-        if (link != null) {
-            ownerIsOfEarlierRelease = link.isOfEarlierRelease();
         }
     }
 
     /** Takes a message from an agent that does not own the site. */
     void onStranger(
             ReplicatedSite.Origin origin,
-            FromSite sent,
+            FromSite message,
             long ownerSilentMs,
             boolean ownerHasForwarder,
             @Nullable AppliedBudget appliedBudget) {
-        FromSite message = mayDisplaceOwner(origin.link()) ? sent : asStandby(sent);
         boolean wantsIt = message.hasAttach() && !log.wasOwner(message.getClockId());
         Attach attach = message.getAttach();
         if (wantsIt
@@ -155,7 +149,6 @@ final class OwnershipClaims {
     Claim onOwnerChanged() {
         Claim waiting = claim;
         claim = null;
-        ownerIsOfEarlierRelease = false;
         Owner owner = log.ledger().owner();
         if (waiting != null
                 && host.isLeading()
@@ -182,22 +175,6 @@ final class OwnershipClaims {
         }
         lastBidMs = nowMs;
         return ownerSilentMs >= STANDBY_SILENCE_MS && nowMs - firstBidMs >= HOLD_MS;
-    }
-
-    /**
-     * An agent of 0.1.0 claims every site as it starts, just as one of 0.2.0 does when told to take over. So neither may
-     * displace a later release. A claim without a link has been judged by the replica that passed it on.
-     */
-    private boolean mayDisplaceOwner(@Nullable AgentLink link) {
-        return link == null || !link.isOfEarlierRelease() || ownerIsOfEarlierRelease;
-    }
-
-    private static FromSite asStandby(FromSite message) {
-        return message.hasAttach()
-                ? message.toBuilder()
-                        .setAttach(message.getAttach().toBuilder().setStandby(true))
-                        .build()
-                : message;
     }
 
     /** A lone agent that moves keeps its certificate, and one that is renewed keeps its address. */

@@ -76,7 +76,7 @@ public final class ReplicatedSite implements SiteView {
             if (isUnreported() || log.lineage.isLeftBy(message.getHaveVersion(), message.getStamp(), ledger())) {
                 return;
             }
-            claims.onOwner(origin, message);
+            claims.onOwner(message);
             session.onMessage(origin, message, withStates);
             relayKeyNotes(message);
             reports.onMessage(message, host.node().wallMs().getAsLong());

@@ -153,8 +153,7 @@ public final class SiteLead {
             more = (entry.test(step) || skipped || refusals != null)
                     && (settled < requests.size() || openMend() != null)
                     && steps < REQUESTS_PER_ENTRY
-                    && !inFlight.endsSession()
-                    && host.node().allControllersRead(Formats.SEVERAL_STEPS);
+                    && !inFlight.endsSession();
         }
         behind = steps > 0 && settled < requests.size();
         inFlight.endEntry(steps);

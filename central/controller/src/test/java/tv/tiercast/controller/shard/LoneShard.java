@@ -13,7 +13,6 @@ import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.NodeContext;
-import tv.tiercast.controller.node.PeerFormats;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.rehearsal.LoneReplica;
 import tv.tiercast.controller.site.Formats;
@@ -36,7 +35,6 @@ final class LoneShard implements ShardStateMachine.Watcher {
     private static final int SITES = 6;
 
     final LoneReplica replica = new LoneReplica(0, (entry, unused) -> hold(entry));
-    final PeerFormats peerFormats = new PeerFormats();
     final Counters counters = new Counters();
     private final Queue<ByteString> open = new ArrayDeque<>();
     final List<SiteRecord> proposed = new ArrayList<>();
@@ -61,8 +59,7 @@ final class LoneShard implements ShardStateMachine.Watcher {
                 new Directory(1, List.of(others), List.of(), List.of(), Map.of(), here, List.of(here), 1, settings),
                 null);
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
-        NodeContext node = new NodeContext(
-                0, () -> fleet, (to, number, message) -> {}, clock, this::wallMs, counters, peerFormats);
+        NodeContext node = new NodeContext(0, () -> fleet, (to, number, message) -> {}, clock, this::wallMs, counters);
         shard = new ShardStateMachine(replica, node, (view, query) -> query, this);
     }
 

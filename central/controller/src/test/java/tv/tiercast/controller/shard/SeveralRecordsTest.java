@@ -35,7 +35,6 @@ class SeveralRecordsTest {
 
     @Test
     void theyShareAnEntryAndEveryReplicaAppliesThemAll() {
-        leader.peerFormats.heard(1, Formats.SEVERAL_STEPS);
         leader.hear(joins(1, 20));
         leader.commitAll();
 
@@ -49,7 +48,6 @@ class SeveralRecordsTest {
 
     @Test
     void aTurnEndsAfterAMillisecondAndTheRestFollowWithoutACommit() {
-        leader.peerFormats.heard(1, Formats.SEVERAL_STEPS);
         leader.clockReadNanos = 150_000;
 
         leader.hear(joins(1, 20));
@@ -61,7 +59,6 @@ class SeveralRecordsTest {
 
     @Test
     void theVersionsThatAMendSkipsShareTheEntryOfItsAnswerHoweverLateTheTurn() {
-        leader.peerFormats.heard(1, Formats.SEVERAL_STEPS);
         leader.clockReadNanos = 2_000_000;
 
         leader.hear(
@@ -74,7 +71,6 @@ class SeveralRecordsTest {
 
     @Test
     void aCutIsPlannedOnTopOfAnEntryOfMany() {
-        leader.peerFormats.heard(1, Formats.SEVERAL_STEPS);
         leader.hear(joins(1, 20));
         leader.replica.runFor(100);
         leader.hear(fromSite(0).setDigest(Digest.newBuilder().setSeq(2).setLinkCapacityKbps(500)));
@@ -83,16 +79,6 @@ class SeveralRecordsTest {
         leader.commitAll();
         assertThat(recordsByEntry()).containsExactly(20, 1);
         assertThat(leader.counters.get(Counter.RECORDS_REJECTED)).isZero();
-    }
-
-    /** The last release applies only a site's first record in an entry, and says nothing of formats. */
-    @Test
-    void eachHasItsOwnEntryUntilAllControllersCanReadMore() {
-        leader.peerFormats.heard(1, 0);
-        leader.hear(joins(1, 20));
-        leader.commitAll();
-
-        assertThat(recordsByEntry()).hasSize(20).containsOnly(1);
     }
 
     private static FromSite.Builder joins(int first, int last) {

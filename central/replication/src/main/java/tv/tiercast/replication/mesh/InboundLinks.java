@@ -21,6 +21,7 @@ import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Release;
 
 /** The links that other controllers have dialled. One loop greets them all, and reads the pulses. */
 final class InboundLinks implements LinkHandler {
@@ -37,7 +38,6 @@ final class InboundLinks implements LinkHandler {
     private final Map<Integer, Long> incarnations = new HashMap<>();
     private final FailureDetector detector = new FailureDetector(this::publishPeers);
     private final Map<Link, Hello> callers = new LinkedHashMap<>();
-    private final Probation probation = new Probation(this::admit);
     private final AtomicBoolean urgencyDue = new AtomicBoolean();
     private long tickedNanos;
     private long stalledNanos;
@@ -89,7 +89,7 @@ final class InboundLinks implements LinkHandler {
 
     @Override
     public void onFrame(Link link, byte[] frame) {
-        if (link.peer().role() != Identity.Role.CONTROLLER || probation.onFrame(link, frame)) {
+        if (link.peer().role() != Identity.Role.CONTROLLER) {
             return;
         }
         try {
@@ -106,7 +106,6 @@ final class InboundLinks implements LinkHandler {
 
     @Override
     public void onClose(Link link) {
-        probation.onClose(link);
         Hello caller = callers.remove(link);
         if (caller != null && caller.getLane() == Mesh.PULSE_LANE) {
             detector.onPulseClosed(caller.getFrom());
@@ -131,15 +130,11 @@ final class InboundLinks implements LinkHandler {
     private void greet(Link link, Hello caller) {
         String refusal = refusal(caller);
         if (refusal.isEmpty()) {
-            probation.onHello(link, caller);
+            admit(link, caller);
         } else {
-            refuse(link, refusal);
+            link.send(Notice.newBuilder().setRefusal(refusal).build().toByteArray());
+            link.close();
         }
-    }
-
-    static void refuse(Link link, String refusal) {
-        link.send(Notice.newBuilder().setRefusal(refusal).build().toByteArray());
-        link.close();
     }
 
     private void admit(Link link, Hello caller) {
@@ -182,6 +177,9 @@ final class InboundLinks implements LinkHandler {
     private String refusal(Hello caller) {
         if (caller.getProtocol() != self.getProtocol()) {
             return "it speaks peer protocol " + self.getProtocol() + ", not " + caller.getProtocol();
+        }
+        if (caller.getRelease().isEmpty() || Release.isTooOld(caller.getRelease())) {
+            return Release.TOO_OLD;
         }
         if (caller.getCluster() == 0) {
             return caller.getLane() == Mesh.PULSE_LANE ? "a pulse must name its cluster" : "";

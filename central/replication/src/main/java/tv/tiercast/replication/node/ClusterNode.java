@@ -472,7 +472,7 @@ public final class ClusterNode implements Cluster {
             loop().execute(() -> onPeersDirectory(message.getDirectory()));
         } else if (message.hasProposeDirectory()) {
             loop().execute(() -> {
-                if (keeper != null && (!message.hasRecoveryMark() || message.getRecoveryMark() >= recoveryMark())) {
+                if (keeper != null && message.getRecoveryMark() >= recoveryMark()) {
                     keeper.onOffer(dated(message.getProposeDirectory()));
                 }
             });
@@ -535,7 +535,6 @@ public final class ClusterNode implements Cluster {
         public void onNotice(int from, Link link, Notice notice) {
             onRecoveryMark(notice.getRecoveryMark());
             reports.onNotice(from, notice);
-            confirmations.onNotice(from, notice);
             if (notice.hasDirectory()) {
                 onPeersDirectory(notice.getDirectory());
             } else {
@@ -594,7 +593,7 @@ public final class ClusterNode implements Cluster {
 
         @Override
         public Notice notice(boolean withDirectory) {
-            Notice.Builder notice = roster.notice(withDirectory).setConfirms(true);
+            Notice.Builder notice = roster.notice(withDirectory);
             ShardReports.describe(id(), roster.directory(), shards.status(), notice);
             return notice.build();
         }

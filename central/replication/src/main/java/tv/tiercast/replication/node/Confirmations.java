@@ -3,9 +3,7 @@ package tv.tiercast.replication.node;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -14,9 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.ClusterStatus;
-import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.wire.ConfirmAnswer;
-import tv.tiercast.replication.wire.Notice;
 import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.runtime.Loop;
 
@@ -42,9 +38,6 @@ final class Confirmations {
     private final LongSupplier random;
     private final BiConsumer<Integer, PeerMessage> send;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
-
-    /** The directory's version at each peer that runs 0.4.0, which cannot be asked. */
-    private final Map<Integer, Long> earlierReleases = new HashMap<>();
 
     private long round;
     private @Nullable Long question;
@@ -76,14 +69,6 @@ final class Confirmations {
             }
         });
         return result;
-    }
-
-    void onNotice(int from, Notice notice) {
-        if (notice.getConfirms()) {
-            earlierReleases.remove(from);
-        } else {
-            earlierReleases.put(from, notice.getDirectoryVersion());
-        }
     }
 
     void onAnswer(ConfirmAnswer answer) {
@@ -133,25 +118,6 @@ final class Confirmations {
                 .build();
         keepers().forEach(keeper -> send.accept(keeper, message));
         loop.schedule(REPEAT_MS, MILLISECONDS, () -> ask(ofRound));
-        if (!earlierReleases.isEmpty()) {
-            takeWordOfEarlierRelease();
-        }
-    }
-
-    /** While a keeper that cannot be asked may lead, its last notice has to do. Otherwise an upgrade would close the API. */
-    private void takeWordOfEarlierRelease() {
-        ClusterStatus now = status.get();
-        int leader = now.directory().leader();
-        keepers().stream()
-                .filter(keeper ->
-                        (leader == keeper || leader == Replica.NOBODY) && now.serves(keeper, Cluster.NO_SHARD))
-                .filter(earlierReleases::containsKey)
-                .mapToLong(earlierReleases::get)
-                .max()
-                .ifPresent(version -> {
-                    newestVersion = version;
-                    proceed();
-                });
     }
 
     private boolean isHopeless() {

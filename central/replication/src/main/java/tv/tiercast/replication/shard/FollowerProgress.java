@@ -110,7 +110,7 @@ final class FollowerProgress {
         writeMs = Math.max(latestMs, writeMs * 3 / 4);
         warmingUpAtMs = ack.getWarmingUp() ? heardMs : warmingUpAtMs;
         served = ack.getServed();
-        coldness = Math.max(ack.getColdness(), ack.getWarmingUp() ? 1 : 0);
+        coldness = ack.getColdness();
         boolean healthy = served && ack.getCommit() >= expectedCommit;
         healthySinceMs = healthy ? Math.min(healthySinceMs, heardMs) : NEVER;
         if (ack.getCommit() < expectedCommit) {

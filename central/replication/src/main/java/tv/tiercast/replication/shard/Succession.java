@@ -187,11 +187,8 @@ final class Succession {
         return report.vacancy().getCanStand() && (logs > 0 || (logs == 0 && winsTie));
     }
 
-    /** A release that gives no grade does not read one either. */
     private static int compareCold(Vacancy other, Vacancy own) {
         int warmingUp = Boolean.compare(other.getWarmingUp(), own.getWarmingUp());
-        return warmingUp != 0 || !other.hasColdness()
-                ? warmingUp
-                : Integer.compare(other.getColdness(), own.getColdness());
+        return warmingUp != 0 ? warmingUp : Integer.compare(other.getColdness(), own.getColdness());
     }
 }

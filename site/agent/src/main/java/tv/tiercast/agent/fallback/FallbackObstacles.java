@@ -20,15 +20,13 @@ final class FallbackObstacles {
     /** A site that has heard no controller for this long keeps its assignments. */
     private static final long LEASE_MS = 500;
 
-    private final SiteDuty duty;
     private final InstallBacklog backlog;
     private final ForwarderFitness forwarder;
     private final Set<FallbackObstacle> counted = EnumSet.noneOf(FallbackObstacle.class);
     private final IntArrayList counts = new IntArrayList(0);
     private @Nullable Lineup unplannable;
 
-    FallbackObstacles(SiteDuty duty, InstallBacklog backlog, ForwarderFitness forwarder) {
-        this.duty = duty;
+    FallbackObstacles(InstallBacklog backlog, ForwarderFitness forwarder) {
         this.backlog = backlog;
         this.forwarder = forwarder;
     }
@@ -66,7 +64,7 @@ final class FallbackObstacles {
 
     private FallbackObstacle first(ShardRoute shard, @Nullable Lineup lineup, long nowMs) {
         if (nowMs >= leaseEndMs(shard)) {
-            return shard.takesFallbacks() ? FallbackObstacle.OUT_OF_TOUCH : FallbackObstacle.OLD_RELEASE;
+            return FallbackObstacle.OUT_OF_TOUCH;
         }
         FallbackObstacle atForwarder = forwarder.obstacle(nowMs);
         if (atForwarder != FallbackObstacle.NO_OBSTACLE) {
@@ -80,7 +78,7 @@ final class FallbackObstacles {
         if (lineup == null || Objects.equals(unplannable, lineup) || !FallbackPlanner.knows(delivered, lineup)) {
             return FallbackObstacle.OTHER_CATALOG;
         }
-        int maxRecords = Math.min(forwarder.maxRecords(), duty.maxFallbackRecords());
+        int maxRecords = forwarder.maxRecords();
         if (delivered.version() - backlog.installed().version() >= maxRecords) {
             return maxRecords == 0 ? FallbackObstacle.OLD_RELEASE : FallbackObstacle.TOO_MANY_CUTS;
         }

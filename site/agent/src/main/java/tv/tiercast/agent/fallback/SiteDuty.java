@@ -16,9 +16,6 @@ public interface SiteDuty {
     /** Whether this agent would be the one to take the site over. */
     boolean isNextInLine();
 
-    /** How many records a fallback may have, if any of the site's agents is to take it over; 0 if one knows no fallbacks. */
-    int maxFallbackRecords();
-
     /** For how long the site has not been cut off. */
     long connectedForMs();
 }

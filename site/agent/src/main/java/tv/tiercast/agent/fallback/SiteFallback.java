@@ -67,7 +67,7 @@ public final class SiteFallback {
         this.ladders = ladders;
         this.forOthers = forOthers;
         this.survive = survive;
-        this.obstacles = new FallbackObstacles(duty, backlog, installer.fitness());
+        this.obstacles = new FallbackObstacles(backlog, installer.fitness());
     }
 
     public FallbackState state() {

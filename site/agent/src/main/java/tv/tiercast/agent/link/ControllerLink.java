@@ -12,7 +12,6 @@ import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.ShardPresence;
-import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
@@ -33,7 +32,6 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     private final Controllers controllers;
     private final Int2ObjectMap<ShardPresence> shards = new Int2ObjectOpenHashMap<>();
     int id = UNKNOWN;
-    boolean takesFallbacks = true;
     long topologyVersion = UNKNOWN;
     /** The last frame with a configuration. */
     ControllerFrame config = ControllerFrame.getDefaultInstance();
@@ -96,12 +94,10 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     @Override
     void read(byte[] bytes) throws InvalidProtocolBufferException {
         ControllerFrame frame = ControllerFrame.parseFrom(bytes);
-        for (ToSite message : frame.getMessagesList()) {
-            // Keys come before any record on a link, and only 0.1.0 leaves their overrides out.
-            if (message.hasKeys() && !message.getKeys().hasOverrides()) {
-                refuseOldPeer();
-                return;
-            }
+        // A presence comes before any record on a link, and only releases that are too old leave the time out.
+        if (frame.hasPresence() && frame.getPresence().getWallMs() == 0) {
+            refuseOldPeer();
+            return;
         }
         onRevocations(frame.getRevocationsList());
         if (frame.hasProbeKey()) {
@@ -114,11 +110,10 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             stallEndedMs = presenceMs != 0 && heardMs() - presenceMs > STALL_MS ? heardMs() : stallEndedMs;
             presenceMs = heardMs();
             id = frame.getPresence().getController();
-            takesFallbacks = frame.getPresence().getTakesFallbacks();
             shards.clear();
             frame.getPresence().getShardsList().forEach(shard -> shards.put(shard.getShard(), shard));
             // A controller that serves nothing may be alone with a wrong clock.
-            if (frame.getPresence().getWallMs() != 0 && shards.values().stream().anyMatch(ShardPresence::getServed)) {
+            if (shards.values().stream().anyMatch(ShardPresence::getServed)) {
                 clock.onWallTime(id, frame.getPresence().getWallMs());
             }
         }

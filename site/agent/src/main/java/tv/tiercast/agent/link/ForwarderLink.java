@@ -127,7 +127,7 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
         }
         for (ForwarderEvent event : events.getEventsList()) {
             rosterSeen |= event.hasRoster();
-            // Only 0.1.0 sends no roster ahead of a table.
+            // A forwarder that sends no roster ahead of a table cannot serve standbys.
             if (event.hasTable() && !rosterSeen) {
                 refuseOldPeer();
                 return;

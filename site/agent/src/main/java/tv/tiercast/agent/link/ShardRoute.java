@@ -119,19 +119,13 @@ public final class ShardRoute {
         return provedMs != 0 && nowMs - Math.max(provedMs, sinceMs) > LONGEST_UNPROVED_MS;
     }
 
-    /** When a replica is last proved to have spoken; long ago if none has, or if one is of a release that knows no fallbacks. */
+    /** When a replica is last proved to have spoken; long ago if none has. */
     public long leaseRenewedMs() {
-        return takesFallbacks() ? provedMs() : 0;
-    }
-
-    /** False if a replica is of a release that knows no fallbacks. */
-    public boolean takesFallbacks() {
+        long provedMs = 0;
         for (ControllerLink replica : replicas) {
-            if (!replica.takesFallbacks) {
-                return false;
-            }
+            provedMs = Math.max(provedMs, replica.echoes.provedMs());
         }
-        return true;
+        return provedMs;
     }
 
     /** Whether what the replicas say now may have waited through a silence, theirs or our own. */
@@ -179,7 +173,7 @@ public final class ShardRoute {
         }
         long quietMs = nowMs - lastWordMs;
         boolean eager = quietMs >= OVERDUE_MS && quietMs < EAGER_PROBES_UNTIL_MS;
-        if (eager || nowMs - provedMs() >= RENEW_AFTER_MS) {
+        if (eager || nowMs - leaseRenewedMs() >= RENEW_AFTER_MS) {
             for (ControllerLink replica : replicas) {
                 replica.echoes.probe(port, eager ? 1 : RENEW_EVERY_MS, nowMs);
             }
@@ -248,14 +242,6 @@ public final class ShardRoute {
             detour.clear();
         }
         return true;
-    }
-
-    private long provedMs() {
-        long provedMs = 0;
-        for (ControllerLink replica : replicas) {
-            provedMs = Math.max(provedMs, replica.echoes.provedMs());
-        }
-        return provedMs;
     }
 
     private List<ControllerLink> heardReplicas() {

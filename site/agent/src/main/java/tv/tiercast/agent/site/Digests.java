@@ -163,7 +163,6 @@ final class Digests {
             BiConsumer<ControllerLink, Digest> out) {
         Digest.Builder digest = Digest.newBuilder()
                 .setSeq(++seq)
-                .setTimesSilence(true)
                 .setSentBytes(counters.getSentBytes())
                 .setSentKbps(forwarderDown ? 0 : sentKbps)
                 .setForwarderDown(forwarderDown)

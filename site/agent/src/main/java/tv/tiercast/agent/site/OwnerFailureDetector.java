@@ -6,7 +6,6 @@ import tv.tiercast.agent.fallback.SiteDuty;
 import tv.tiercast.agent.link.Hearing;
 import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.agent.viewer.AgentAddresses;
-import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.standby.AgentRoster;
@@ -149,9 +148,6 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
                 .setLaneId(lane.id())
                 .setViewerAddress(lane.viewerAddress())
                 .setVersion(Release.VERSION)
-                .setTakesFallbacks(true)
-                .setTakesPasses(true)
-                .setMaxFallbackRecords(FallbackOverlay.MAX_RECORDS)
                 .addAllRefusedFiles(lane.platform().refusedFiles())
                 .setFailure(failure.shown(nowMs));
     }
@@ -275,17 +271,6 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
     }
 
     @Override
-    public int maxFallbackRecords() {
-        return roster == null
-                ? 0
-                : roster.getEntriesList().stream()
-                        .map(AgentRoster.Entry::getAttendance)
-                        .mapToInt(agent -> FallbackOverlay.maxRecordsBeside(
-                                agent.getTakesFallbacks(), agent.getMaxFallbackRecords()))
-                        .reduce(FallbackOverlay.MAX_RECORDS, Math::min);
-    }
-
-    @Override
     public boolean ownerIsAlive() {
         return colleagues != null && colleagues.owner() != null;
     }
@@ -363,15 +348,6 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
     @Override
     public boolean answersAt(String viewerAddress) {
         return viewerAddress.equals(lane.viewerAddress()) || (colleagues != null && colleagues.anyAt(viewerAddress));
-    }
-
-    @Override
-    public boolean takesPasses(String viewerAddress) {
-        return viewerAddress.equals(lane.viewerAddress())
-                || (colleagues != null
-                        && colleagues.alive().stream()
-                                .anyMatch(agent -> agent.getTakesPasses()
-                                        && agent.getViewerAddress().equals(viewerAddress)));
     }
 
     private static Redirect redirect(String address, long epoch) {

@@ -35,7 +35,4 @@ public interface AgentAddresses {
 
     /** Whether a viewer that writes to this address is heard by an agent of the site. */
     boolean answersAt(String viewerAddress);
-
-    /** Whether the agent at this address is known to take a web player's pass. Those of 0.4.0 need its ticket. */
-    boolean takesPasses(String viewerAddress);
 }

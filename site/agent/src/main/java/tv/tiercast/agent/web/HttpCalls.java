@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.protocol.ticket.Ticket;
 
 /** Turns one connection's HTTP requests into calls. It takes them one at a time, and does not support pipelining. */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write closes the connection
@@ -122,7 +121,9 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
                 after,
                 context.channel(),
                 (agent, passUntilS) -> scheme + "://" + agent
-                        + withWait(keepsProof ? uri : withProof(uri, path, proof.ticket(), passUntilS), call),
+                        + withWait(
+                                keepsProof ? uri : with(uri, "pass=" + Proof.toPass(proof.ticket(), passUntilS, path)),
+                                call),
                 response -> respond(context, response));
     }
 
@@ -146,11 +147,6 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
                 context,
                 Responses.json(
                         HttpResponseStatus.OK, PlayerJson.object().put("pass", Proof.toReportPass(proof.ticket()))));
-    }
-
-    private static String withProof(String uri, String path, Ticket ticket, long passUntilS) {
-        return with(
-                uri, passUntilS == 0 ? "ticket=" + ticket.toText() : "pass=" + Proof.toPass(ticket, passUntilS, path));
     }
 
     /** The next agent could date the report only from its new connection. */

@@ -29,7 +29,6 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
 
     /** Gives this request's URL at another agent's address. */
     interface Onwards {
-        /** The time is 0 unless that agent takes a pass. */
         String urlAt(String agent, long passUntilS);
     }
 

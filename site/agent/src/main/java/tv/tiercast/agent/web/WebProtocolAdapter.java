@@ -198,7 +198,8 @@ final class WebProtocolAdapter {
         Call.Wait wait = call.checkIn();
         if (wait != null) {
             CheckIn checkIn = CheckIn.newBuilder().setNonce(1).build();
-            visit.deliver(
+            tell(
+                    visit,
                     reception.onCheckIn(ticket.viewer(), credential, wait.clockId(), checkIn, mailbox, nowUs / 1_000));
             return;
         }
@@ -312,12 +313,12 @@ final class WebProtocolAdapter {
         return message.setRequest(report == null ? request : request.setReport(report));
     }
 
-    private void offerPass(Visit visit, String agent) {
-        ViewerMessageHandler reception = receptionOf(visit);
-        if (reception.whereabouts().takesPasses(agent)) {
-            long untilS = reception.keyring().nowS() + Proof.PASS_LASTS_S;
+    private void tell(Visit visit, ToViewer message) {
+        if (message.hasRedirect()) {
+            long untilS = receptionOf(visit).keyring().nowS() + Proof.PASS_LASTS_S;
             visit.channel.eventLoop().execute(() -> visit.visitor.onPassOffered(untilS));
         }
+        visit.deliver(message);
     }
 
     private Mailbox mailboxOf(Visit visit) {
@@ -329,10 +330,7 @@ final class WebProtocolAdapter {
         @Override
         public void send(ToViewer message) {
             for (Visit visit : door.visits.get(this)) {
-                if (message.hasRedirect()) {
-                    door.offerPass(visit, message.getRedirect().getAddress());
-                }
-                visit.deliver(message);
+                door.tell(visit, message);
             }
         }
 

@@ -13,6 +13,7 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.SiteKeys;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Release;
@@ -84,7 +85,8 @@ final class SyntheticSite {
     void resend() {
         progressNanos = lane.nowNanos();
         if (!owned) {
-            lane.toLeader(header().setAttach(Attach.newBuilder().setViewerAddress("synthetic:0")));
+            lane.toLeader(header().setAttach(Attach.newBuilder().setViewerAddress("synthetic:0"))
+                    .setKeptKeys(SiteKeys.getDefaultInstance()));
         } else if (!open.isEmpty()) {
             FromSite.Builder message = header().setCatchUp(true);
             open.forEach(each -> message.addRequests(each.request));
@@ -192,7 +194,6 @@ final class SyntheticSite {
     private void sendDigest() {
         Digest.Builder digest = audience.digest(wantsFull, (int) (siteNowMs() / 1000))
                 .setSeq(++digestSeq)
-                .setTimesSilence(true)
                 .setSurveyedVersion(version)
                 .setOldestMeasurementMs(siteNowMs() - MEASUREMENT_AGE_MS);
         if (digest.getFull()) {

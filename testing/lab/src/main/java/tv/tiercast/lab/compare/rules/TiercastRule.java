@@ -69,7 +69,7 @@ final class TiercastRule implements GroupingRule {
     private final Int2ObjectOpenHashMap<int[]> rates = new Int2ObjectOpenHashMap<>();
     private final PriorityQueue<Report> late = new PriorityQueue<>(Comparator.comparingLong(Report::arrivesMs));
     private final List<SiteRequest> requests = new ArrayList<>();
-    private Digest.Builder digest = Digest.newBuilder().setSeq(1).setFull(true).setTimesSilence(true);
+    private Digest.Builder digest = Digest.newBuilder().setSeq(1).setFull(true);
     private long surveyedMs;
 
     TiercastRule(Population population, int site) {
