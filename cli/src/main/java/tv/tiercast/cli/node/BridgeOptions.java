@@ -91,7 +91,7 @@ final class BridgeOptions {
                 : new ByteCounters();
     }
 
-    private Duration leaveTime() {
+    Duration leaveTime() {
         if (leaveMs == null) {
             LOG.info(
                     "a group that is left keeps its room on the uplink for {} s; if the upstream switch has fast leave,"

@@ -3,11 +3,27 @@ package tv.tiercast.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 import tv.tiercast.runtime.BadInputException;
 
 class BridgeOptionsTest {
+    @Test
+    void theLeaveTimeIsTheStandardOneUnlessItIsGiven() {
+        assertThat(parse().leaveTime()).hasSeconds(3);
+        assertThat(parse("--leave-ms=0").leaveTime()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 30_001})
+    void refusesALeaveTimeOutOfRange(int ms) {
+        assertThatThrownBy(parse("--leave-ms=" + ms)::leaveTime)
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("from 0 to 30000, not " + ms);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"239.9.9.9", "224.0.1.1", "192.0.2.1@232.9.9.9"})
     void readsAGroupToPass(String text) {
@@ -20,5 +36,9 @@ class BridgeOptionsTest {
         assertThatThrownBy(() -> BridgeOptions.flowOf(text))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining("not '" + text + "'");
+    }
+
+    private static BridgeOptions parse(String... flags) {
+        return CommandLine.populateCommand(new BridgeOptions(), flags);
     }
 }
