@@ -125,6 +125,11 @@ public final class ClusterKeys {
         return enrol(new Identity(role, name, sites), hosts, DEFAULT_DAYS, false);
     }
 
+    /** The same for a node of the lab, which every run with this folder makes anew. */
+    public Path enrolForOneRun(Identity.Role role, String name, SiteSet sites) {
+        return enrol(new Identity(role, name, sites), List.of(), DEFAULT_DAYS, true);
+    }
+
     /** A node that has that name already loses its keys only with {@code replace}. */
     public Path enrol(Identity identity, List<String> hosts, int days, boolean replace) {
         if (identity.name().equals(AUTHORITY) || !identity.name().matches("[A-Za-z0-9][\\w.-]{0,63}")) {

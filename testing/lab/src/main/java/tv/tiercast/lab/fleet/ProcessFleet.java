@@ -122,7 +122,7 @@ public final class ProcessFleet {
 
     private void startForwarder(Layout.Host host) {
         Node node = Node.forwarder(host.index());
-        Path ownKeys = keys.enrol(Identity.Role.FORWARDER, node.toString(), host.sites(), List.of());
+        Path ownKeys = keys.enrolForOneRun(Identity.Role.FORWARDER, node.toString(), host.sites());
         List<String> arguments = new ArrayList<>(List.of(
                 "forwarder",
                 "--keys=" + ownKeys,
@@ -140,7 +140,7 @@ public final class ProcessFleet {
         Map<String, Object> file = new LinkedHashMap<>();
         file.put(
                 "keys",
-                keys.enrol(Identity.Role.AGENT, node.toString(), host.sites(), List.of())
+                keys.enrolForOneRun(Identity.Role.AGENT, node.toString(), host.sites())
                         .toString());
         // The lab's tickets are worth nothing outside its run. An earlier release, on loopback, knows only "http".
         file.put(isOneMachine() ? "http" : "plain_http", true);

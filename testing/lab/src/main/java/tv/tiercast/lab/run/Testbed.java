@@ -65,7 +65,7 @@ final class Testbed implements AutoCloseable {
         runnerAddress = spread == null ? ports.take() : spread.machines().runnerAddress();
         keysFolder = spread == null ? folder.resolve("keys") : spread.keys().toAbsolutePath();
         keys = spread == null ? ClusterKeys.create(keysFolder, layout.controllers()) : ClusterKeys.open(keysFolder);
-        monitorKeys = keys.enrol(Identity.Role.MONITOR, "lab", SiteSet.ALL, List.of());
+        monitorKeys = keys.enrolForOneRun(Identity.Role.MONITOR, "lab", SiteSet.ALL);
         platform = RealPlatform.start(Credentials.load(monitorKeys));
         Iterator<RealLoop> wireLoops = Iterators.cycle(IntStream.range(0, spread == null ? 2 : 1)
                 .mapToObj(i -> platform.newLoop("wires"))
