@@ -154,7 +154,8 @@ async function preview(request, mayChange) {
       ? {failure: answer.error, wrong: true}
       : await call('/v1/whatif', {source: request.source, budgets: request.budgets});
   } catch (error) {
-    return error instanceof Refusal ? {failure: error.message, wrong: error.status === 400} : {failure: 'the controller did not answer'};
+    return error instanceof Refusal ? {failure: error.message.replace(/^budgets\[0]: /, ''), wrong: error.status === 400}
+      : {failure: 'the controller did not answer'};
   }
 }
 

@@ -7,7 +7,7 @@ export const CONDITIONS = {
   forwarder_down: ['Forwarder down', '--down'],
   cut_off: ['Cut off', '--down'],
   parking: ['Viewers parked', '--parking'],
-  dark: ['No picture', '--down'],
+  dark: ['Viewers dark', '--down'],
   short: ['Short of budget', '--short'],
   refusing: ['Refusing viewers', '--short'],
   recovering: ['Recovering', '--accent'],
@@ -23,7 +23,7 @@ export const applied = (site, viewers) => site.unheard ? '?' : count(viewers);
 
 /** Tiles for the viewers of a site, or of all, who get nothing. */
 export const unserved = ({dark, refused}) => [
-  dark && tile('No picture', count(dark), 'though they have a tier', 'dark'),
+  dark && tile('Dark', count(dark), 'with a tier, but no picture', 'dark'),
   refused && tile('Refused', count(refused), 'in the last few minutes', 'refusing'),
 ].filter(Boolean);
 

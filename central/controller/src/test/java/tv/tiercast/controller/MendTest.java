@@ -3,6 +3,7 @@ package tv.tiercast.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
@@ -12,6 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.controller.operator.DeclarationOutcome;
+import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Groups;
@@ -22,6 +25,7 @@ import tv.tiercast.core.plan.FallbackPlanner;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.testing.KnownBug;
@@ -56,6 +60,21 @@ class MendTest {
         assertThat(agent.ledger.holds().saved().getUplink().getLateKbps())
                 .as("no hold")
                 .isEqualTo(TestCluster.BASE_KBPS);
+    }
+
+    @Test
+    void aFallbackThatIsTakenInLateIsDatedByTheSite() {
+        long fellMs = cluster.read(agent.leader(), 0, SiteView::wallMs);
+        agent.fallback = FallbackNotice.newBuilder()
+                .setNumber(table.version() + 1)
+                .setSinceMs(agent.header().getNowMs())
+                .build();
+        cluster.run(40_000);
+
+        long viewer = answerTo(fallen(CUT_KBPS)).getChanges(0).getViewer();
+
+        List<ViewerEvent> story = cluster.read(agent.leader(), 0, site -> site.story(viewer));
+        assertThat(story.get(story.size() - 1).getWallMs() - fellMs).isBetween(-500L, 500L);
     }
 
     @Test

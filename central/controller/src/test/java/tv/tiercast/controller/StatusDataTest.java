@@ -287,6 +287,24 @@ class StatusDataTest {
     }
 
     @Test
+    void aRecoveringSiteSaysWhenItsViewersAreRaised() throws Exception {
+        TestAgent agent = cluster.audience(0, 20);
+        cluster.declare(0, 0, TestCluster.declaration(1, 5_000));
+        cluster.run(3000);
+        cluster.declare(0, 0, TestCluster.declaration(2, 0).setWithdrawn(true));
+        long cutKbps = agent.ledger.loadKbps();
+        long namedMs = 0;
+        while (agent.ledger.loadKbps() == cutKbps) {
+            SiteState state = cluster.state(0, 0);
+            namedMs = agent.ledger.loadKbps() == cutKbps && state.hasHoldEndsWallMs()
+                    ? state.getHoldEndsWallMs()
+                    : namedMs;
+            cluster.run(100);
+        }
+        assertThat(cluster.<Long>read(0, 0, SiteView::wallMs) - namedMs).isBetween(0L, 1000L);
+    }
+
+    @Test
     void aMoveThatWaitedForItsSiteIsDatedByItsDelivery() {
         TestAgent agent = cluster.audience(0, 1);
         int leader = agent.leader();

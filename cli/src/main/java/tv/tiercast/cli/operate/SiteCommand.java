@@ -53,8 +53,8 @@ public final class SiteCommand extends ClientCommand {
         printDeclarations(site, screen);
         screen.line("Committed  " + Screen.mbps(summary.getCommittedKbps()) + " Mbit/s in " + summary.getGroups()
                 + " groups");
-        if (site.hasRaisesWallMs()) {
-            screen.line("Hold       the next viewers are raised at " + Screen.time(site.getRaisesWallMs()));
+        if (site.hasHoldEndsWallMs()) {
+            screen.line("Hold       its viewers are raised by " + Screen.time(site.getHoldEndsWallMs()));
         }
         if (site.hasNeedKbps()) {
             screen.line("Need       " + Screen.mbps(site.getNeedKbps()) + " Mbit/s would put everyone at goal"

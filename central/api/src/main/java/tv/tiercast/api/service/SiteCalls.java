@@ -21,7 +21,6 @@ import tv.tiercast.core.quality.Quality;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
-import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
@@ -77,11 +76,8 @@ public final class SiteCalls {
             site.setNeedKbps(Offline.of(index.lineup().under(ledger.budget()), ledger, links, copy.getRefusedList())
                     .needKbps());
         }
-        Holds holds = copy.getLedger().getHolds();
-        long waveMs =
-                Math.min(holds.getUplink().getEarlyWaveMs(), holds.getUplink().getLateWaveMs());
-        if (state.getRecovering() && holds.hasUplink() && waveMs != Long.MAX_VALUE) {
-            site.setRaisesWallMs(holds.getWallMs() + waveMs - holds.getNowMs());
+        if (state.hasHoldEndsWallMs()) {
+            site.setHoldEndsWallMs(state.getHoldEndsWallMs());
         }
         return site.build();
     }

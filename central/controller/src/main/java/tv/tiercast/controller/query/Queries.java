@@ -18,6 +18,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.RefusedDemand;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.hold.HoldEnd;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -231,6 +232,9 @@ public final class Queries implements QueryHandler {
                 .min(Comparator.comparingLong(Declaration::getOverdueWallMs))
                 .ifPresent(state::setReadingDueFirst);
         countShortage(site, shortage, state);
+        if (state.getRecovering()) {
+            HoldEnd.wallMs(ledger.holds().saved()).ifPresent(state::setHoldEndsWallMs);
+        }
         site.steersVideo().ifPresent(state::setSteersVideo);
         state.setWithoutTier(shortage.withoutTier())
                 .setRefused(shortage.refused())

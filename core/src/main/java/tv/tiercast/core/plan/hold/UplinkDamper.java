@@ -13,7 +13,7 @@ final class UplinkDamper {
 
     private static final long[] HOLD_MS = {2_000, 30_000, 120_000};
     private static final long SPREAD_MS = 4_000;
-    private static final long WAVE_GAP_MS = 3_000;
+    static final long WAVE_GAP_MS = 3_000;
     private static final long FORGIVE_MS = 180_000;
 
     /** A fall by less than one part in this many is a reading's wobble, unless it goes below the load. */
