@@ -16,7 +16,8 @@ The first three are built, since each has a hole that another closes. The tester
 So `Caller` is asked before each proposal and each new turn.
 
 **How it is seen.** Jetty reads nothing while a call is served, so `OpenCall` tries to read one byte. If it gets one, that was the start of a pipelined request, and the connection is closed after the answer so that the client sends it again.
-A client that shuts its sending side after the request, as `nc` does, now counts as gone. A pause refuses only requests on connections from before its end, and only for the first second.
+A client that shuts its sending side after the request, as `nc` does, now counts as gone. A pause refuses every change that is read in the first second after it.
+I first spared new connections. A model tester saw that one which has waited in the listen queue, as a proxy's does, is accepted only after the wake and so looks new.
 
 **The numbers of overrides** are kept for the 10,000 viewers changed last, not for all 100,000, because the settings are written whole at each change. At the limit of 20 calls a second that is over eight minutes.
 

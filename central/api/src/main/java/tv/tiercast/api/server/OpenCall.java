@@ -2,7 +2,6 @@ package tv.tiercast.api.server;
 
 import io.javalin.http.Context;
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.util.BufferUtil;
@@ -15,7 +14,6 @@ final class OpenCall implements AutoCloseable {
     private final Context http;
     private final PauseWatch pauses;
     private final Connection connection;
-    private final long connectedNanos;
     private final long readNanos;
     private boolean over;
     private boolean readAhead;
@@ -26,12 +24,10 @@ final class OpenCall implements AutoCloseable {
         ServletContextRequest request = ServletContextRequest.getServletContextRequest(http.req());
         connection = request.getConnectionMetaData().getConnection();
         readNanos = request.getBeginNanoTime();
-        connectedNanos = System.nanoTime()
-                - TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis() - connection.getCreatedTimeStamp());
     }
 
     synchronized boolean isGivenUp() {
-        over = over || pauses.heldUp(connectedNanos, readNanos) || hasHungUp();
+        over = over || pauses.heldUp(readNanos) || hasHungUp();
         return over;
     }
 

@@ -9,7 +9,7 @@ final class PauseWatch {
 
     private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** What lay in the sockets through a pause has been read this long after it. */
+    /** What lay in the sockets or the listen queue through a pause has been read this long after it. */
     private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final LongSupplier clockNanos;
@@ -33,8 +33,8 @@ final class PauseWatch {
     }
 
     /** Whether a request may have been sent before the last pause ended. */
-    synchronized boolean heldUp(long connectedNanos, long readNanos) {
+    synchronized boolean heldUp(long readNanos) {
         tick();
-        return hasPaused && connectedNanos - wokeNanos <= 0 && readNanos - wokeNanos < BACKLOG_NANOS;
+        return hasPaused && readNanos - wokeNanos < BACKLOG_NANOS;
     }
 }

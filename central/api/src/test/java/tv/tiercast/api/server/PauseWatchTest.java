@@ -12,15 +12,14 @@ class PauseWatchTest {
     @Test
     void onlyWhatMayHaveBeenSentBeforeAPauseEndedIsHeldUp() {
         run(10_000);
-        assertThat(heldUp(0, 0)).as("a slow call is no pause").isFalse();
+        assertThat(heldUp(0)).as("a slow call is no pause").isFalse();
 
         nowMs += 5_000;
-        assertThat(heldUp(0, 15_000)).as("asked before the next tick").isTrue();
+        assertThat(heldUp(15_000)).as("asked before the next tick").isTrue();
         run(3_000);
-        assertThat(heldUp(0, 9_000)).as("under way at the pause").isTrue();
-        assertThat(heldUp(0, 15_200)).as("read from a kept connection").isTrue();
-        assertThat(heldUp(15_100, 15_200)).as("on a new connection").isFalse();
-        assertThat(heldUp(0, 17_000)).as("long after it").isFalse();
+        assertThat(heldUp(9_000)).as("under way at the pause").isTrue();
+        assertThat(heldUp(15_200)).as("read from a socket or the listen queue").isTrue();
+        assertThat(heldUp(17_000)).as("long after it").isFalse();
     }
 
     private void run(long forMs) {
@@ -30,7 +29,7 @@ class PauseWatchTest {
         }
     }
 
-    private boolean heldUp(long connectedMs, long readMs) {
-        return watch.heldUp(MILLISECONDS.toNanos(connectedMs), MILLISECONDS.toNanos(readMs));
+    private boolean heldUp(long readMs) {
+        return watch.heldUp(MILLISECONDS.toNanos(readMs));
     }
 }
