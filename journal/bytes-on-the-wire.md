@@ -18,10 +18,9 @@ So a site with no monitor could fill 101.4% of its link, and one with a monitor 
 | Option | Verdict |
 |---|---|
 | Tiers cost their payload, and every budget has the headers taken off | Lost. Declarations, `uplink_mbps` and readings would each need the deduction, and every hand-written tier includes its headers. |
-| Charge 6%, and keep the monitor's 0.94 as a margin | Lost. It is safe, but hides a margin that only monitored sites have. A site that wants one has `tv_share`. |
-| **Tiers and counters include all of it, and links count whole** | Chosen. `WireBytes` has the figures. |
+| Tiers and counters include all of it, and the monitor's share becomes 1 (`10a42ebe`) | Taken back. Stored catalogs keep their 4.5% until the next apply, so an upgraded site could have filled 101.4% of a measured link. It also changed every budget that a set-up from the 0.5.0 manual expects, and left nothing for the site's own control traffic in a cut. |
+| **Tiers and counters include all of it, and the monitor keeps 0.94 as slack** | Chosen. `WireBytes` has the figures. Only monitored sites have that margin unasked, and `--tv-share 1` gives it up. |
 
 ## Costs
 
 A Linux shaper counts only 14 bytes of Ethernet, so behind one a tier is charged 1.8% too much. A VLAN tag adds 0.3%, which needs `packet_overhead_percent`.
-An operator whose tiers left headers out, against the manual, was covered by the monitor's deduction, and now needs the changelog's step.

@@ -30,11 +30,11 @@ def case():
     waits = []
     for _ in range(2):
         cells[switch.STATUS + (2 * STEP,)] = switch.number(2, 1)
-        wait_for(60, lambda: cluster.site()['budget_kbps'] == 2000000, 'the budget did not follow the two uplinks')
+        wait_for(60, lambda: cluster.site()['budget_kbps'] == 1880000, 'the budget did not follow the two uplinks')
         time.sleep(3)
         cells[switch.STATUS + (2 * STEP,)] = switch.number(2, 2)
         began = now()
-        wait_for(40, lambda: cluster.site()['budget_kbps'] == 1000000)
+        wait_for(40, lambda: cluster.site()['budget_kbps'] == 940000)
         waits.append(round(now() - began, 1))
     return max(waits) > 3, f'with polls 250 ms apart, the cuts reached the budget after {waits} s'
 

@@ -69,9 +69,9 @@ public final class MonitorCommand implements Runnable {
     @Option(
             names = "--tv-share",
             paramLabel = "SHARE",
-            description =
-                    "The most of the link that TV may use, headers included. A site's own tv_share counts if it is lower.")
-    private double tvShare = 1;
+            description = "The most of the link that TV may use. The rest is slack for control traffic and bursts."
+                    + " A site's own tv_share counts if it is lower.")
+    private double tvShare = 0.94;
 
     @Option(
             names = "--withdraw",

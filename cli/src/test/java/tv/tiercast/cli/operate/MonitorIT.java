@@ -57,15 +57,15 @@ class MonitorIT {
         int port = freePort();
         Command snmpd = snmpd(port, 9001, 3, 1);
         Command monitor = monitor("--site=0", "--snmp", device(port, "[lag1, lag2]", V3));
-        monitor.says("2 of 2 up, at 6 Mbit/s; TV may use 6 Mbit/s");
+        monitor.says("2 of 2 up, at 6 Mbit/s; TV may use 5,640 kbit/s");
         monitor.says("monitor ready");
         Command watch = tiercast.start("watch", "--site=0");
         watch.says("films at 4000");
 
         end(snmpd);
-        monitor.says("does not answer.*last reading stands; TV may use 6 Mbit/s");
+        monitor.says("does not answer.*last reading stands; TV may use 5,640");
         snmpd = snmpd(port, 9001, 0, 1);
-        monitor.says("no speed for 'lag1'.*TV may use 6 Mbit/s");
+        monitor.says("no speed for 'lag1'.*TV may use 5,640");
         assertThat(watch.all()).doesNotContain("down to", "parked");
 
         end(snmpd);
