@@ -39,7 +39,7 @@ BUG_STANDS, PRODUCT_IS_RIGHT = 1, 0
 
 def everything(apart: Collection[str]) -> list[Job]:
     """`apart` may name test methods, as CLASS#METHOD, that get a lane of their own."""
-    return [*test_classes(ROOT, apart), *known_bugs(), *tools()]
+    return [*test_classes(ROOT, apart), *known_bugs(), *limits(), *tools()]
 
 
 def tools() -> Iterator[Job]:
@@ -61,6 +61,15 @@ def known_bugs() -> Iterator[Job]:
                   [sys.executable, "-B", str(script), str(ROOT / "cli/target/tiercast/bin/tiercast")],
                   ROOT, SCRIPT_CORES, partial(judge_known_bug, script in races),
                   tries=1 if script in races else 3, limit_s=300)
+
+
+def limits() -> Iterator[Job]:
+    """Scripts that must pass. Each uses the library of the known bugs' folder that has its own folder's name."""
+    for script in sorted((ROOT / "tools/limits").glob("*/*.py")):
+        yield Job(f"limits/{script.parent.name}/{script.stem}",
+                  ["env", f"PYTHONPATH={ROOT / 'tools/known-bugs' / script.parent.name}",
+                   sys.executable, "-B", str(script), str(ROOT / "cli/target/tiercast/bin/tiercast")],
+                  ROOT, SCRIPT_CORES, judge_exit_code, limit_s=300)
 
 
 def is_listed(script: Path, listing: Path) -> bool:

@@ -27,6 +27,17 @@ tests:
           - exp_labels: {severity: warning, job: tiercast, instance: c0}
             exp_annotations: {summary: Prometheus cannot scrape c0, runbook: "docs/on-call.md#scrape"}
 
+  - name: one parked viewer pages, whatever has parked it
+    interval: 1m
+    input_series:
+      - {series: 'tiercast_region_viewers_parked{instance="c0",region="north"}', values: 1x3}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: TiercastViewersParked
+        exp_alerts:
+          - exp_labels: {severity: critical, region: north}
+            exp_annotations: {summary: 1 viewers are parked on the slate, runbook: "docs/on-call.md#viewers_parked"}
+
   - name: a controller that is no longer scraped does not keep an alert firing
     interval: 1m
     input_series:

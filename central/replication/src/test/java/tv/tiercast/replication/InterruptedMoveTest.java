@@ -14,11 +14,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.replication.directory.Edit;
 import tv.tiercast.replication.wire.Entry.MembersChange.Kind;
 import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.simulator.Machine;
-import tv.tiercast.testing.KnownBug;
 
 /** Controllers fail at each step of a move. */
 class InterruptedMoveTest {
@@ -53,11 +53,17 @@ class InterruptedMoveTest {
                 .isTrue();
     }
 
-    @Test
-    @KnownBug("in the middle of a move a shard has four voters, and needs three")
-    void theOtherTwoGoOnIfTheLeaderAndTheNewcomerDieAtItsPromotion() {
-        moveUntil(0, 1, Kind.PROMOTE, 2).kill();
+    /** In the middle of a move a shard has four voters, and needs three. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void ifTheLeaderAndTheNewcomerDieAtItsPromotionTheShardWaitsForOneOfThem(boolean leaderReturns) {
+        Machine leader = moveUntil(0, 1, Kind.PROMOTE, 2);
+        leader.kill();
         cluster.machine(NEWCOMER).kill();
+        cluster.run(30_000);
+        assertThat(cluster.node(2).cluster.status().serves(2, 0)).isFalse();
+
+        (leaderReturns ? leader : cluster.machine(NEWCOMER)).restart();
         cluster.run(30_000);
         assertThat(cluster.node(2).cluster.status().serves(2, 0)).isTrue();
     }

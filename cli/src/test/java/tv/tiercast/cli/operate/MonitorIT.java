@@ -1,5 +1,6 @@
 package tv.tiercast.cli.operate;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -8,6 +9,7 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -15,8 +17,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.api.model.Alarm;
+import tv.tiercast.api.model.Status;
 import tv.tiercast.cli.Distribution;
 import tv.tiercast.cli.Distribution.Command;
+import tv.tiercast.runtime.SiteSet;
 
 /** {@code monitor} against a real snmpd on loopback, and against real interfaces in a network namespace. */
 @Tag("linux")
@@ -76,6 +81,23 @@ class MonitorIT {
         end(monitor);
         assertThat(monitor("--site=0", "--withdraw").ends(0).all()).contains("no link reading");
         watch.says("up to 4000");
+    }
+
+    @Test
+    void aDeadMonitorsReadingStandsAndRaisesACriticalAlarmWhileItParksAnyone() throws Exception {
+        int port = freePort();
+        snmpd(port, 9001, 5, 1);
+        Command watch = tiercast.start("watch", "--site=3");
+        watch.says("films at 4000");
+        Command monitor = monitor("--site=3", "--tv-share=0.01", "--snmp", device(port, "lag1", "community: words"));
+        watch.says("parked");
+        monitor.process().destroyForcibly().onExit().join();
+
+        cluster.awaitStatus(status -> alarmsAt(3, status).containsKey("monitor_silent")
+                && alarmsAt(3, status).getOrDefault("viewers_parked", false));
+        monitor("--site=3", "--withdraw").ends(0);
+        cluster.awaitStatus(status -> !alarmsAt(3, status).containsKey("viewers_parked"));
+        end(watch);
     }
 
     @Test
@@ -283,6 +305,14 @@ class MonitorIT {
                 "udp:127.0.0.1:" + port));
         snmpd.says("NET-SNMP version");
         return snmpd;
+    }
+
+    /** By name, whether each is critical. */
+    private static Map<String, Boolean> alarmsAt(int site, Status status) {
+        return status.getAlarmsList().stream()
+                .filter(alarm -> !alarm.getSites().isEmpty()
+                        && SiteSet.parse(alarm.getSites()).contains(site))
+                .collect(toMap(Alarm::getName, Alarm::getCritical, Boolean::logicalOr));
     }
 
     private static void end(Command command) {

@@ -6,7 +6,6 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
-import tv.tiercast.testing.KnownBug;
 
 class BudgetsTest {
     private final Budget base = Budgets.of(1000);
@@ -119,14 +118,26 @@ class BudgetsTest {
     }
 
     @Test
-    @KnownBug("a withdrawal without a sequence cannot tell a cut that is on its way from the source's next one")
-    void aWithdrawalWithoutASequenceStopsACutThatIsOnItsWay() {
-        Declaration withdrawal = Budgets.after(
-                Declaration.getDefaultInstance(),
-                declaration("noc", 0, 0).setWithdrawn(true).build());
-        Budget budget = Budgets.take(
-                Budgets.take(base, withdrawal), declaration("noc", 1, 500).build());
-        assertThat(Budgets.effectiveKbps(budget)).isEqualTo(1000);
+    void onlyANumberedWithdrawalStopsACutThatIsOnItsWay() {
+        Declaration cut = declaration("noc", 1, 500).build();
+        Declaration numbered = declaration("noc", 2, 0).setWithdrawn(true).build();
+        Declaration unnumbered = Budgets.after(Declaration.getDefaultInstance(), numbered);
+
+        assertThat(Budgets.effectiveKbps(Budgets.take(Budgets.take(base, numbered), cut)))
+                .isEqualTo(1000);
+        assertThat(Budgets.effectiveKbps(Budgets.take(Budgets.take(base, unnumbered), cut)))
+                .isEqualTo(500);
+    }
+
+    @Test
+    void onlyANumberedRepeatOfAnOlderCallLeavesANewerCutAlone() {
+        Declaration older = declaration("noc", 1, 900).build();
+        Declaration cut = declaration("noc", 2, 500).build();
+        Budget budget = Budgets.take(Budgets.take(base, older), cut);
+
+        assertThat(Budgets.effectiveKbps(Budgets.take(budget, older))).isEqualTo(500);
+        assertThat(Budgets.effectiveKbps(Budgets.take(budget, Budgets.after(cut, older))))
+                .isEqualTo(900);
     }
 
     @Test

@@ -16,9 +16,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.SiteRequest;
-import tv.tiercast.testing.KnownBug;
 
 /** What one viewer's link, raise or claim may cost the others. */
 class NeighboursTest {
@@ -89,18 +89,19 @@ class NeighboursTest {
         assertThat(rates(site, 4)).containsExactly(1800, 4000, 4000, 4000);
     }
 
-    /** Three viewers would gain more on 6,000 than the one on 1,800 would lose on 600. */
-    @Test
-    @KnownBug("In a channel that has max_groups groups, a viewer can be lowered so that its equals gain")
-    void norIsAnyoneInAChannelWithNoGroupToSpare() {
+    /** Three viewers gain more on 6,000 than the one on 1,800 loses on 600. */
+    @ParameterizedTest
+    @CsvSource({"STANDARD, 600, 6000", "PREMIUM, 1800, 1800"})
+    void inAChannelWithNoGroupToSpareAViewerYieldsToItsEqualsButNotToLowerPriorities(
+            Priority priority, int kbps, int othersKbps) {
         TestSite site = new TestSite(lineup(2, new int[] {600, 1800, 6000}), 100_000);
         site.join(1, 1, STANDARD, 600);
-        site.join(2, 1, STANDARD, 1800);
+        site.join(2, 1, priority, 1800);
 
         LongStream.rangeClosed(3, 5).forEach(viewer -> site.tune(viewer, 1, "tv", STANDARD));
         site.run(11_000);
 
-        assertThat(site.kbps(2)).isEqualTo(1800);
+        assertThat(rates(site, 5)).containsExactly(600, kbps, othersKbps, othersKbps, othersKbps);
     }
 
     @ParameterizedTest

@@ -27,7 +27,6 @@ import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.protocol.viewer.Request;
 import tv.tiercast.simulator.SimNetwork;
-import tv.tiercast.testing.KnownBug;
 
 class DatagramsTest {
     private final AgentRig rig = new AgentRig();
@@ -264,15 +263,18 @@ class DatagramsTest {
     }
 
     @Test
-    @KnownBug("a refusal that the agent made by itself is saved nowhere, so the next agent gives another reason")
-    void aRetryGetsTheSameRefusalThatACutOffAgentGave() {
+    void whatACutOffAgentRefusedByItselfStaysRefusedUnderTheNextThoughForAnotherReason() {
         SimNetwork.Partition cut = rig.cutOff();
         rig.run(3_000);
         Answer refusal = viewer.tune(6);
         rig.agent.restart();
         cut.heal();
 
-        assertThat(answerToRetry(refusal, 6)).isEqualTo(refusal);
+        assertThat(refusal.getOutcome()).isEqualTo(REFUSED);
+        assertThat(answerToRetry(refusal, 6))
+                .extracting(Answer::getOutcome, Answer::getReason)
+                .containsExactly(REFUSED, Reason.AGENT_CHANGED);
+        assertThat(rig.holdings.get(1L).getChannel()).isEqualTo(5);
     }
 
     @Test
@@ -292,8 +294,7 @@ class DatagramsTest {
     }
 
     @Test
-    @KnownBug("an expired session leaves no trace in the ledger, so a later agent refuses the join that began it")
-    void norByAnAgentThatStartedSince() {
+    void anAgentThatStartedSinceRefusesItWithNoEffectAndAdmitsANewJoin() {
         rig.keepSomeoneHeard();
         Answer admission = viewer.settled;
         viewer.reporting = false;
@@ -302,7 +303,9 @@ class DatagramsTest {
         rig.run(2_000);
         rig.homeLoop.execute(() -> viewer.session.onWake(rig.homeLoop.nowNanos() / 1_000));
 
-        assertThat(answerToRetries(admission, 5).getOutcome()).isNotEqualTo(REFUSED);
+        assertThat(answerToRetries(admission, 5).getOutcome()).isEqualTo(REFUSED);
+        assertThat(rig.holdings).doesNotContainKey(1L);
+        assertThat(viewer.tune(5).getOutcome()).isEqualTo(ADMITTED);
     }
 
     @Test

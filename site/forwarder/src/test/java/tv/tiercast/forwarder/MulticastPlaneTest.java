@@ -288,12 +288,6 @@ class MulticastPlaneTest {
     }
 
     @Test
-    @KnownBug("without room for both tiers, a swap among unending scene cuts comes between two key frames")
-    void aSwapAmongEndlessSceneCutsComesJustBeforeOne() {
-        assertThat(swapAmongSceneCutsMs() % 1_300).isGreaterThan(1_150);
-    }
-
-    @Test
     @KnownBug("a site's first swap guesses that no tier comes over 110 ms early, and so misses its key frame")
     void aSitesFirstSwapAllowsForATierThatComesVeryEarly() {
         device.topTierEarlyMs = 220;

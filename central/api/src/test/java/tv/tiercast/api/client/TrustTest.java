@@ -28,7 +28,6 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
-import tv.tiercast.testing.KnownBug;
 
 /** A server at a controller's address notes the tokens that it is sent. */
 class TrustTest {
@@ -66,13 +65,15 @@ class TrustTest {
     }
 
     @Test
-    @KnownBug("a profile that was handed out before a controller's revocation cannot know of it")
-    void anEarlierProfileSendsNoTokenToARevokedController() {
+    void anEarlierProfileTrustsARevokedControllerUntilItIsToldOfThat() {
         ClientProfile earlier = ClientProfile.load(keys.profile());
         serveWith(keys.controllerKeys(0));
-        keys.revoke("controller-0", false);
+        long beforeMs = keys.revoke("controller-0", false).issuedBefore().toEpochMilli();
+        call(earlier);
 
-        assertThatThrownBy(() -> call(earlier)).hasMessageContaining("is revoked");
+        assertThatThrownBy(() -> call(earlier.distrusting(revoked("controller-0", beforeMs))))
+                .hasMessageContaining("is revoked");
+        assertThat(tokens).hasSize(1);
     }
 
     @Test

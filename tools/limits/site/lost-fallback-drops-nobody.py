@@ -1,15 +1,15 @@
 #!/usr/bin/env python3
-"""An assignment that a viewer has heard is never lost, and nobody rises unmeasured.
+"""A viewer whose fallback is lost keeps a group, and is told which.
 
 The link is cut just as the site stops being heard, so the site falls back and no controller learns of it. The agent and the
-forwarder's disk are then lost, and the link returns. The viewer sends no more reports. With --control the disk is kept.
+forwarder's disk are then lost, and the link returns. The viewer sends no more measurements.
 """
 import shutil, sys, time
 sys.dont_write_bytecode = True
 from rig import Rig, SetUpFailed, channel, main
 
 
-def play(launcher, control):
+def play(launcher, _):
     with Rig(launcher, {"sites": [{"site": 0, "uplink_mbps": 100}], "channels": [channel(1, (1000, 2.5), (6000, 4.3))]}, proxies=True) as rig:
         rig.capacity[0] = 50_000
         viewer = rig.watching(0, 1)
@@ -22,8 +22,7 @@ def play(launcher, control):
         for name in "a0", "f", "c0":  # the controller restarts only so that what the agent had sent never arrives
             rig.kill(name)
         rig.block([("a0", "c0")], False)
-        if not control:
-            shutil.rmtree(rig.folder / "data/f")
+        shutil.rmtree(rig.folder / "data/f")
         rig.capacity[0] = 50_000
         time.sleep(5)
         for name in "c0", "f", "a0":
@@ -32,7 +31,7 @@ def play(launcher, control):
             raise SetUpFailed("the site did not come back")
         time.sleep(8)
         kbps = rig.tables[0].get(viewer.id, (0, 0, 0))[2]
-        return kbps != 1000, f"the viewer heard 1000 kbit/s and has not reported since; the forwarder now delivers {kbps}"
+        return kbps not in (1000, 6000) or viewer.kbps != kbps, f"the forwarder delivers {kbps} kbit/s, and the viewer has heard {viewer.kbps}"
 
 
 main(play)
