@@ -1,6 +1,8 @@
 package tv.tiercast.cli;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.GeneratedFile;
@@ -67,6 +69,14 @@ class ArchitectureTest {
                 .dependOnClassesThat()
                 .resideInAPackage("io.microraft..")
                 .check(PRODUCT);
+    }
+
+    @Test
+    void replicationsPackagesFormNoCycle() {
+        slices().matching("tv.tiercast.(**)")
+                .should()
+                .beFreeOfCycles()
+                .check(PRODUCT.that(resideInAPackage("tv.tiercast.replication..")));
     }
 
     @Test

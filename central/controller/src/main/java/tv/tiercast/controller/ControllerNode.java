@@ -13,6 +13,8 @@ import tv.tiercast.controller.site.RestoredLedgers;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
+import tv.tiercast.replication.node.ClusterNode;
+import tv.tiercast.replication.node.Founding;
 import tv.tiercast.runtime.Platform;
 
 /** One controller. It starts when constructed, and closing the platform stops it. */
@@ -24,7 +26,7 @@ public final class ControllerNode {
 
     public ControllerNode(Platform platform, ControllerSettings settings) {
         this.platform = platform;
-        this.cluster = Cluster.open(platform, settings.cluster());
+        this.cluster = new ClusterNode(platform, settings.cluster());
         this.operator = new ClusterOperator(platform, cluster);
         this.router = new ShardRouter(platform, settings, cluster, operator);
         cluster.start(router);
@@ -35,7 +37,7 @@ public final class ControllerNode {
             Platform platform, Path folder, int id, List<Member> members, int shards, Settings first) {
         ByteString settings = ClusterOperator.encode(
                 first.toBuilder().clearRestoredDeclarations().clearFormerPeers().build(), null);
-        Cluster.create(
+        Founding.create(
                 platform, folder, id, members, first.getFormerPeersList(), settings, RestoredLedgers.of(first, shards));
     }
 

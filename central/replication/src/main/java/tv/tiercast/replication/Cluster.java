@@ -1,17 +1,12 @@
 package tv.tiercast.replication;
 
 import com.google.protobuf.ByteString;
-import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import tv.tiercast.replication.node.ClusterNode;
-import tv.tiercast.replication.node.Founding;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
-import tv.tiercast.runtime.Platform;
 
 /**
  * One controller's part in the cluster. Any thread may call it, and closing the platform stops it.
@@ -24,35 +19,7 @@ public interface Cluster {
     /** In place of a shard's number: the node as a whole. */
     int NO_SHARD = -1;
 
-    /**
-     * Prepares one founding member's folder, which must be empty. Every founder's folder is prepared
-     * with the same members, shard count and settings. The folder stays locked until the platform closes.
-     */
-    static void create(Platform platform, Path folder, int id, List<Member> members, int shards, ByteString settings) {
-        create(platform, folder, id, members, List.of(), settings, Collections.nCopies(Math.max(0, shards), List.of()));
-    }
-
-    /**
-     * The same, with each shard starting from the given snapshot chunks, as from a backup.
-     *
-     * @param formerPeers the peer addresses of controllers that are left out, for which the first start is not to wait
-     */
-    static void create(
-            Platform platform,
-            Path folder,
-            int id,
-            List<Member> members,
-            List<String> formerPeers,
-            ByteString settings,
-            List<List<ByteString>> shards) {
-        Founding.create(platform, folder, id, members, formerPeers, settings, shards);
-    }
-
-    /** Reads the folder and starts loops, but calls no handler before {@link #start}. */
-    static Cluster open(Platform platform, ClusterSettings settings) {
-        return new ClusterNode(platform, settings);
-    }
-
+    /** No handler is called before this. */
     void start(ClusterHandler handler);
 
     int id();

@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.replication.node.ClusterNode;
+import tv.tiercast.replication.node.Founding;
 import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
@@ -198,12 +200,13 @@ class DiskFaultTest {
     void aFolderIsUsedOnlyByItsOwnerAndCreatedOnlyOnce() {
         ReplicationCluster cluster = new ReplicationCluster(7, 3, List.of(List.of()));
         Machine founder = cluster.machine(0);
-        assertThatThrownBy(() -> founder.start(p -> Cluster.open(p, ClusterSettings.of(1, ReplicationCluster.FOLDER))))
+        assertThatThrownBy(() ->
+                        founder.start(p -> new ClusterNode(p, ClusterSettings.of(1, ReplicationCluster.FOLDER))))
                 .hasMessageContaining("belongs to controller 0");
         assertThatThrownBy(() -> cluster.newMachine()
-                        .start(p -> Cluster.open(p, ClusterSettings.of(3, ReplicationCluster.FOLDER))))
+                        .start(p -> new ClusterNode(p, ClusterSettings.of(3, ReplicationCluster.FOLDER))))
                 .hasMessageContaining("holds no cluster");
-        assertThatThrownBy(() -> Cluster.create(
+        assertThatThrownBy(() -> Founding.create(
                         founder.boot(),
                         ReplicationCluster.FOLDER,
                         0,
@@ -221,7 +224,7 @@ class DiskFaultTest {
         odd.disk().erase();
         List<Member> members =
                 IntStream.range(0, 3).mapToObj(ReplicationCluster::member).toList();
-        Cluster.create(odd.boot(), ReplicationCluster.FOLDER, 2, members, 1, ByteString.copyFromUtf8("other"));
+        Founding.create(odd.boot(), ReplicationCluster.FOLDER, 2, members, 1, ByteString.copyFromUtf8("other"));
         cluster.run(200);
         odd.kill();
         IntStream.range(0, 3).forEach(cluster::start);

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.replication.node.Founding;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
@@ -91,7 +92,7 @@ class OldDirectoryTest {
         List<Address> peers = List.of(
                 ReplicationCluster.member(1).peerAddress(),
                 ReplicationCluster.member(2).peerAddress());
-        Cluster.create(
+        Founding.create(
                 restored.boot(),
                 ReplicationCluster.FOLDER,
                 0,

@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import tv.tiercast.replication.node.ClusterNode;
+import tv.tiercast.replication.node.Founding;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Platform;
@@ -47,7 +49,7 @@ final class ReplicationCluster {
         boolean hasLoaded;
 
         Node(Platform platform, ClusterSettings settings) {
-            cluster = Cluster.open(platform, settings);
+            cluster = new ClusterNode(platform, settings);
             cluster.start(this);
             for (int shard = 0; shard < shards; shard++) {
                 int number = shard;
@@ -97,7 +99,7 @@ final class ReplicationCluster {
                 .toList();
         for (int id = 0; id < founders; id++) {
             Machine machine = newMachine();
-            Cluster.create(machine.boot(), FOLDER, id, members, List.of(), FIRST_SETTINGS, snapshots);
+            Founding.create(machine.boot(), FOLDER, id, members, List.of(), FIRST_SETTINGS, snapshots);
             world.runFor(Duration.ofMillis(200));
             machine.kill();
         }

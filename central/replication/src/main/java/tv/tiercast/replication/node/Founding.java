@@ -3,6 +3,7 @@ package tv.tiercast.replication.node;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
@@ -31,6 +32,20 @@ public final class Founding {
 
     private Founding() {}
 
+    /**
+     * Prepares one founding member's folder, which must be empty. Every founder's folder is prepared
+     * with the same members, shard count and settings. The folder stays locked until the platform closes.
+     */
+    public static void create(
+            Platform platform, Path path, int id, List<Member> members, int shards, ByteString settings) {
+        create(platform, path, id, members, List.of(), settings, Collections.nCopies(Math.max(0, shards), List.of()));
+    }
+
+    /**
+     * The same, with each shard starting from the given snapshot chunks, as from a backup.
+     *
+     * @param formerPeers the peer addresses of controllers that are left out, for which the first start is not to wait
+     */
     public static void create(
             Platform platform,
             Path path,

@@ -19,12 +19,12 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
-import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.ClusterHandler;
 import tv.tiercast.replication.ClusterSettings;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.ShardMachine;
+import tv.tiercast.replication.node.ClusterNode;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.keys.Credentials;
 import tv.tiercast.runtime.real.RealPlatform;
@@ -56,7 +56,7 @@ public final class BenchNode implements ClusterHandler {
         List<Address> peers = Stream.of(args).skip(2).map(Address::parse).toList();
         BenchNode node = new BenchNode();
         try (RealPlatform platform = RealPlatform.start(Credentials.load(folder.resolve("keys-" + id)))) {
-            Cluster.open(platform, new ClusterSettings(id, folder.resolve("data-" + id), null, peers, Map.of()))
+            new ClusterNode(platform, new ClusterSettings(id, folder.resolve("data-" + id), null, peers, Map.of()))
                     .start(node);
             BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
             for (String line = input.readLine(); line != null; line = input.readLine()) {

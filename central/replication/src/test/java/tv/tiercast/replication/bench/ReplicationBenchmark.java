@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Member;
 import tv.tiercast.replication.bench.BenchProcess.Report;
+import tv.tiercast.replication.node.Founding;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.SiteSet;
@@ -72,7 +73,7 @@ public final class ReplicationBenchmark {
             pki.issue(identity, List.of(Address.LOOPBACK), 1, folder.resolve("keys-" + id));
             try (RealPlatform platform = RealPlatform.withoutLinks()) {
                 Path data = folder.resolve("data-" + id);
-                Cluster.create(platform, data, id, members, Cluster.DEFAULT_SHARDS, ByteString.EMPTY);
+                Founding.create(platform, data, id, members, Cluster.DEFAULT_SHARDS, ByteString.EMPTY);
             }
         }
     }
