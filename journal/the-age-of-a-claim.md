@@ -33,7 +33,7 @@ and the viewer is marked or is lowered in this draft. The same 2,500 seeds take 
 - A request with a fresh report ends a silence. One without does not, so a silent viewer cannot renew its claim by changing channel.
 - A standby is briefed at each 5 s of a silence, and at its end. A takeover can prolong a claim by less than 5 s, and the restart of a lone agent by 15 s.
 - An agent of 0.3.0 never says `LAPSED`, and its digests lack `times_silence`. Ending its viewers' claims at once would break `priority` during an upgrade, and never ending them would
-  refuse requests for minutes. So each replica times those silences from the digests (`UntimedSilences`). That class can go when upgrades from 0.3.0 do.
+  refuse requests for minutes. So each replica times those silences from the digests (`UntimedSilences`). That class [went](older-releases.md) with the upgrades from 0.3.0.
   It could not replace the agent's count, since it starts again with each full digest.
 
 ## A second finding of the same outside check

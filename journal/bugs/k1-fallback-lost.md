@@ -1,6 +1,6 @@
 # A fallback that viewers have heard can be lost
 
-**Found by** the project's own records. The `record` tester, a model, wrote `k1-fallback-lost.py`. **It is still open.**
+**Found by** the project's own records. The `record` tester, a model, wrote `k1-fallback-lost.py`.
 
 **How it shows.** The link shrinks just as the controllers stop hearing the site, so the site falls back and nobody else learns of it. Its only agent and its forwarder's disk are then lost. A viewer that had heard 1,000 kbit/s and has not reported since is put back on 6,000.
 
@@ -54,3 +54,5 @@ What could be closed is [the reuse of a lost fallback's number](lost-fallback-nu
 ## A lead
 
 A controller that has heard the site's `FallbackNotice`, but has no quorum to commit it, knows the lost fallback's budget. It could answer the next mend under that budget. We had no time for it, and it would not help the script.
+
+**How it ended.** What is left is [a limit](../limits.md), with a test of what does hold.

@@ -13,3 +13,5 @@
 **What stays.** The script runs no site. After its two disks are replaced, every byte that any node holds is what it would hold had the budget and the revocation never been made. No node could know of the loss, so the script still fails.
 The third controller was down throughout, the site has no agent, and no client keeps anything. Waiting for all three disks at every commit would prevent it, and would stop the cluster whenever one controller is down.
 The other half of K2, [a bad byte in the last batch](bad-last-batch-passes-for-torn.md), is fixed.
+
+**How it ended.** What is left is [a limit](../limits.md), with a test of what does hold.

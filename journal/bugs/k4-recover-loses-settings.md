@@ -14,3 +14,5 @@
 The survivor was down while the budget was made, and so cannot even tell that there was one.
 
 `RestoredClusterTest.aTokenThatWasMadeAfterTheBackupStillWorks` shows the same loss in a restore, and is expected to fail.
+
+**How it ended.** What is left is [a limit](../limits.md), with a test of what does hold.

@@ -13,3 +13,5 @@ Dropping before promoting would pass through two voters, where one failure stops
 It now needs a majority of the replicas from before the move too. `aNewcomerWithoutAVoteDoesNotLetASecondReplicaBeGivenUp` shows it.
 
 **A lead that was no bug.** An append cannot pass a link's 64 MiB, since `Messages` ends it after 512 KiB. `PeerLinksTest.aFollowerIsSentALongLogInFramesThatALinkCanCarry` shows that.
+
+**How it ended.** What is left is [a limit](../limits.md), with a test of what does hold.

@@ -26,3 +26,5 @@ Its retry is `ADMITTED` again, with the assignment that says that the session ha
 **Tests.** `DatagramsTest.aRetryGetsTheSameRefusalFromTheNextAgent` and `anAdmittedJoinIsNotRefusedLongAfterItsSessionHasEnded`. `aRetryGetsTheSameRefusalThatACutOffAgentGave` and `norByAnAgentThatStartedSince` are expected to fail.
 
 **Cost.** Up to 60 KB in a site's snapshot during a shortage, and 2 MB more of an agent's memory for a site.
+
+**How it ended.** What is left is [a limit](../limits.md), with a test of what does hold.

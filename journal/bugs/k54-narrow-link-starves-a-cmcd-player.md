@@ -23,3 +23,5 @@ In a quiet scene `mtp` is far below the link, so the report is never below the n
 **Cost.** The verdict takes 16 to 20 s, so a buffer that empties sooner still starves first. A player that catches up for that long without `pr`, with `mtp` always below its track, loses a tier for a hold-down. A new agent starts the count anew.
 
 **Tests.** `CmcdTest.aPlayerOnALinkALittleTooNarrowIsLoweredBeforeItStarves` plays the same calls as when it was expected to fail, but now a second apart and for one viewer, and asks for more. The three tests after it guard the others.
+
+**How it ended.** What is left is [a limit](../limits.md), with a test of what does hold.

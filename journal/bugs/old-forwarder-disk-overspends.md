@@ -20,4 +20,6 @@ Our first try waited 3 s for any agent that had come. That kept a site dark for 
 
 [An old table in a standby](stale-standby-overspends.md) does have a witness, and is mended.
 
-**Tests.** `OldForwarderDiskTest`. `tools/known-bugs/site/old-forwarder-disk-overspends.py` pauses the agent, and so shows what is left.
+**Tests.** `OldForwarderDiskTest`. `tools/limits/site/old-forwarder-disk-is-mended.py` pauses the agent, and so shows what is left.
+
+**How it ended.** What is left is [a limit](../limits.md), with a test of what does hold.

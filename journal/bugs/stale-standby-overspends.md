@@ -19,3 +19,5 @@ That rest has no fix. Take the test's history, and one in which the owner and th
 **Tests.** `StaleStandbyTest`, and `SiteProtocolTest.aStandbyHearsOfABudgetOnceTheOwnerHasInstalledIt`.
 
 `StaleStandbyTest.itPutsBackNoTableFromBeforeACutThatItNeverHeardOf` shows what is left, and is expected to fail.
+
+**How it ended.** What is left is [a limit](../limits.md), with a test of what does hold.
