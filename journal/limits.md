@@ -20,7 +20,8 @@ Its test now shows how far the harm goes, or what ends it. Keeping the expected 
 | Open groups and gradual refresh | Those pictures need both streams. | Only the leaning B-frames are lost, and only one refresh is wrong. |
 | A revocation that has not arrived | No message has reached the profile or the forwarder. | It holds from when one does. |
 | A flood from many addresses | Strangers look alike until a token comes. | A caller that has shown one is kept. |
-| Two deaths in a shard's move | Two of four voters are no majority. | Either one's return is enough. |
+| Two deaths in a shard's move | Two of four voters are no majority. | One returns, and the other is declared gone. |
 | A dead monitor's reading | It is a declared budget, and lifting it could overrun the link. | It pages while it parks anyone. |
 
 The last needed no change of the product, since any parked viewer pages, but no test had shown that.
+The new test of a shard's move showed that the manual was too kind. It said that one replica's return is enough, but a restarted controller distrusts its disk, and so waits for the other too.

@@ -56,7 +56,7 @@ class InterruptedMoveTest {
     /** In the middle of a move a shard has four voters, and needs three. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void ifTheLeaderAndTheNewcomerDieAtItsPromotionTheShardWaitsForOneOfThem(boolean leaderReturns) {
+    void ifTheLeaderAndTheNewcomerDieAtItsPromotionOneMustReturnAndTheOtherBeGivenUp(boolean leaderReturns) {
         Machine leader = moveUntil(0, 1, Kind.PROMOTE, 2);
         leader.kill();
         cluster.machine(NEWCOMER).kill();
@@ -64,6 +64,8 @@ class InterruptedMoveTest {
         assertThat(cluster.node(2).cluster.status().serves(2, 0)).isFalse();
 
         (leaderReturns ? leader : cluster.machine(NEWCOMER)).restart();
+        cluster.run(30_000);
+        cluster.await(cluster.node(2).cluster.declareGone(leaderReturns ? NEWCOMER : 0));
         cluster.run(30_000);
         assertThat(cluster.node(2).cluster.status().serves(2, 0)).isTrue();
     }
