@@ -7,7 +7,7 @@ Its test now shows how far the harm goes, or what ends it. Keeping the expected 
 
 | Limit | Why it has no fix | What the test holds |
 |---|---|---|
-| A lost fallback | Every copy is gone. [Committing first](bugs/k1-fallback-lost.md) left a site 6 s above its link. | The viewer keeps a group, and is told which. |
+| A lost fallback | Every copy is gone. [Committing first](bugs/k1-fallback-lost.md) left a site 6 s above its link. | The viewer keeps a group, and is told which once it speaks. |
 | Two old disks | No byte that survives differs from a history without the write. | One old disk loses nothing, and a damaged last write is never read. |
 | A recovery or a restore | The same. | What a site heard stays, and the rest can be repeated. |
 | A forwarder's old disk | It looks like a long power cut, after which the table must be delivered. | The owner's return ends the excess. |

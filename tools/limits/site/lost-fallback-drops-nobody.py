@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A viewer whose fallback is lost keeps a group, and is told which.
+"""A viewer whose fallback is lost keeps a group, and is told which once it speaks again.
 
 The link is cut just as the site stops being heard, so the site falls back and no controller learns of it. The agent and the
-forwarder's disk are then lost, and the link returns. The viewer sends no more measurements.
+forwarder's disk are then lost, and the link returns. The viewer is silent meanwhile, so the new agent has no address for it.
 """
 import shutil, sys, time
 sys.dont_write_bytecode = True
@@ -18,7 +18,7 @@ def play(launcher, _):
         rig.capacity[0] = 2000
         if not rig.wait(lambda: viewer.kbps == 1000, 3):
             raise SetUpFailed("the site did not fall back")
-        viewer.link = None
+        link, viewer.link = viewer.link, None
         for name in "a0", "f", "c0":  # the controller restarts only so that what the agent had sent never arrives
             rig.kill(name)
         rig.block([("a0", "c0")], False)
@@ -30,8 +30,14 @@ def play(launcher, _):
         if not rig.wait(rig.served, 90, 0.3):
             raise SetUpFailed("the site did not come back")
         time.sleep(8)
-        kbps = rig.tables[0].get(viewer.id, (0, 0, 0))[2]
-        return kbps not in (1000, 6000) or viewer.kbps != kbps, f"the forwarder delivers {kbps} kbit/s, and the viewer has heard {viewer.kbps}"
+
+        def delivered():
+            return rig.tables[0].get(viewer.id, (0, 0, 0))[2]
+
+        silent = delivered()
+        viewer.link = link
+        told = rig.wait(lambda: viewer.kbps == delivered() > 0, 10)
+        return silent == 0 or not told, f"the silent viewer was sent {silent} kbit/s; it now has {delivered()}, and has heard {viewer.kbps}"
 
 
 main(play)
