@@ -35,7 +35,7 @@ def people(seed, with_large_site):
                 "habit": habit,
                 "priority": priority,
                 "device": device,
-                "checks_in": n % 20 != 1,  # the others are clients written for 0.1.0
+                "checks_in": n % 20 != 1,  # the others know nothing of standbys
             }
 
 

@@ -138,7 +138,7 @@ def a_running_agent_answers(e):
 
 
 def _has_no_agent(e: Evidence, request: Request) -> bool:
-    """docs/standby.md: a client written for 0.1.0 follows no stand-in, which has no new epoch to show it."""
+    """docs/standby.md: a client that ignores `stands_in` follows no stand-in, which has no new epoch to show it."""
     start, end, site = request.sent, request.sent + ANSWER_S, request.site
     leaderless = [fault for fault in e.all("fault") if fault["what"] in ("isolate all from peers", "kill all")]
     cut_off = any(f["since"] < end and start < f["t"] for f in e.faults("agent", site, "cut off") + leaderless)
