@@ -51,7 +51,7 @@ public record Sizing(
      */
     List<String> launcherOf(Node node) {
         List<String> launcher = new ArrayList<>(pinnedTo(cpusOf(node)));
-        if (!spread && viewers > CORES * 3000L) {
+        if (isCrowded()) {
             launcher.addAll(List.of("nice", "-n", node.kind() == Node.Kind.AGENT ? "4" : "7"));
         }
         return launcher;
