@@ -116,6 +116,7 @@ public final class Rationing {
             List<ChannelSurvey> wanting = wanting(site.survey.channels, rank);
             if (!wanting.isEmpty()) {
                 holds.setPrice(rank, raise(rank, wanting, false));
+                raiseThoseOwedBeforeAFirstHold(rank);
             } else if (!holds.isRestless() && !bar.bars(rank)) {
                 holds.setPrice(rank, 0);
             }
@@ -223,13 +224,25 @@ public final class Rationing {
      */
     private void raiseClaimants(int rank, long sparedKbps) {
         for (int higher = 0; higher < rank && !isHeld(higher); higher++) {
-            List<ChannelSurvey> channels = wanting(claims.passedOver(higher, budgetKbps - sparedKbps), higher);
-            if (!channels.isEmpty()) {
-                long roomKbps = roomAsItStandsKbps(higher, channels, budgetKbps - sparedKbps);
-                UplinkOffer offer = offer(higher, channels, seat -> true, claims.above(higher), Long.MAX_VALUE);
-                offer.choose(roomKbps, roomKbps, 0, false);
-                grant(higher, offer, Long.MAX_VALUE);
-            }
+            raisePassedOverWithin(higher, budgetKbps - sparedKbps);
+        }
+    }
+
+    /** They would have been raised had the budget not risen, and a first hold is too short to cover their wait. */
+    private void raiseThoseOwedBeforeAFirstHold(int rank) {
+        long capKbps = holds.raisingCapKbps(rank);
+        if (holdsBack(capKbps) && !holdsBack(holds.placingCapKbps(rank))) {
+            raisePassedOverWithin(rank, capKbps - capKbps / 100);
+        }
+    }
+
+    private void raisePassedOverWithin(int rank, long limitKbps) {
+        List<ChannelSurvey> channels = wanting(claims.passedOver(rank, limitKbps), rank);
+        if (!channels.isEmpty()) {
+            long roomKbps = roomAsItStandsKbps(rank, channels, limitKbps);
+            UplinkOffer offer = offer(rank, channels, seat -> true, claims.above(rank), Long.MAX_VALUE);
+            offer.choose(roomKbps, roomKbps, 0, false);
+            grant(rank, offer, Long.MAX_VALUE);
         }
     }
 
@@ -389,7 +402,8 @@ public final class Rationing {
                 return 0; // the rank waits out the uplink's hold
             }
         }
-        long freeKbps = spendableKbps(rank, capKbps);
+        // Nobody is lowered or regrouped while the real budget has room, so a hold can spend only what is free.
+        long freeKbps = holdsBack(capKbps) ? capKbps - draft.loadKbps() : Long.MAX_VALUE;
         if (bar.narrows(rank)) {
             freeKbps = Math.min(freeKbps, roomAsItStandsKbps(rank, channels, capKbps));
         }
@@ -404,17 +418,6 @@ public final class Rationing {
                 !holds.isRestless() && !holdsBack(holds.raisingCapKbps(Priorities.COUNT - 1)));
         grant(rank, offer, Long.MAX_VALUE);
         return offer.price();
-    }
-
-    /**
-     * Nobody is lowered or regrouped while the real budget has room, so a long hold can spend only what is free. A first one
-     * must not put off those who were passed over before it, so it counts lower priorities' room too.
-     */
-    private long spendableKbps(int rank, long capKbps) {
-        if (holdsBack(holds.placingCapKbps(rank))) {
-            return capKbps - draft.loadKbps();
-        }
-        return holdsBack(capKbps) ? claims.roomKbps(rank, capKbps) : Long.MAX_VALUE;
     }
 
     /** Whatever higher priorities wait for must still fit without taking back what this rank is given. */
