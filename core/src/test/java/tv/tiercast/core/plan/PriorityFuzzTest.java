@@ -49,8 +49,8 @@ class PriorityFuzzTest {
     @ParameterizedTest
     @ValueSource(
             longs = {
-                10649, 20347, 30520, 32325, 1041031, 1125639, 1133521, 1401883, 502013, 13611280, 13817520, 13819040, 13909747,
-                -286, -316, -339, -13321
+                10649, 20347, 30520, 32325, 1041031, 1125639, 1133521, 1401883, 502013, 13611280, 13817520, 13819040,
+                13909747, -286, -316, -339, -13321
             })
     void rareStatesKeepThePromises(long seed) {
         assertThat(new FuzzedSite(FuzzMix.DEFAULT, seed, false, null).play()).isNotEmpty();

@@ -231,7 +231,7 @@ public final class Rationing {
     /** They would have been raised had the budget not risen, and a first hold is too short to cover their wait. */
     private void raiseThoseOwedBeforeAFirstHold(int rank) {
         long capKbps = holds.raisingCapKbps(rank);
-        if (holdsBack(capKbps) && !holdsBack(holds.placingCapKbps(rank))) {
+        if (holdsBack(capKbps) && !holdsBack(holds.placingCapKbps(rank)) && roomKbps(rank, capKbps) > capKbps / 100) {
             raisePassedOverWithin(rank, capKbps - capKbps / 100);
         }
     }
