@@ -110,6 +110,9 @@ public final class SavedHolds {
                 follow(change, before);
             }
         }
+        for (int i = 0; i < record.getIdleLeavesCount(); i++) {
+            byViewer.remove(record.getIdleLeaves(i).getViewer());
+        }
         // Until a planner has tied the clock to its agent's site time, only the time of day moves it on.
         boolean adrift = saved.hasUplink() && (record.hasOwner() || !saved.hasSiteMs());
         long carriedMs = adrift ? saved.getNowMs() + Math.max(0, record.getWallMs() - saved.getWallMs()) : 0;

@@ -176,4 +176,15 @@ class AdmissionTest {
         assertThat(record.getThroughSeq()).isEqualTo(1);
         assertThat(site.kbps(1)).isEqualTo(4500);
     }
+
+    @Test
+    void noRoomIsKeptForARefusedViewerThatHasLeft() {
+        TestSite site = new TestSite(SmallLineups.lineup(4, new int[] {400, 900}, new int[] {400, 900}), 500);
+        site.tune(1, 1, "tv", Priority.CRITICAL);
+        site.tune(2, 2, "tv", Priority.CRITICAL);
+        site.leave(2);
+        site.leave(1);
+
+        assertThat(site.tune(3, 1, "tv", Priority.BASIC).getRefusalsList()).isEmpty();
+    }
 }
