@@ -48,7 +48,9 @@ It takes a restart, a lost quorum and a cut at once. The agent can instead rule 
 - **The fuzzer, in the rules.** A standby told viewers of an early cut that was on no disk, because `Applied` says nothing of the forwarder's disk: 14 of the first 200 seeds. It now reads the table before it tells of an early cut.
 - **The fuzzer, in the planner of 0.5.0.** In 3 of 12,500 seeds, a `critical` and a `premium` viewer stayed on the lowest tier of an ample budget for good. They shared a channel's only group, so they could rise only together, which waits for the last wave. The early wave's review denied nobody uplink, so none followed.
   I first took it for a fault of the judge's patience. A review under a hold now always brings another. The oracle had missed it, since neither viewer could rise alone.
-- **The planner's fuzzer with voids** found nothing in the planner. Its one finding in 1,500 seeds was the oracle's, which let a voided leave end a viewer's silence.
+- **The planner's fuzzer with voids** found nothing wrong with voids. One finding in its first 1,500 seeds was the oracle's, which let a voided leave end a viewer's silence.
+  Seven in the next 6,000 were a fault of 0.5.0: room stayed kept for a refused viewer that had left without ever being admitted. Only a request that is planned again had made a stranger leave.
+- **Campaigns** of the chain's fuzzer, on fresh seeds: 20,000 of the default mix and 4,000 of each other had two findings, both the model agent's, which wrote to a link that it had not yet heard of. As many again, after that was mended, had none.
 - **The model** holds in 0.6 to 13 million states for each of six sets of bounds, and finds 14 planted bugs. Two were not found at first: a refill bypassed the assertions, and the standby's cut was too shallow to show a raise.
 
 ## Do the tests bite?
