@@ -15,3 +15,8 @@ A model ran 0.5.0 on machines with ordinary oddities, and each find stood for a 
 | OpenAPI called signed 64-bit times `int32`. | A default arm | The switch names every type. | |
 | Three metrics broke Prometheus's naming rules. | Public names made from inner ones | They are renamed, and a test applies the rules to all. | Keeping the old names too would keep the linter failing. |
 | "Sport Mobile", "Sport SD" and "Sport HD" made a channel "Sport Mobile". | | The channel takes the words that its entries share. | `tvg-name` often names the tier as well. |
+
+## Tables
+
+`80%` is now read in a share's column, and `1001.0` as a viewer's number. We then ran 65 rewritten forms of the example's sites and 67 of its viewers. None was misread, and each refusal named its line.
+A blank `tv_share` among filled ones is still refused on purpose: it may be a merged cell, and reading it as the default would give TV that site's whole uplink.
