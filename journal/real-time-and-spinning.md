@@ -41,12 +41,23 @@ We first built ZGC, expecting some 180 MB a process. Its heap grows in large pag
 The serial collector is the smallest and cheapest, and needs no `HeapLimit`, which is deleted. Its price is a stop of 2 ms every few seconds, and a rare full collection, which took 30 to 50 ms in the earlier trial; none came in this run.
 That grows with the heap, so a node with over 3,000 viewers still needs `-Xms`, which selects ZGC.
 
+Both collectors then took turns in three runs each, with 4 sites on the same three cores, 22 link cuts and no rehearsals.
+
+| ms | All told, p50 | All told, p90 | Time-to-fit, p99 |
+|---|---|---|---|
+| Shenandoah | 5.2, 6.0, 4.7 | 12, 11, 11 | 62, 61, 54 |
+| Serial | 6.5, 5.1, 4.2 | 9, 14, 13 | 116, 81, 62 |
+
+The usual cut is as fast. The p99 was worse in each pair; it is the one or two slowest cuts, such as a first one through cold code, and we did not trace them.
+
 ## A wrong guess: that this was all
 
 With the serial collector and the new queue, the one-core trial still failed, at its fourth start, and a repeat at its sixteenth. A thread dump showed a pulse in its first dial, at a line that loads a class. It had used 0.95 s, of which the first half second was all in the kernel, as yielding is.
 We believe that it waited for a bucket of the JVM's symbol table, which yields without a limit. So the JVM has such waits of its own, under any collector, and no choice of ours removes them all.
 
-What can be removed is a spin that nothing ends. The governor ended those of the lanes, but pulses were exempt from it, and under Shenandoah it spun itself. It now judges each pulse by that pulse's own use, and loads its own classes before it takes its priority.
+What can be removed is a spin that nothing ends. The governor ended those of the lanes, but pulses were exempt from it, and under Shenandoah it spun itself. It now judges each pulse by that pulse's own use.
+
+That passed eight starts, but a longer trial caught the governor itself at its first start, linking a method just after it had taken its priority. It now takes it only at its second review, when all its code has run once, and no thread has priority before then.
 
 ## What holds now
 

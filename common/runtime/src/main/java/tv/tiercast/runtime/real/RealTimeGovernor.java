@@ -77,9 +77,7 @@ final class RealTimeGovernor {
 
     /** A pulse matters most when the node is busy, so it answers only for itself. */
     void addPulse(Subject thread) {
-        Account pulse = new Account(thread);
-        pulse.setRealTime(true);
-        pulses.add(pulse);
+        pulses.add(new Account(thread));
     }
 
     /** Call it a few times a second, with the time since the last call. */

@@ -30,6 +30,7 @@ final class UrgentThreads {
     private final RealTimeGovernor governor;
     private final CompletableFuture<Boolean> allowed;
     private long reviewedNanos;
+    private boolean warm;
 
     /** The loop is for this class alone. */
     UrgentThreads(RealLoop loop, int cores) {
@@ -58,18 +59,23 @@ final class UrgentThreads {
     }
 
     private boolean start() {
-        reviewedNanos = System.nanoTime();
-        Loop.Timer reviews = loop.every(REVIEW_MS, MILLISECONDS, this::review);
-        String obstacle = raiseGovernor();
+        String obstacle = findObstacle();
         if (obstacle != null) {
             LOG.info("Running without real-time priority, so a cut is slower on a busy machine: {}", obstacle);
-            reviews.cancel();
+            return false;
         }
-        return obstacle == null;
+        ThreadScheduling own = new ThreadScheduling(GOVERNORS_PRIORITY);
+        // Loading and linking code may spin, and nothing would stop the governor. So it first runs all of its own as an
+        // ordinary thread, down to a turn of its timer.
+        RealTimeGovernor trial = new RealTimeGovernor(1);
+        trial.add(own);
+        trial.review(1);
+        loop.every(REVIEW_MS, MILLISECONDS, () -> review(own));
+        return true;
     }
 
-    /** Gives the calling thread the governor's priority, or returns why no thread may have one. */
-    private static @Nullable String raiseGovernor() {
+    /** Why no thread may have real-time priority, if none may. */
+    private static @Nullable String findObstacle() {
         if (!Transport.EPOLL) {
             return "Netty's library for Linux cannot be loaded, which also slows datagrams: "
                     + Throwables.getRootCause(Epoll.unavailabilityCause());
@@ -80,21 +86,21 @@ final class UrgentThreads {
         }
         try {
             ThreadScheduling own = new ThreadScheduling(GOVERNORS_PRIORITY);
-            // Loading a class may spin, and nothing would stop the governor, so it tries its own code out first.
-            RealTimeGovernor trial = new RealTimeGovernor(1);
-            trial.add(own);
-            trial.review(1);
-            return own.isNiced() || !own.setRealTime(true)
-                    ? "it needs 'ulimit -r " + GOVERNORS_PRIORITY + "' or CAP_SYS_NICE, and no 'nice'"
-                    : null;
+            return !own.isNiced() && own.setRealTime(true) && own.setRealTime(false)
+                    ? null
+                    : "it needs 'ulimit -r " + GOVERNORS_PRIORITY + "' or CAP_SYS_NICE, and no 'nice'";
         } catch (LinkageError e) {
             return e.toString();
         }
     }
 
-    private void review() {
+    private void review(ThreadScheduling own) {
         long beforeNanos = reviewedNanos;
         reviewedNanos = System.nanoTime();
-        governor.review(reviewedNanos - beforeNanos);
+        if (warm) {
+            own.setRealTime(true);
+            governor.review(reviewedNanos - beforeNanos);
+        }
+        warm = true;
     }
 }
