@@ -57,7 +57,7 @@ We believe that it waited for a bucket of the JVM's symbol table, which yields w
 
 What can be removed is a spin that nothing ends. The governor ended those of the lanes, but pulses were exempt from it, and under Shenandoah it spun itself. It now judges each pulse by that pulse's own use.
 
-That passed eight starts, but a longer trial caught the governor itself at its first start, linking a method just after it had taken its priority. It now takes it only at its second review, when all its code has run once, and no thread has priority before then.
+That passed eight starts, but a longer trial caught the governor itself at its first start, linking a method just after it had taken its priority. It now takes it only at its second review, when all its code has run once, and no thread has priority before then. In 34 more starts on one core, the longest spin of a pulse or governor filled one sample of 0.25 s.
 
 ## What holds now
 
