@@ -25,6 +25,13 @@ The settings hold one number, the last version that allowed parking. A ledger fr
 
 The API also refuses a change whose preview parks anyone, and the command's own copy of that check is gone. Without the refusal, a smaller uplink would be answered 200 and then not hold. With it, putting off is left to races.
 
+## What the first version missed
+
+A model tester showed three faults on real processes, before the release.
+
+- It counted only viewers with a picture. One that a cut had parked lost its channel to a change made meanwhile, and a cut of 2 s ended a holdover for good. A parked viewer now counts if it had a tier under the ledger's lineup, and a cut no longer caps the base that is kept.
+- After a restore, a catalog that a later hand-back replaced was not kept, so a site could not hold it over. It is now kept like an operator's.
+
 ## Options that lost
 
 These lost on reading, and were not built.

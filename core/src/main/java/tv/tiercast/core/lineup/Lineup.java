@@ -163,6 +163,11 @@ public final class Lineup {
         return byName.get(name);
     }
 
+    public boolean hasTierFor(int channel, String device) {
+        Ladder ladder = ladder(channel);
+        return ladder != null && ladder.playable(device(device)) != 0;
+    }
+
     /** The index by which ladders know a device, or -1. */
     public int device(String name) {
         return deviceByName.getOrDefault(name, -1);

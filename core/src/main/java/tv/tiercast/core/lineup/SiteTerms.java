@@ -1,6 +1,9 @@
 package tv.tiercast.core.lineup;
 
+import com.google.common.base.Suppliers;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
@@ -42,13 +45,15 @@ public record SiteTerms(
             return new SiteTerms(
                     baseKbps, entry.getUplinkKbps(), entry.getTvShare(), Holdover.getDefaultInstance(), false, false);
         }
-        WatchedTiers watched = new WatchedTiers(ledger);
+        Supplier<Lineup> planned = Suppliers.memoize(() -> plannedUnder(ledger, wanted));
+        WatchedTiers watched = new WatchedTiers(ledger, planned);
         Lineup next = wanted.catalog().under(now).offered();
-        Holdover held = Holdovers.needed(watched, next, () -> plannedUnder(ledger, wanted), ledger.budgetKbps());
-        long leastKbps = Math.min(watched.leastKbps(next.with(held)), ledger.budgetKbps());
+        Holdover held = Holdovers.needed(watched, next, planned, ledger.budgetKbps());
+        long leastKbps = Math.min(watched.leastKbps(next.with(held)), Math.max(ledger.budgetKbps(), now.getBaseKbps()));
 
         long neededBaseKbps = Math.min(leastKbps, now.getBaseKbps());
-        boolean needsShare = Budgets.effectiveKbps(Budgets.withTvShare(now, entry.getTvShare())) < leastKbps;
+        boolean needsShare = Budgets.effectiveKbps(Budgets.withTvShare(now, entry.getTvShare()))
+                < Math.min(leastKbps, ledger.budgetKbps());
         return new SiteTerms(
                 Math.max(baseKbps, neededBaseKbps),
                 Math.max(entry.getUplinkKbps(), leastKbps),
@@ -78,11 +83,11 @@ public record SiteTerms(
                 .build();
     }
 
-    /** Without the ledger's own version, the site can still keep what it has kept so far. */
+    /** A version that only took a site's entry back is not kept, and has the catalog of the next one that is. */
     private static Lineup plannedUnder(Ledger ledger, Wanted wanted) {
         return wanted.earlier().stream()
-                .filter(config -> config.getVersion() == ledger.configVersion())
-                .findFirst()
+                .filter(config -> config.getVersion() >= ledger.configVersion())
+                .min(Comparator.comparingLong(NetworkConfig::getVersion))
                 .map(Lineup::of)
                 .orElse(wanted.catalog())
                 .under(ledger.budget());

@@ -5,9 +5,10 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.Set;
+import java.util.function.Supplier;
 import tv.tiercast.core.ledger.Ledger;
 
-/** Which devices have a picture on which tiers at a site, and the least uplink on which they all keep one. */
+/** Which devices are on which tiers at a site, and the least uplink on which they all have a picture. */
 final class WatchedTiers {
     /** The lineup has no set of tiers that gives all of a channel's viewers a picture. */
     static final long NO_WAY = Integer.MAX_VALUE;
@@ -16,9 +17,10 @@ final class WatchedTiers {
 
     private final SetMultimap<Integer, Watching> byChannel = LinkedHashMultimap.create();
 
-    WatchedTiers(Ledger ledger) {
+    /** A viewer that is parked only for lack of room counts too, since it must resume when a cut ends. */
+    WatchedTiers(Ledger ledger, Supplier<Lineup> planned) {
         for (int slot = 0; slot < ledger.size(); slot++) {
-            if (ledger.kbps(slot) > 0) {
+            if (ledger.kbps(slot) > 0 || planned.get().hasTierFor(ledger.channel(slot), ledger.device(slot))) {
                 byChannel.put(ledger.channel(slot), new Watching(ledger.device(slot), ledger.kbps(slot)));
             }
         }

@@ -57,6 +57,21 @@ class PutOffChangeTest {
     }
 
     @Test
+    void viewersThatACutHasParkedResumeWhateverChangedBeforeOrMeanwhile() {
+        change(network -> network.removeChannels(3));
+        site.commit(Work.of(site.ledger.budget().toBuilder().setLinkKbps(1).build()));
+        followSettings();
+        entry = entry(100);
+        change(network -> network.removeChannels(0));
+        assertThat(site.ledger.parked()).isEqualTo(2);
+
+        site.commit(Work.of(site.ledger.budget().toBuilder().clearLinkKbps().build()));
+        followSettings();
+        site.run(120_000);
+        assertThat(site.ledger.parked()).isZero();
+    }
+
+    @Test
     void theRestOfTheChangeIsNotHeldUp() {
         change(network -> network.removeChannels(3).getChannelsBuilder(0).removeTiers(4));
 

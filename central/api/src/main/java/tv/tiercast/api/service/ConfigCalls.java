@@ -98,6 +98,9 @@ public final class ConfigCalls {
     private record BudgetUnder(SiteIndex network, boolean keepsHoldover) implements Replanner.NextBudget {
         @Override
         public long kbps(int site, Budget present) {
+            if (keepsHoldover && present.getAboveEntry()) {
+                return Budgets.effectiveKbps(present); // it goes on putting its entry off
+            }
             SiteConfig entry = network.site(site);
             return Budgets.effectiveKbps(Budgets.withUplink(
                     Budgets.withTvShare(Budgets.withBase(present, Budgets.baseKbps(entry)), entry.getTvShare()),

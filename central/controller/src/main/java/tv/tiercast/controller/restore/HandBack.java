@@ -83,8 +83,10 @@ final class HandBack {
                 .build();
         boolean changed = !config.equals(present) || catalog.getVersion() > present.getVersion();
         // The generation's first configuration stays for a rollback, and so does an operator's.
+        // So does one whose catalog is replaced, since a site may have to hold a part of it over.
         Settings kept = changed
-                        && (present.getVersion() == before.getGeneration()
+                        && (hasTakenCatalog()
+                                || present.getVersion() == before.getGeneration()
                                 || present.getVersion() == SettingsEdits.catalogVersion(before))
                 ? SettingsEdits.keepingForRollback(before).build()
                 : before;

@@ -299,6 +299,9 @@ class OffersTest {
         Settings older = SettingsEdits.withConfig(backedUp, network(4, 5_000));
         Settings lost = SettingsEdits.withConfig(older, changedThroughout());
         Settings taken = withCatalogOf(lost, withCatalogOf(older, restored));
+        assertThat(taken.getEarlierConfigs(0).getChannelsCount())
+                .as("for a site to hold over")
+                .isEqualTo(4);
         NetworkConfig wanted = SettingsEdits.catalogOf(lost);
         assertThat(SettingsEdits.catalogOf(taken)).isEqualTo(wanted);
         assertThat(SettingsEdits.catalogOf(withCatalogOf(older, withCatalogOf(lost, restored))))

@@ -2,7 +2,6 @@ package tv.tiercast.core.plan.ration;
 
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
-import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
@@ -47,8 +46,7 @@ final class RequestScreening {
     }
 
     private static boolean plays(Lineup lineup, SiteRequest request) {
-        Ladder ladder = lineup.ladder(request.getChannel());
-        return ladder != null && ladder.playable(lineup.device(request.getDevice())) != 0;
+        return lineup.hasTierFor(request.getChannel(), request.getDevice());
     }
 
     static Refusal.Builder refusal(SiteRequest request, Reason reason) {
