@@ -12,3 +12,14 @@ But the screen has no claim until the next survey, so a lower priority's request
 **A refused change of channel that added no uplink** (K18, the independent check's seed 5111846) is still untraced. That run's record was not kept. `AdmissionTest.aChangeIntoAnOpenGroupIsNeverRefused` looked for it among random cuts and requests of all priorities, with fast links and one kind of device, and passes.
 
 Kept room after an agent's sleep, and reversals under surfing, have been fixed since: see [the first](holds-stand-still.md) and [the second](surfing-reversals.md).
+
+## How the refused change ended
+
+The earlier search had only fast links. With weak ones, 48 of 55,200 random refusals broke the independent check's rule, and those that we read were alike. A viewer has the lowest tier to itself, beside a higher priority's group, and asks for a channel where it needs the lowest tier too.
+The load would stay as it is. But a still higher priority waits for room, and its room is reckoned with both of the others fallen into one group. After the change they would need two. So the refusal is right, and the check was wrong to look only at the next priority up.
+
+The check now asks for each higher priority whether the change takes uplink, and counts only the claims that this touches. `FreeChangeTest` has the case, and holds the planner to the same rule; 2,000 of its seeds passed.
+The first run's record is lost, so this is its likely cause and not a proven one. Its seed passed when we played it again, but a seed does not repeat that tool's timing.
+
+In 1,000 simulated `tight` seeds from 5111846, no refusal was wrong, though the lab's checker is laxer on this point. Seed 5112160 had another finding. Its owner and its forwarder, with an old disk, were killed 38 ms after a raise, and the viewer was then lowered again as `HOLD_DOWN`.
+That looks like a mend that could not know that the raise had been installed. We did not trace it further.
