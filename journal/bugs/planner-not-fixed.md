@@ -11,6 +11,9 @@ But the screen has no claim until the next survey, so a lower priority's request
 
 **A refused change of channel that added no uplink** (K18, the independent check's seed 5111846) is still untraced. That run's record was not kept. `AdmissionTest.aChangeIntoAnOpenGroupIsNeverRefused` looked for it among random cuts and requests of all priorities, with fast links and one kind of device, and passes.
 
+**How it ended.** The run itself was never traced, but `FreeChangeTest` shows a refusal that looks like it and is right: the change leaves a group in which lower priorities could all have met, and so takes room from a priority further up.
+The independent check now allows that. Its first form added that priority's claim to the cost with every group above the asker kept, which excused a refusal at 4,000 kbit/s where 3,700 would do. It now reckons both at the same priority.
+
 Kept room after an agent's sleep, and reversals under surfing, have been fixed since: see [the first](holds-stand-still.md) and [the second](surfing-reversals.md).
 
 ## How the refused change ended

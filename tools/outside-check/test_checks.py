@@ -285,12 +285,12 @@ class ChecksTest(unittest.TestCase):
 
     def test_a_change_that_costs_the_next_priority_nothing_may_take_the_room_of_a_higher_one(self):
         """The critical viewer can have 2,500 only while the other two could fall into one group."""
-        for priority_waiting, broken in ((1, False), (3, True)):
+        for priority_waiting, budget_kbps, broken in ((1, 2950, False), (3, 2950, True), (1, 4000, True)):
             waiting = [FORGER, 6, 4, 400, [], priority_waiting, RECOVERY]
             beside = change("low resumes", rows=[row(HIGH, 6, 1000, RECOVERY), row(LOW, 6, 400, channel=HIGH), waiting])
             refused = change("high raised", rows=[], refusals=[(LOW, 3, 15, 4)])
             measured = add(event("report", 31, viewer=FORGER, measured=31, kbps=AMPLE_KBPS))
-            doctors = *robbed(2950, 31), beside, refused, measured, change("low reports", kbps=600)
+            doctors = *robbed(budget_kbps, 31), beside, refused, measured, change("low reports", kbps=600)
             found = complaints(priority.refused_only_when_nothing_makes_room, *doctors)
             self.assertEqual(broken, any(f"viewer {LOW} " in complaint for complaint in found))
 

@@ -62,6 +62,7 @@ def refused_only_when_nothing_makes_room(e: Evidence) -> Iterator[str | None]:
             cost: float = commit.ledger.cost_with(viewer, channel, LOWEST, priority - 1)
             costly = [keep for keep in range(priority) if _takes_uplink(e, commit, viewer, channel, keep)]
             if costly and cost <= commit.budget:
+                cost = commit.ledger.cost_with(viewer, channel, LOWEST, max(costly))
                 cost += commit.kept_kbps(priority) + _wanted_above(e, commit, max(costly) + 1)
             if cost < math.inf:
                 yield unless(
