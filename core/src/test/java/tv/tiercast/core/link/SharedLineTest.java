@@ -115,6 +115,19 @@ class SharedLineTest {
     }
 
     @Test
+    void upstreamLossThatIsNoOverflowKeepsNoPacedScreenLow() {
+        site.upstreamLoss = second -> Figures.of(0, 0, 15_000);
+        Line lossy = (second, tier) -> Reading.paced(second >= 30 && second < 40 ? 1000 : tier * 985 / 1000, tier);
+        List<Tv> tvs = List.of(site.join(1, lossy), site.join(1, lossy), site.join(1, lossy));
+
+        site.runUntil(40);
+        assertThat(tvs).allSatisfy(tv -> assertThat(tv.kbps).isLessThan(1000));
+        site.runUntil(120);
+
+        assertThat(tvs).extracting(tv -> tv.kbps).containsOnly(4500);
+    }
+
+    @Test
     void upstreamLossIsNotTakenForTheLinesOverflow() {
         site.upstreamLoss = second -> Figures.of(0, 0, second < 50 ? 30_000 : 0);
         Line lossy = (second, tier) ->

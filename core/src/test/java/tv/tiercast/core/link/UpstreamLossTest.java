@@ -362,7 +362,7 @@ class UpstreamLossTest {
         while (movedMs.size() < 5 && nowMs < 300_000) {
             runUntil(nowMs + 500);
             int kbps = LinkState.ceilingKbps(viewer.state) >= 6000 ? 6000 : TIER_KBPS;
-            if (LinkState.showsGoal(viewer.state) && kbps != viewer.tierKbps) {
+            if (LinkState.isFresh(viewer.state) && kbps != viewer.tierKbps) {
                 viewer.filter.moved(viewer.tierKbps, kbps, kbps == 6000 ? Reason.TRIAL : Reason.OWN_LINK, nowMs);
                 viewer.tierKbps = kbps;
                 movedMs.add(nowMs);

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.SimNetwork;
+import tv.tiercast.testing.KnownBug;
 
 /** The agent says when a viewer has been unmeasured for too long to keep a claim. */
 class LapsedClaimsTest {
@@ -64,6 +65,29 @@ class LapsedClaimsTest {
 
         rig.run(10_000);
         assertThat(link()).isEqualTo(LinkState.NONE);
+    }
+
+    @Test
+    @KnownBug("a lone agent's restart starts a silent viewer's 15 s anew")
+    void aRestartedAgentGoesOnFromItsCount() {
+        fallSilent();
+        rig.run(14_500);
+        rig.agent.restart();
+
+        rig.run(10_000);
+        assertThat(link()).isEqualTo(LinkState.LAPSED);
+    }
+
+    @Test
+    @KnownBug("a takeover prolongs a silent viewer's claim by up to 5 s")
+    void aClaimLapsesAsSoonWithATakeoverAsWithout() {
+        rig.startStandby("standby", Address.loopback(7501));
+        fallSilent();
+        rig.run(12_500);
+        rig.agent.kill();
+        rig.run(7_000);
+
+        assertThat(link()).isEqualTo(LinkState.LAPSED);
     }
 
     @Test

@@ -614,6 +614,18 @@ class MulticastPlaneTest {
     }
 
     @Test
+    @KnownBug("the forwarder cannot see that a switch has fast leave, so by default a cut waits out the leave time")
+    void behindFastLeaveACutDarkensNobodyByDefault() {
+        loseFastLeave(MulticastPlane.STANDARD_LEAVE_TIME);
+        device.leaveMs = 0;
+        List<Moment> moments = play(300, place(1, 7, 4_500, REQUESTED));
+        commit(3_000, place(1, 7, 2_500, BUDGET));
+        rig.world.runFor(ofSeconds(4));
+
+        assertThat(moments).filteredOn(moment -> moment.kbps().isEmpty()).hasSizeLessThan(20);
+    }
+
+    @Test
     void theStandardLeaveTimeCoversABusySwitch() {
         loseFastLeave(MulticastPlane.STANDARD_LEAVE_TIME);
         device.leaveMs = 3_000;
