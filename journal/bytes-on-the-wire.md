@@ -24,3 +24,7 @@ So a site with no monitor could fill 101.4% of its link, and one with a monitor 
 ## Costs
 
 A Linux shaper counts only 14 bytes of Ethernet, so behind one a tier is charged 1.8% too much. A VLAN tag adds 0.3%, which needs `packet_overhead_percent`.
+
+The lab's shaper had that gap too, so a full link passed 101.8% of its rate by the forwarder's counters. One run of `VideoIT` counted 0.4% over the budget in the second after a cut, while the queue drained.
+The shaper now charges the whole frame, and the check is unchanged. **The next run still failed, by 908 bytes**, which is less than a datagram. Both ran on a busy machine, and neither was traced.
+The link seems to stay full for over a second, since the groups that a cut keeps leave a backlog, and streams at 98% of the budget drain it slowly. Joins also come some milliseconds sooner since [the learners of pauses went](leave-time.md), which may add to it.

@@ -6,6 +6,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import tv.tiercast.protocol.WireBytes;
 import tv.tiercast.runtime.OperationFailedException;
 
 /** The token bucket at the upstream end of one site's uplink, behind a queue that drops at its tail. */
@@ -15,6 +16,9 @@ final class Shaper {
     private static final double LINK_OVER_NEED = 1.25;
 
     private static final int LEAST_BYTES = 3_000;
+
+    /** The kernel counts a frame's header of 14 bytes, and not the rest of what it costs on a cable. */
+    private static final int UNSEEN_BYTES = WireBytes.ETHERNET - 14;
 
     private final String device;
     private final long queueBytes;
@@ -38,6 +42,7 @@ final class Shaper {
             commands.append(Long.toString(Math.max(8, kbps))).append("kbit burst ");
             commands.append(Long.toString(Math.max(LEAST_BYTES, kbps / 8))).append(" limit ");
             commands.append(Long.toString(queueBytes))
+                    .append(" overhead " + UNSEEN_BYTES)
                     .append("\nqdisc show dev ")
                     .append(device)
                     .append('\n')
