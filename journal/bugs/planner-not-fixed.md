@@ -11,9 +11,6 @@ But the screen has no claim until the next survey, so a lower priority's request
 
 **A refused change of channel that added no uplink** (K18, the independent check's seed 5111846) is still untraced. That run's record was not kept. `AdmissionTest.aChangeIntoAnOpenGroupIsNeverRefused` looked for it among random cuts and requests of all priorities, with fast links and one kind of device, and passes.
 
-**How it ended.** The run itself was never traced, but `FreeChangeTest` shows a refusal that looks like it and is right: the change leaves a group in which lower priorities could all have met, and so takes room from a priority further up.
-The independent check now allows that. Its first form added that priority's claim to the cost with every group above the asker kept, which excused a refusal at 4,000 kbit/s where 3,700 would do. It now reckons both at the same priority.
-
 Kept room after an agent's sleep, and reversals under surfing, have been fixed since: see [the first](holds-stand-still.md) and [the second](surfing-reversals.md).
 
 ## How the refused change ended
@@ -22,6 +19,7 @@ The earlier search had only fast links. With weak ones, 48 of 55,200 random refu
 The load would stay as it is. But a still higher priority waits for room, and its room is reckoned with both of the others fallen into one group. After the change they would need two. So the refusal is right, and the check was wrong to look only at the next priority up.
 
 The check now asks for each higher priority whether the change takes uplink, and counts only the claims that this touches. `FreeChangeTest` has the case, and holds the planner to the same rule; 2,000 of its seeds passed.
+The check's first form added those claims to the cost with every group above the asker kept, which excused a refusal at 4,000 kbit/s where 3,700 would do. It now reckons both at one priority.
 The first run's record is lost, so this is its likely cause and not a proven one. Its seed passed when we played it again, but a seed does not repeat that tool's timing.
 
 In 1,000 simulated `tight` seeds from 5111846, no refusal was wrong, though the lab's checker is laxer on this point. Seed 5112160 had another finding. Its owner and its forwarder, with an old disk, were killed 38 ms after a raise, and the viewer was then lowered again as `HOLD_DOWN`.

@@ -23,6 +23,7 @@ import tv.tiercast.api.server.ThreeControllers.Response;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.JsonFiles;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.testing.KnownBug;
 
 /** The tests share a cluster, and each leaves less of it. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -141,6 +142,28 @@ class SettingsGateTest {
             JsonFiles.write(three.keys.controllerKeys(0).resolve("stayer.json"), profile);
             ThreeControllers.await(
                     () -> three.call(stayer, "GET", "/v1/sites", "").status() == 200);
+        }
+    }
+
+    @Test
+    @Order(5)
+    @KnownBug("a controller without a quorum accepts the tokens of its key folder, and cannot hear of a revocation")
+    void norDoesOneThatItsKeyFolderHas(@TempDir Path folder) throws Exception {
+        try (ThreeControllers three = new ThreeControllers(folder)) {
+            String leaver = grant(three, "leaver");
+            Profile profile =
+                    three.profile().contents().toBuilder().setToken(leaver).build();
+            JsonFiles.write(three.keys.controllerKeys(0).resolve("leaver.json"), profile);
+            three.isolate(0);
+            try (OperatorClient others =
+                    new OperatorClient(three.profile().withControllers(three.members.subList(1, 3)))) {
+                ThreeControllers.await(() -> catchThrowable(() -> others.call(Endpoints.TOKENS)) == null);
+                others.call(
+                        Endpoints.TOKEN_REVOKE,
+                        TokenName.newBuilder().setName("leaver").build());
+            }
+
+            assertThat(three.call(leaver, "GET", "/v1/sites", "").status()).isNotEqualTo(200);
         }
     }
 
