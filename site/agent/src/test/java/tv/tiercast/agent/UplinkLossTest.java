@@ -2,13 +2,17 @@ package tv.tiercast.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.simulator.SimNetwork;
+import tv.tiercast.testing.KnownBug;
 
 /** Loss is not a viewer's own if the forwarder has measured it, or if the uplink may be overfull. */
 class UplinkLossTest {
     private static final int LOSS_PPM = 600_000;
+    private static final int FEED_LOSS_PPM = 30_000;
 
     private final AgentRig rig = new AgentRig();
     private final Player viewer = rig.watching(1, 5);
@@ -61,6 +65,32 @@ class UplinkLossTest {
         rig.run(10_000);
 
         assertThat(lossPpm()).isPositive();
+    }
+
+    @Test
+    void aFeedsLossIsNobodysOwn() {
+        rig.setLoss(5, FEED_LOSS_PPM);
+
+        assertThat(ownLossesOnceAFeedLoses()).containsOnly(0);
+    }
+
+    @Test
+    @KnownBug("only the forwarder's measurement tells a feed's loss from that of each line")
+    void norIsItWhereTheForwarderMeasuresNothing() {
+        assertThat(ownLossesOnceAFeedLoses()).containsOnly(0);
+    }
+
+    /** Ten viewers of one channel begin to lose the same at once, while ten of another lose nothing. */
+    private List<Integer> ownLossesOnceAFeedLoses() {
+        List<Player> onFeed =
+                LongStream.range(10, 20).mapToObj(id -> rig.watching(id, 5)).toList();
+        LongStream.range(20, 30).forEach(id -> rig.watching(id, 6));
+        viewer.lossPpm = FEED_LOSS_PPM;
+        onFeed.forEach(player -> player.lossPpm = FEED_LOSS_PPM);
+        rig.run(10_000);
+        return LongStream.range(10, 20)
+                .mapToObj(id -> LinkState.lossPpm(rig.controllers.measurements.link(id)))
+                .toList();
     }
 
     private void expectNoLossFor(long ms) {

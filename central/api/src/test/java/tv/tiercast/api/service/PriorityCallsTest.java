@@ -10,6 +10,7 @@ import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.query.ViewerTrace;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
+import tv.tiercast.testing.KnownBug;
 
 class PriorityCallsTest {
     @Test
@@ -22,6 +23,19 @@ class PriorityCallsTest {
         trace.getSiteBuilder().setInstalledVersion(9);
         assertThat(PriorityCalls.stateOf(trace.build(), Priority.CRITICAL)).isEqualTo(State.IN_FORCE);
         assertThat(PriorityCalls.stateOf(trace.build(), Priority.BASIC)).isEqualTo(State.PENDING);
+    }
+
+    /** The site has the keys without the override, but the viewer's last move is still the one that the override made. */
+    @Test
+    @KnownBug("only the site knows the ticket's priority, so any installed priority is taken for it")
+    void aClearingIsPendingWhileTheViewerStillHasTheOverridesPriority() {
+        ViewerTrace.Builder trace = ViewerTrace.newBuilder().setNumber(9);
+        trace.addEventsBuilder().setVersion(5).setAsked(true);
+        trace.addEventsBuilder().setVersion(9).setAsked(true).setNewPriority(true);
+        trace.getPlaceBuilder().setPriority(Priority.CRITICAL);
+        trace.getSiteBuilder().setConnected(true).setForwarderDown(true).setInstalledVersion(9);
+
+        assertThat(PriorityCalls.stateOf(trace.build(), null)).isEqualTo(State.PENDING);
     }
 
     @Test
