@@ -12,4 +12,4 @@
 
 **Test.** `StatusDataTest.aRaiseThatADeadForwarderCannotMakeIsNotShownAsMade`. **Cost.** Up to four copies of such a site's ledger at each replica.
 
-**Still open.** The copies are only in memory. The model tester `agent-fixes4` restarted the only controller while the forwarder was down, and the counts then included the pending raise. `why` did add its caveat. That case has no test.
+**Still open.** The copies are only in memory. The model tester `agent-fixes4` restarted the only controller while the forwarder was down, and the counts then included the pending raise. `why` did add its caveat. `DeadForwarderCountsTest` shows it as an expected failure.
