@@ -3,6 +3,10 @@
 Each note records one design decision: the problem, the options with their numbers, and why one won. A note describes the code as it was when the note was written.
 [The manual](../README.md#manual) describes the present, and [its architecture page](../docs/architecture.md#working-on-the-code) leads to the internals.
 
+## Where decisions are made
+
+- [the-site-writes-its-records](the-site-writes-its-records.md): Each site is to plan, and the controllers only keep its log; the options, the rules and what their checks found.
+
 ## Planning and promises
 
 - [planner](planner.md): A knapsack is solved level by level, and an exact search checks each cut.
@@ -25,6 +29,9 @@ Each note records one design decision: the problem, the options with their numbe
 - [the-whole-table](the-whole-table.md): A mend starts from the site's whole table, and how far that table is trusted.
 - [priority-under-load-and-loss](priority-under-load-and-loss.md): Late raises were traced to missing measurements; digests now go round a stalled link.
 - [last-wrong-answers](last-wrong-answers.md): The causes of the last campaigns' findings, and two fixes that were wrong at first.
+- [changes-that-park](changes-that-park.md): The site's ledger puts off whatever part of a change would park a viewer.
+- [refusals-keep-the-survey](refusals-keep-the-survey.md): A record that moves nobody costs the planner nothing, which ends a loop of overload.
+- [one-order-for-a-source](one-order-for-a-source.md): A source's withdrawals and readings share one order.
 
 ## Controllers and replication
 
@@ -48,6 +55,10 @@ Each note records one design decision: the problem, the options with their numbe
 - [receive-window](receive-window.md): Links ask for a large receive buffer, because a small window stalled storms.
 - [an-agent-at-each-site](an-agent-at-each-site.md): Why controllers collapsed under 3,000 links, and what carries them now.
 - [limits-that-grow](limits-that-grow.md): Epochs and versions are bounded by the clock, so that nobody can use them up.
+- [newest-catalog-whole](newest-catalog-whole.md): After a loss the controllers wait for the sites, in place of merging catalogs.
+- [token-lease](token-lease.md): A controller holds the tokens on a lease, so a revocation can wait it out.
+- [abandoned-calls](abandoned-calls.md): A call that nobody waits for is not carried out.
+- [older-releases](older-releases.md): What was deleted that served only older nodes, and how those are refused.
 
 ## The site
 
@@ -70,6 +81,11 @@ Each note records one design decision: the problem, the options with their numbe
 - [two-findings-that-were-the-labs](two-findings-that-were-the-labs.md): A dying process passed for a restarted one, and a simulated cut-off was wider than its record.
 - [forwarder](forwarder.md): The forwarder saves before it delivers, in one log for all sites.
 - [full-forwarder-disk](full-forwarder-disk.md): A forwarder with a full disk goes on from memory.
+- [measured-upstream-loss](measured-upstream-loss.md): The forwarder counts each group's loss, in place of a vote among viewers.
+- [leave-time](leave-time.md): A left group costs its rate for a configured time, in place of three learners.
+- [bytes-on-the-wire](bytes-on-the-wire.md): A packet's overhead is counted as it is on the wire.
+- [new-ports](new-ports.md): A bridge's port is guarded from its first packet.
+- [snmp-rows](snmp-rows.md): When an SNMP row that says "down" is believed.
 
 ## The site's speed
 
@@ -85,6 +101,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [viewers-in-rows](viewers-in-rows.md): A site's viewers lie in one array, which a report reaches without making an object.
 - [a-sites-memory](a-sites-memory.md): Small and large nodes have different JVM options.
 - [starting-a-node](starting-a-node.md): Compiler options, the class archive, and what is left of the cold start.
+- [real-time-and-spinning](real-time-and-spinning.md): Why real-time threads hung a node, and what ordinary priority costs.
 
 ## Viewers
 
@@ -98,6 +115,11 @@ Each note records one design decision: the problem, the options with their numbe
 - [viewer-clocks](viewer-clocks.md): The agent notices a slewed or sleeping clock, and makes the viewer learn the time again.
 - [unheard-viewers](unheard-viewers.md): Viewers that lost their agent or their answer, and a retry of 2 s against one of 8.
 - [web-players-and-their-proxy](web-players-and-their-proxy.md): Each standard player gets its own CMCD set-up, and a proxy gives them one address.
+- [a-crowd-wakes](a-crowd-wakes.md): Viewers that woke together stayed unmeasured, and were lowered in a shortage.
+- [silence-needs-a-witness](silence-needs-a-witness.md): A viewer's silence counts only while someone else is heard.
+- [the-newest-ticket](the-newest-ticket.md): The ticket that was issued last decides a viewer's priority.
+- [undated-reports](undated-reports.md): What an undated web report may do.
+- [a-pass-for-reports](a-pass-for-reports.md): URLs carry a pass that can only report, in place of the ticket.
 
 ## Operating
 
@@ -114,6 +136,9 @@ Each note records one design decision: the problem, the options with their numbe
 - [revocation](revocation.md): Revocations are signed by the authority, and agents carry them to forwarders.
 - [connection-limits](connection-limits.md): Whoever holds most connections loses the oldest.
 - [other-peoples-files](other-peoples-files.md): How manifests, channel lists and addresses are read as others really write them.
+- [saying-what-is-delivered](saying-what-is-delivered.md): Status shows dark and refused viewers, and not only assignments.
+- [files-that-change-under-a-node](files-that-change-under-a-node.md): A node keeps its last good file, and raises an alarm.
+- [unusual-hosts](unusual-hosts.md): The choices for containers, odd names, small packets and locales.
 
 ## Testing
 
@@ -136,6 +161,8 @@ Each note records one design decision: the problem, the options with their numbe
 - [lab-faults](lab-faults.md): Network faults are made with proxies, which need no root.
 - [baselines](baselines.md): Every doubt in the comparison goes to the baseline.
 - [library-contracts](library-contracts.md): What reading the code against its libraries and formats found.
+- [quick-ci](quick-ci.md): Every test class runs on cores and in a network of its own.
+- [limits](limits.md): Cases that no design can mend have tests of what does hold.
 
 ## Bugs
 
