@@ -38,7 +38,6 @@ Each note records one design decision: the problem, the options with their numbe
 - [replication-library](replication-library.md): MicroRaft is driven as a step machine, with our own timers and storage.
 - [succession](succession.md): Replicas agree on a successor, in place of waiting a random time.
 - [site-as-sequencer](site-as-sequencer.md): Letting each site order its own records was built, measured and dropped.
-- [held-declarations](held-declarations.md): Followers hold all that the leader holds, so a new leader asks for nothing.
 - [record-pipeline](record-pipeline.md): How a controller batches and orders its planning.
 - [sharing-a-commit](sharing-a-commit.md): A leader's shards share a thread until it is crowded, and where a controller's CPU goes.
 - [log-layout](log-layout.md): All shards share one log, so one sync serves them all.
@@ -174,8 +173,6 @@ Each note records one design decision: the problem, the options with their numbe
 - [confirmed-settings](confirmed-settings.md): Answering only from confirmed settings.
 - [forced-choices](forced-choices.md): Three known issues that the requirements ask for.
 - [generations](generations.md): One design for restore and recovery.
-- [held-fixes-for-shared-loss](held-fixes-for-shared-loss.md): Three fixes for shared loss, which are held back.
-- [held-fix-for-undoing-an-apply](held-fix-for-undoing-an-apply.md): A fix for undoing an apply after a restore, which is held back.
 - [joining-catalogs](joining-catalogs.md): What sites hand back, in any order.
 - [late-bytes-in-the-simulator](late-bytes-in-the-simulator.md): Late bytes in the simulated network.
 - [one-home-for-a-reading](one-home-for-a-reading.md): One home for a link's reading.

@@ -41,7 +41,7 @@ that. The pulse, not the closed link, is what meets the goal.
 ## Watching closely
 
 At full size the goal did need those 20 ms. The table's choice is a false one, though: the short wait is worth its false alarms only in
-the moment that viewers are waiting for a cut, and every follower knows that moment, because [it holds the cut too](held-declarations.md).
+the moment that viewers are waiting for a cut, and every follower knows that moment, because it holds the cut too.
 So the wait is 10 to 15 ms for 100 ms after a follower hears of a cut that would move someone, and 25 to 30 ms for the rest of the day.
 
 A storm is also when a healthy leader is busiest, and on slow machines its pulse can be 15 ms late. Each peer is therefore given the longest

@@ -53,6 +53,16 @@ It takes a restart, a lost quorum and a cut at once. The agent can instead rule 
 - **Campaigns** of the chain's fuzzer, on fresh seeds: 20,000 of the default mix and 4,000 of each other had two findings, both the model agent's, which wrote to a link that it had not yet heard of. As many again, after that was mended, had none.
 - **The model** holds in 0.6 to 13 million states for each of six sets of bounds, and finds 14 planted bugs. Two were not found at first: a refill bypassed the assertions, and the standby's cut was too shallow to show a raise.
 
+## What a second reader found
+
+A model that had not written the rules found ten faults by reading, each with a failing test. None lost an admission or used a version twice, and 72,000 seeds had shown none of them, since the fuzzer had no shares, no lost history and only small numbers.
+
+- A smaller `tv_share` deadlocked a monitored site. The replica scaled the reading and the owner did not, so "one function" above had been a wrong claim: the owner added its reading after it.
+- After a loss of history a new declaration could get the site's own revision, and be called in force untaken. Every grant now makes a revision.
+- An opening dropped the last 200 ms of delivered records from history, and a device's name of 65 to 100 characters was unfit.
+- A bad site had four ways to cost a replica gigabytes or seconds. One used a parent in the middle of the tail. Such a parent is always delivered, so it now becomes the base, and the code that replayed half a tail is gone.
+- Two are open. An opening from a 0.5.0 forwarder's table loses the tickets' issue times. And `SiteReadings.onRestored` takes an opening on a restarted forwarder for a restore, so it would drop a silent monitor's higher reading.
+
 ## Do the tests bite?
 
 I took 39 conditions out of the rules, one at a time, and ran the scripted tests and 500 seeds against each.

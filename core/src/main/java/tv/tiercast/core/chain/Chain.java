@@ -92,7 +92,7 @@ public final class Chain {
 
     /** Makes this version the base if it is in the tail, and returns the steps up to it. */
     List<ChainStep> advanceTo(long version) {
-        List<Entry> passed = tail.subList(0, Math.max(0, countThrough(version)));
+        List<Entry> passed = tail.subList(0, countThrough(version));
         List<ChainStep> steps = new ArrayList<>(passed.size());
         for (Entry entry : passed) {
             base = follow(base, entry.step);
@@ -109,12 +109,17 @@ public final class Chain {
         return copy;
     }
 
-    private void addRecord(ChainStep step, @Nullable Declared declared) {
-        SiteRecord record = step.getRecord();
-        int kept = countThrough(record.getParent());
-        if (kept < 0) {
+    /** A record follows the end, or voids the tail and follows the base. */
+    Ledger parentOf(SiteRecord record) {
+        if (record.getParent() != end.version() && record.getParent() != base.version()) {
             throw new BrokenRuleException(BrokenRule.UNKNOWN_PARENT, "version " + record.getParent() + " is not kept");
         }
+        return record.getParent() == end.version() ? end : base;
+    }
+
+    private void addRecord(ChainStep step, @Nullable Declared declared) {
+        SiteRecord record = step.getRecord();
+        Ledger parent = parentOf(record);
         Budget budget = record.hasBudget() ? record.getBudget() : end.budget();
         boolean obeys = declared == null || Budgets.effectiveKbps(budget) <= declared.limitKbps(budget);
         if (record.getVersion() == record.getParent() + 1 && !isCut(record) && obeys) {
@@ -123,13 +128,10 @@ public final class Chain {
             tail.add(new Entry(step, end.loadKbps(), budget, null));
             return;
         }
-        Ledger next = new Ledger(kept == tail.size() ? end : base);
-        for (int i = 0; i < kept && kept < tail.size(); i++) {
-            next = follow(next, tail.get(i).step);
-        }
+        Ledger next = new Ledger(parent);
         CutRecord cut = apply(next, record);
         requireWithin(next, record.getEarly() ? null : declared);
-        replaceTail(kept, next, step, cut);
+        replaceTail(parent == end ? tail.size() : 0, next, step, cut);
     }
 
     private void replaceTail(int kept, Ledger next, ChainStep step, @Nullable CutRecord cut) {
@@ -138,13 +140,13 @@ public final class Chain {
         end = next;
     }
 
-    /** How many steps of the tail lead to this version; negative if it is neither the base nor in the tail. */
+    /** How many steps of the tail lead to this version; 0 if it is not in the tail. */
     private int countThrough(long version) {
         int count = tail.size();
         while (count > 0 && tail.get(count - 1).version() != version) {
             count--;
         }
-        return count > 0 || version == base.version() ? count : -1;
+        return count;
     }
 
     private static Ledger follow(Ledger ledger, ChainStep step) {

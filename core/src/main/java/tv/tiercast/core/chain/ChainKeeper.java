@@ -121,7 +121,7 @@ public final class ChainKeeper {
         try {
             for (ChainStep step : append.getStepsList()) {
                 followDelivery(append, onDelivered);
-                store(step);
+                store(step, onDelivered);
             }
         } catch (BrokenRuleException e) {
             receipt.setBroken(e.rule()).setDetail(String.valueOf(e.getMessage()));
@@ -136,12 +136,16 @@ public final class ChainKeeper {
                 .build();
     }
 
-    private void store(ChainStep step) {
+    private void store(ChainStep step, Consumer<List<ChainStep>> onDelivered) {
         long version = Steps.versionOf(step);
         if (version <= chain.end().version() || version < firstVersion) {
             return; // it is stored already, or was voided
         }
-        if (version - newestVersion() > VersionSpans.ACCEPTED) {
+        long parent = step.hasRecord() ? step.getRecord().getParent() : newestVersion();
+        if (step.hasRecord() && parent != chain.end().version()) {
+            advanceTo(parent, onDelivered); // a void goes back only to what was delivered
+        }
+        if (Long.compareUnsigned(version - parent, VersionSpans.ACCEPTED) > 0) {
             throw new BrokenRuleException(BrokenRule.TOO_FAR_AHEAD, "version " + version + " is too far ahead");
         }
         StepLimits.check(step, chain, granted, declared.revision());
@@ -149,12 +153,16 @@ public final class ChainKeeper {
     }
 
     private void followDelivery(SiteAppend append, Consumer<List<ChainStep>> onDelivered) {
-        List<ChainStep> delivered = chain.advanceTo(append.getDeliveredVersion());
+        advanceTo(append.getDeliveredVersion(), onDelivered);
+        long baseRevision = chain.base().budget().getRevision();
+        savedRevision = Math.max(savedRevision, Math.min(append.getSavedRevision(), baseRevision));
+    }
+
+    private void advanceTo(long version, Consumer<List<ChainStep>> onDelivered) {
+        List<ChainStep> delivered = chain.advanceTo(version);
         if (!delivered.isEmpty()) {
             onDelivered.accept(delivered);
         }
-        long baseRevision = chain.base().budget().getRevision();
-        savedRevision = Math.max(savedRevision, Math.min(append.getSavedRevision(), baseRevision));
     }
 
     /** An owner that 0.5.0 named has no first version, and was granted nothing. */

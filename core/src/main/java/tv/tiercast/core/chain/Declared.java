@@ -37,11 +37,11 @@ public record Declared(DeclaredBudget message) {
         return Budgets.effectiveKbps(underShareOf(ledgers));
     }
 
-    /** The same declarations under a revision that a site will take, though it has had this one from a lost history. */
+    /** The same declarations under a revision above the site's, which may be from a history that is lost. */
     Declared above(long revision) {
-        return revision <= revision()
-                ? this
-                : new Declared(message.toBuilder().setRevision(revision + 1).build());
+        return new Declared(message.toBuilder()
+                .setRevision(Math.max(revision, revision()) + 1)
+                .build());
     }
 
     /** A ledger's budget with these declarations, unless it has these or later ones. */

@@ -56,12 +56,17 @@ final class SiteLimits {
         }
         SiteTerms terms = known.terms;
         Budget budget = Budgets.withTvShare(terms.applyTo(declared.into(ledger.budget())), terms.tvShare());
-        return world.withOwnFacts(Budgets.withUplink(budget, terms.uplinkKbps()), false);
+        return withOwnFacts(Budgets.withUplink(budget, terms.uplinkKbps()), false);
     }
 
     /** A budget under the newest revision and reading. These bind at once, whereas settings wait their turn in the tail. */
     Budget binding(Budget ledgers) {
-        return world.withOwnFacts(declared.into(ledgers), false);
+        return withOwnFacts(declared.into(ledgers), false);
+    }
+
+    /** A forwarder applies a share only once its table has it, but a replica does so at once. */
+    private Budget withOwnFacts(Budget budget, boolean confirmedOnly) {
+        return Budgets.withTvShare(world.withOwnFacts(budget, confirmedOnly), Budgets.tvShare(budget));
     }
 
     /** A step that leaves this budget may not be installed with a higher load. */
@@ -87,7 +92,7 @@ final class SiteLimits {
     EarlyCut earlyCutOf(Ledger delivered) {
         // A revision that has waited out a pause may have ended, so only a receipt can show that it still binds.
         boolean vouched = world.nowMs() - vouchedMs < LEASE_MS;
-        Budget budget = world.withOwnFacts(vouched ? declared.into(delivered.budget()) : delivered.budget(), true);
+        Budget budget = withOwnFacts(vouched ? declared.into(delivered.budget()) : delivered.budget(), true);
         if (Budgets.effectiveKbps(budget) >= delivered.loadKbps()) {
             return null;
         }

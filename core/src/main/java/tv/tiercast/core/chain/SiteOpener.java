@@ -93,6 +93,8 @@ final class SiteOpener implements Tenure {
                 world.wallMs());
         long tableNumber = parts.copy().delivered().version();
         proposal = new Proposal(snapshot, Ledger.fromSnapshot(snapshot), opening.loadKbps(), tableNumber);
+        // The opening ends the tail, of which history must first have what was delivered.
+        appender.onDelivered(parts.copy().table().version());
         appender.add(Steps.of(snapshot));
         appender.awaitAnswer();
     }

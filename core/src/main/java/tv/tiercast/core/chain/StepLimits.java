@@ -1,5 +1,6 @@
 package tv.tiercast.core.chain;
 
+import com.google.protobuf.Message;
 import java.util.HashSet;
 import java.util.Set;
 import tv.tiercast.core.ledger.Ledger;
@@ -9,25 +10,30 @@ import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Owner;
-import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /** What a replica demands of a step beyond a ledger's own check, so that a bad site can misplace only its own viewers. */
 final class StepLimits {
-    /** Twice what an opening of the largest site takes. */
+    /** For an opening of the largest site. */
     static final int MAX_STEP_BYTES = 12 << 20;
 
-    /** A budget with as many sources as a site remembers, all with the longest names, takes a third of this. */
+    static final int MAX_TAIL_BYTES = 64 << 20;
+
+    /** For a budget with all the sources that a site remembers, and a holdover. */
     static final int MAX_BUDGET_BYTES = 1 << 20;
 
-    /** A change that a ledger keeps, such as a refusal, has no text but its device. */
+    /** A refusal or a leave, which a ledger keeps, has no text but a device. */
     private static final int MAX_KEPT_BYTES = 512;
 
-    private static final int MAX_DEVICE_CHARS = 64;
+    /** As a network's file allows. */
+    private static final int MAX_DEVICE_CHARS = 100;
 
-    /** A ledger keeps the names of devices that have gone, until it is opened again. */
+    /** A ledger keeps the names of devices that have gone. */
     private static final int MAX_DEVICES = 1_024;
+
+    /** Groups times devices. A cut's rules are laid out in a table with 16 bytes for each pair. */
+    private static final int MAX_COHORTS = 1 << 20;
 
     private StepLimits() {}
 
@@ -49,6 +55,10 @@ final class StepLimits {
         if (step.hasOpening()) {
             checkOpening(step.getOpening(), chain.base().site(), owner);
         } else {
+            int tailBytes = chain.entries().stream()
+                    .mapToInt(entry -> entry.step().getSerializedSize())
+                    .sum();
+            require(tailBytes + step.getSerializedSize() <= MAX_TAIL_BYTES, "too many bytes are not delivered");
             checkRecord(step.getRecord(), chain, owner);
         }
     }
@@ -58,12 +68,15 @@ final class StepLimits {
         require(opening.getOwner().equals(owner), "it names another owner");
         requireRoom(opening.getViewerCount(), opening.getDeviceNamesCount());
         opening.getDeviceNamesList().forEach(StepLimits::checkDevice);
-        opening.getRefusalsList().forEach(kept -> checkRefusal(kept.getRefusal()));
+        opening.getRefusalsList().forEach(StepLimits::checkKept);
+        opening.getDeparturesList().forEach(StepLimits::checkKept);
     }
 
     private static void checkRecord(SiteRecord record, Chain chain, Owner owner) {
-        // A void goes back to a delivered version, so the base is what it adds to, unless it is the end.
-        Ledger parent = record.getParent() == chain.base().version() ? chain.base() : chain.end();
+        Ledger parent = chain.parentOf(record);
+        require(
+                !record.hasCohorts() || (long) parent.groups().limit() * parent.deviceCount() <= MAX_COHORTS,
+                "the site has too many cohorts");
         require(parent.owner().equals(owner) && !record.hasOwner(), "only an opening changes the owner");
         require(chain.entries().size() < VersionSpans.ACCEPTED, "too many steps are not delivered");
         int viewers = parent.size();
@@ -76,7 +89,8 @@ final class StepLimits {
             }
         }
         requireRoom(viewers, parent.deviceCount() + newDevices.size());
-        record.getRefusalsList().forEach(StepLimits::checkRefusal);
+        record.getRefusalsList().forEach(StepLimits::checkKept);
+        record.getIdleLeavesList().forEach(StepLimits::checkKept);
     }
 
     private static boolean hasDevice(Ledger ledger, String name) {
@@ -88,8 +102,8 @@ final class StepLimits {
         return false;
     }
 
-    private static void checkRefusal(Refusal refusal) {
-        require(refusal.getSerializedSize() <= MAX_KEPT_BYTES, "a refusal is too large");
+    private static void checkKept(Message kept) {
+        require(kept.getSerializedSize() <= MAX_KEPT_BYTES, "a refusal or a leave is too large");
     }
 
     private static void checkDevice(String name) {

@@ -2,6 +2,8 @@ package tv.tiercast.core.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -17,7 +19,9 @@ import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.chain.SiteGrant;
 import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.CohortRules;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.Departure;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -103,6 +107,71 @@ class ChainKeeperTest extends ScriptedChain {
         assertThat(append(leaping).getBroken()).isEqualTo(BrokenRule.TOO_FAR_AHEAD);
     }
 
+    /** The network's check allows names of 100 characters. */
+    @Test
+    void aDeviceWithALongNameIsAdmitted() {
+        String name = "x".repeat(65);
+        site.configure(
+                network -> network.addDevices(network.getDevices(0).toBuilder().setName(name)));
+        run(1_000);
+
+        watch(site.addViewer(name, Priority.STANDARD), 2);
+    }
+
+    @Test
+    void aRecordOnTheMiddleOfTheTailCannotPassTheMostViewers() {
+        long parent = shard.end().version();
+        for (int round = 0; round < 3; round++) {
+            SiteRecord.Builder crowd = next().setParent(parent);
+            LongStream.range(0, 45_000).forEach(n -> crowd.addChanges(joining(crowd.getVersion() * 100_000 + n)));
+            if (append(crowd).getBroken() != BrokenRule.NO_RULE_BROKEN) {
+                break;
+            }
+            parent = crowd.getVersion();
+            SiteRecord.Builder gone = next();
+            Ledger end = shard.end();
+            for (int slot = 0; slot < end.size(); slot++) {
+                gone.addChangesBuilder().setViewer(end.viewer(slot)).setGone(true);
+            }
+            append(gone);
+        }
+        append(next().setParent(parent));
+
+        assertThat(shard.end().size()).isLessThanOrEqualTo(Ledger.MAX_VIEWERS);
+    }
+
+    @Test
+    void voidsCannotCostEverMoreEmptyRecords() {
+        long base = shard.base().version();
+        append(next().setVersion(base + VersionSpans.ACCEPTED));
+
+        assertThat(append(next().setParent(base)).getBroken()).isEqualTo(BrokenRule.TOO_FAR_AHEAD);
+    }
+
+    @Test
+    void aTailIsBoundedInBytes() {
+        SiteRecord padding =
+                SiteRecord.newBuilder().setUnknownFields(unknownField(8 << 20)).build();
+        for (int records = 0; records < 20; records++) {
+            append(next().mergeFrom(padding));
+        }
+
+        assertThat(shard.keeper.toMessage().getSerializedSize()).isLessThan(StepLimits.MAX_TAIL_BYTES + (1 << 20));
+    }
+
+    @Test
+    void aCutIsRefusedIfItsCohortsWouldFillTheHeap() {
+        SiteRecord.Builder crowd = next();
+        for (int n = 0; n < 10_000; n++) {
+            crowd.addChanges(joining(100 + n).setChannel(10 + n).setKbps(0).setDevice("box " + n % 1_000));
+        }
+        assertThat(append(crowd).getBroken()).isEqualTo(BrokenRule.NO_RULE_BROKEN);
+
+        SiteReceipt receipt = append(next().setBudget(Budgets.of(1)).setCohorts(CohortRules.getDefaultInstance()));
+
+        assertThat(receipt.getDetail()).contains("too many cohorts");
+    }
+
     @ParameterizedTest
     @MethodSource
     void anUnfitRecordChangesNothing(SiteRecord.Builder unfit) {
@@ -129,7 +198,8 @@ class ChainKeeperTest extends ScriptedChain {
                 SiteRecord.newBuilder()
                         .setBudget(Budgets.of(100_000).toBuilder().setRevision(1_000)),
                 SiteRecord.newBuilder().setOwner(Owner.newBuilder().setEpoch(9)),
-                SiteRecord.newBuilder().addChanges(joining(50).setDevice("x".repeat(65))),
+                SiteRecord.newBuilder().addChanges(joining(50).setDevice("x".repeat(101))),
+                SiteRecord.newBuilder().addIdleLeaves(Departure.newBuilder().setUnknownFields(unknownField(1_000))),
                 SiteRecord.newBuilder().addRefusals(Refusal.newBuilder().setDevice("x".repeat(1_000))),
                 // An early cut is exempt from the declared figure, so it may only lower.
                 SiteRecord.newBuilder().setEarly(true).setBudget(Budgets.of(100_000)),
@@ -165,6 +235,13 @@ class ChainKeeperTest extends ScriptedChain {
                         .addSteps(step)
                         .build(),
                 shard.history::addAll);
+    }
+
+    private static UnknownFieldSet unknownField(int bytes) {
+        UnknownFieldSet.Field field = UnknownFieldSet.Field.newBuilder()
+                .addLengthDelimited(ByteString.copyFrom(new byte[bytes]))
+                .build();
+        return UnknownFieldSet.newBuilder().addField(999, field).build();
     }
 
     private static Change.Builder joining(long viewer) {

@@ -341,4 +341,23 @@ class CuttingTest extends ScriptedChain {
 
         assertThat(forwarder.fallback).isNull();
     }
+
+    /** The forwarder applies a share to its readings only once its table has that share. */
+    @Test
+    void aSmallerShareOfAMonitoredLinkIsStored() {
+        site.readingShare = 1;
+        site.readLink(10_000);
+        run(1_000);
+
+        site.tvShare = 0.5;
+        site.configure(network -> {});
+        run(1_000);
+        Request join = site.ask(newcomer, 1);
+        run(30_000);
+
+        assertThat(newcomer.pending)
+                .as("after %s rejections", shard.brokenRules.size())
+                .isNotSameAs(join);
+        assertThat(forwarder.table.loadKbps()).isLessThanOrEqualTo(5_000);
+    }
 }

@@ -263,7 +263,7 @@ final class ModelAgent implements SiteWorld {
 
     @Override
     public Budget withOwnFacts(Budget budget, boolean confirmedOnly) {
-        return knowsReading ? Budgets.withLink(budget, reading) : budget;
+        return knowsReading ? Budgets.withLinkShare(Budgets.withLink(budget, reading), site.readingShare) : budget;
     }
 
     @Override

@@ -41,6 +41,11 @@ final class ModelSite {
     Lineup catalog;
     long uplinkKbps = ModelShard.UPLINK_KBPS;
     OptionalLong reading = OptionalLong.empty();
+    double tvShare = 1;
+
+    /** The part of the whole link that the reading is; 0 if the monitor does not say. */
+    double readingShare;
+
     PlantedFault plantedFault = PlantedFault.NONE;
 
     /** One way, between an agent and the controllers. */
@@ -68,8 +73,10 @@ final class ModelSite {
     /** No change has leave to park. */
     SiteTerms.Wanted settings() {
         catalogs.put(catalog.version(), catalog);
-        SiteConfig entry =
-                SiteConfig.newBuilder().setUplinkKbps(uplinkKbps).setTvShare(1).build();
+        SiteConfig entry = SiteConfig.newBuilder()
+                .setUplinkKbps(uplinkKbps)
+                .setTvShare(tvShare)
+                .build();
         return new SiteTerms.Wanted(
                 catalog,
                 entry,

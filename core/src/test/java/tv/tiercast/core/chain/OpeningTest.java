@@ -9,6 +9,7 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.KeptSite;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.testing.KnownBug;
 
 /** Takeovers and restarts, with every kind of disk. */
 class OpeningTest extends ScriptedChain {
@@ -312,5 +313,59 @@ class OpeningTest extends ScriptedChain {
         run(500);
 
         assertThat(forwarder.table.loadKbps()).isLessThanOrEqualTo(1_000);
+    }
+
+    @Test
+    void historyHasARecordThatWasDeliveredJustBeforeATakeover() {
+        ModelAgent successor = standby();
+        watch(newcomer, 2);
+        long version = forwarder.table.version();
+        replaceOwnerBy(successor);
+        run(1_000);
+
+        assertThat(shard.history.stream().map(Steps::versionOf)).contains(version);
+    }
+
+    @Test
+    void aRevisionThatALostHistoryHadUsedIsTaken() {
+        declareAgainAfterALoss(1_000);
+
+        assertThat(owner.steward.role()).isEqualTo(SiteSteward.Role.OWNING);
+        assertThat(forwarder.table.budgetKbps()).isEqualTo(1_000);
+    }
+
+    @Test
+    void aRevisionThatALostHistoryHadUsedIsNotInForceUntaken() {
+        long revision = declareAgainAfterALoss(50_000);
+
+        assertThat(shard.keeper.isInForce(revision)).isTrue();
+        assertThat(forwarder.table.budgetKbps()).isEqualTo(50_000);
+    }
+
+    /** A forwarder of 0.5.0 rebuilds its snapshots from a ledger that has no tickets. */
+    @Test
+    @KnownBug("an opening from the table of a 0.5.0 forwarder forgets when tickets were issued")
+    void ticketTermsSurviveAnOpeningFromAnOldForwardersTable() {
+        KeptSite.Builder kept = shard.keeper.toMessage().toBuilder();
+        kept.getChainBuilder().getBaseBuilder().addTicketIssuedUs(77).addTicketExpiresS(99);
+        shard.keeper = new ChainKeeper(kept.build());
+        assertThat(forwarder.table.version()).isEqualTo(shard.base().version());
+
+        ModelAgent successor = startAllAgain(forwarder.ownDisk());
+        await(successor::owns);
+        run(1_000);
+
+        assertThat(shard.base().ticket(0).getIssuedUs()).isEqualTo(77);
+    }
+
+    private long declareAgainAfterALoss(long kbps) {
+        KeptSite old = shard.keeper.toMessage();
+        shard.declare(100_000);
+        run(1_000);
+        shard.keeper = new ChainKeeper(old);
+        long revision = shard.declare(kbps);
+        site.ask(tv, 3);
+        run(30_000);
+        return revision;
     }
 }
