@@ -51,9 +51,10 @@ final class PortTable {
         String text = Table.text(file);
         List<String> notes = new ArrayList<>();
         Map<Long, String> ports = parse(file, text, notes);
-        if (2 * ports.size() < earlier.size() && !saved().equals(Optional.of(ports))) {
-            throw new BadInputException(file + " gives a port to " + ports.size() + " viewers in place of "
-                    + earlier.size() + ", as a failed export would. If that is meant, copy it to " + copy + " too");
+        long kept = earlier.keySet().stream().filter(ports::containsKey).count();
+        if (2 * kept < earlier.size() && !saved().equals(Optional.of(ports))) {
+            throw new BadInputException(file + " gives a port to only " + kept + " of the " + earlier.size()
+                    + " viewers that had one, as a failed export would. If that is meant, copy it to " + copy + " too");
         }
         notes.forEach(LOG::info);
         saver.execute(() -> save(text));

@@ -23,11 +23,11 @@ class PortTableTest {
     @Test
     void aChangeIsTakenOnceItStandsStillAndABadOneNever() throws Exception {
         LiveFiles<Map<Long, String>> table = start("\uFEFFName;Port;Viewer\r\nAda;p1;9007199254740991\r\n");
-        write("viewer,port\n1,p1\n2,p1\n");
+        write("viewer,port\n9007199254740991,p2\n2,p1\n");
         table.look();
         assertThat(table.get()).isEqualTo(Map.of(9_007_199_254_740_991L, "p1"));
         table.look();
-        assertThat(table.get()).isEqualTo(Map.of(1L, "p1", 2L, "p1"));
+        assertThat(table.get()).isEqualTo(Map.of(9_007_199_254_740_991L, "p2", 2L, "p1"));
 
         replace(table, "viewer,port\n1,p1\nv2,p2\n");
         assertThat(table.get()).hasSize(2);
@@ -42,6 +42,7 @@ class PortTableTest {
                 "",
                 "viewer,port\n",
                 "viewer,port\n1,p1\n",
+                "viewer,port\n1,p1\n7,p2\n8,p3\n9,p4\n",
                 "viewer,port\n1,\n2,\n3,\n",
                 "viewer,port\n1,p1\n1,p2\n"
             })
