@@ -26,5 +26,7 @@ So a site with no monitor could fill 101.4% of its link, and one with a monitor 
 A Linux shaper counts only 14 bytes of Ethernet, so behind one a tier is charged 1.8% too much. A VLAN tag adds 0.3%, which needs `packet_overhead_percent`.
 
 The lab's shaper had that gap too, so a full link passed 101.8% of its rate by the forwarder's counters. One run of `VideoIT` counted 0.4% over the budget in the second after a cut, while the queue drained.
-The shaper now charges the whole frame, and the check is unchanged. **The next run still failed, by 908 bytes**, which is less than a datagram. Both ran on a busy machine, and neither was traced.
-The link seems to stay full for over a second, since the groups that a cut keeps leave a backlog, and streams at 98% of the budget drain it slowly. Joins also come some milliseconds sooner since [the learners of pauses went](leave-time.md), which may add to it.
+With the whole frame charged, runs on busy cores still failed by 908 and 256 bytes, which is less than a datagram.
+A cut leaves about 85 kB in the link's queue, and streams at 98% of the budget drain that over seconds. The link is full meanwhile, and a token bucket passes its rate plus its burst.
+So the lab's link carried more than its monitor had reported, and the forwarder counted what arrived. In 0.5.0 the counters left out the 14 bytes that the shaper charged, which gave a margin of 1.0% by accident.
+The shaper now sets that 1% aside on purpose. The check is unchanged, and the link is narrower.

@@ -20,6 +20,12 @@ final class Shaper {
     /** The kernel counts a frame's header of 14 bytes, and not the rest of what it costs on a cable. */
     private static final int UNSEEN_BYTES = WireBytes.ETHERNET - 14;
 
+    /**
+     * A bucket passes its burst and a datagram on top of its rate. One part in this many is set aside for those, so that a
+     * full link carries no more in a second than its monitor reports.
+     */
+    private static final int BURST_DIVISOR = 100;
+
     private final String device;
     private final long queueBytes;
     private final Writer commands;
@@ -39,7 +45,8 @@ final class Shaper {
     void setRate(long kbps) {
         try {
             commands.append("qdisc replace dev ").append(device).append(" root handle 1: tbf rate ");
-            commands.append(Long.toString(Math.max(8, kbps))).append("kbit burst ");
+            commands.append(Long.toString(Math.max(8, kbps - kbps / BURST_DIVISOR)))
+                    .append("kbit burst ");
             commands.append(Long.toString(Math.max(LEAST_BYTES, kbps / 8))).append(" limit ");
             commands.append(Long.toString(queueBytes))
                     .append(" overhead " + UNSEEN_BYTES)
