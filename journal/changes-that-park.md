@@ -32,6 +32,8 @@ A model tester showed three faults on real processes, before the release.
 - It counted only viewers with a picture. One that a cut had parked lost its channel to a change made meanwhile, and a cut of 2 s ended a holdover for good. A parked viewer now counts if it had a tier under the ledger's lineup, and a cut no longer caps the base that is kept.
 - After a restore, a catalog that a later hand-back replaced was not kept, so a site could not hold it over. It is now kept like an operator's.
 
+The simulation then found that [a restore brought withdrawn tiers back](bugs/restore-revives-withdrawn-tiers.md).
+
 ## Options that lost
 
 These lost on reading, and were not built.

@@ -1,6 +1,7 @@
 package tv.tiercast.core.lineup;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Range;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -31,9 +32,19 @@ public record SiteTerms(
      * @param entry null if the site has been removed
      * @param parkingAllowedIn the last version that was applied with leave to park
      * @param earlier configurations that the ledger may have been planned under
+     * @param takenBack the versions from before a restore that already had this catalog
      */
     public record Wanted(
-            Lineup catalog, @Nullable SiteConfig entry, long parkingAllowedIn, List<NetworkConfig> earlier) {}
+            Lineup catalog,
+            @Nullable SiteConfig entry,
+            long parkingAllowedIn,
+            List<NetworkConfig> earlier,
+            Range<Long> takenBack) {
+        /** At a cluster that has lost no history. */
+        public Wanted(Lineup catalog, @Nullable SiteConfig entry, long parkingAllowedIn, List<NetworkConfig> earlier) {
+            this(catalog, entry, parkingAllowedIn, earlier, Range.closedOpen(0L, 0L));
+        }
+    }
 
     /** Takes constant time, unless the settings have changed or the site is putting something off. */
     public static SiteTerms of(Ledger ledger, Wanted wanted) {
@@ -83,8 +94,14 @@ public record SiteTerms(
                 .build();
     }
 
-    /** A version that only took a site's entry back is not kept, and has the catalog of the next one that is. */
+    /**
+     * A version that only took a site's entry back is not kept, and has the catalog of the next one that is. That does not
+     * hold for a lost version, whose next is the backup's older catalog under a new number.
+     */
     private static Lineup plannedUnder(Ledger ledger, Wanted wanted) {
+        if (wanted.takenBack().contains(ledger.configVersion())) {
+            return wanted.catalog().under(ledger.budget());
+        }
         return wanted.earlier().stream()
                 .filter(config -> config.getVersion() >= ledger.configVersion())
                 .min(Comparator.comparingLong(NetworkConfig::getVersion))

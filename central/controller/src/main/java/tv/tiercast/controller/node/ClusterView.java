@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.collect.Range;
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -121,11 +122,13 @@ public final class ClusterView {
     }
 
     public SiteTerms.Wanted wantedAt(int site) {
+        long generation = settings.getGeneration();
         return new SiteTerms.Wanted(
                 lineup,
                 hasSite(site) ? sites.get(site) : null,
                 settings.getParkingAllowedIn(),
-                settings.getEarlierConfigsList());
+                settings.getEarlierConfigsList(),
+                Range.closedOpen(Math.min(SettingsEdits.catalogVersion(settings), generation), generation));
     }
 
     public List<Declaration> restoredDeclarations(int site) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.checker.history.HistoryStore;
 
@@ -39,6 +40,24 @@ class RestoreTest {
                     .as("%s", loss)
                     .isEmpty();
         }
+    }
+
+    /** The change after the backup withdraws the lowest tiers, with leave to park, at sites that are too small for the next. */
+    @ParameterizedTest
+    @EnumSource(names = {"RESTORE", "RECOVERY"})
+    void tiersThatWereWithdrawnSinceTheBackupDoNotComeBackForTheViewersThatThisParked(Twist.Kind loss) {
+        String scenario = """
+                duration_s: 8
+                sites: {count: 2, viewers: 13, uplink_mbps: 5}
+                channels: {count: 60}
+                zaps_per_hour: 0
+                turnover_per_hour: 0
+                """;
+        List<Twist> twists = List.of(new Twist(Twist.Kind.EARLY_BACKUP, 0, 0, 0), new Twist(loss, 1, 1, 3));
+        Plot plot = new Plot(1, scenario, 2, LadderShape.BUILT_IN, twists);
+
+        assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
+                .isEmpty();
     }
 
     @ParameterizedTest
