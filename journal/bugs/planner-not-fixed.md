@@ -23,4 +23,4 @@ The check's first form added those claims to the cost with every group above the
 The first run's record is lost, so this is its likely cause and not a proven one. Its seed passed when we played it again, but a seed does not repeat that tool's timing.
 
 In 1,000 simulated `tight` seeds from 5111846, no refusal was wrong, though the lab's checker is laxer on this point. Seed 5112160 had another finding. Its owner and its forwarder, with an old disk, were killed 38 ms after a raise, and the viewer was then lowered again as `HOLD_DOWN`.
-That looks like a mend that could not know that the raise had been installed. We did not trace it further.
+That looks like a mend that could not know that the raise had been installed. [It was one](mend-takes-back-a-last-raise.md).

@@ -1,0 +1,28 @@
+# Rare findings of the simulation that were traced and left
+
+The seeds from 77310000 were played on `1449edfa`. A seed repeats only on its own build.
+
+## Two false alarms of the checker
+
+The checker is unchanged. Its code for both is as it was in 0.5.0.
+
+**It takes a lower rate for a lowering.** Seed 9 of `codecs` failed on an intermediate build: a phone went from 800 to 400 kbit/s, "though it could have had 1500".
+On that channel the phone scores 2.630 on 400 kbit/s of HEVC, and 2.620 on 800 of H.264. So the move was a raise. It took the last 400 kbit/s that the uplink's hold allowed, 0.3 s after a cut had ended, and the viewer got 4500 when the hold was over.
+`PriorityRule.checkLowerings` compares rates, and a lowering gets no time for a hold. For the same reason it did not judge the viewer's earlier move from 400 to 800, which was the real lowering.
+One fault is the planner's: it calls such a raise `CONSOLIDATION`, though it opens a group.
+
+**It overrates what lower priorities need, and so misses a claim.** Seeds 77310011 and 77310199 of `codecs` report a refusal with room to spare.
+In the first, a channel with `max_groups: 1` had phones and a tablet on 4500. All could fall to 800. `ChannelViewers` lets the phones fall to 400 first, finds the tablet's 800 a group too many, and charges 4500.
+That is safe as a bound on what a viewer could have had. But `HigherClaims` needs a bound from the other side, and drops a premium viewer's real claim to 9000, which fitted with 24,600 of 25,000.
+In the second, phones and tablets that share 800 are charged for a group of 400 besides. With viewers taken in falling order of their lowest tiers, both histories pass. That was a trial, and is no proof for all ladders.
+
+## Two that are the controllers'
+
+Both have a row in the known issues, and no test yet.
+
+**Kept room outlasts its 10 s under a slow leader** (`codecs`, 77310196). The leader's clock ran 8.3% slow for 4.6 s. The holds' clock lost 0.3 s against the site's in that time, since a planner that tied the two discounts the site's leaps forward.
+A refusal's room was still kept 10.23 s later, which was 9.94 s by that clock, and a lower priority was refused for it. 0.5.0 discounts leaps too, but we have no run of it that shows this.
+
+**Requests lower viewers that are not yet measured** (`restore`, 77310077). A site came back to recovered controllers, and 148 records were delivered 82 ms after its mend. One lowered eight viewers from 800 to 400 beside an open group of 4500.
+None of those records' 27 moves bears a ceiling, so the planner had no usable link state for them, and could not raise them. Moves bear ceilings again 85 ms later. So the queued requests probably overtook the digest; we did not confirm that in the leader.
+0.5.0 fails the same seed in the same way.
