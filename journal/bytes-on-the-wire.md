@@ -27,6 +27,8 @@ A Linux shaper counts only 14 bytes of Ethernet, so behind one a tier is charged
 
 The lab's shaper had that gap too, so a full link passed 101.8% of its rate by the forwarder's counters. One run of `VideoIT` counted 0.4% over the budget in the second after a cut, while the queue drained.
 With the whole frame charged, runs on busy cores still failed by 908 and 256 bytes, which is less than a datagram.
-A cut leaves about 85 kB in the link's queue, and streams at 98% of the budget drain that over seconds. The link is full meanwhile, and a token bucket passes its rate plus its burst.
-So the lab's link carried more than its monitor had reported, and the forwarder counted what arrived. In 0.5.0 the counters left out the 14 bytes that the shaper charged, which gave a margin of 1.0% by accident.
-The shaper now sets that 1% aside on purpose. The check is unchanged, and the link is narrower.
+A cut leaves about 85 kB in the link's queue, and streams at 96% of the budget drain that over seconds. The link is full meanwhile, and a token bucket passes its rate plus its burst.
+So the lab's link carried more than its monitor had reported, and the forwarder counted what arrived. The shaper now sets 1% aside for the burst. The check is unchanged, and the link is narrower.
+
+I believed that 0.5.0 had such a margin by accident, and a second reader showed that it had none: a full link counted only 131 to 246 bytes under the budget there, and its streams, at 95%, merely drained sooner.
+That reader also overfilled the streams by 10%, and both releases passed. The counters sit behind the shaper, so this test does not show that real bytes fit a cut link. Bystanders then lost 1.6 s of picture, against none in five plain runs and a bound of 2.4 s.

@@ -74,6 +74,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [failed-trials-never-back-off](failed-trials-never-back-off.md): A seldom reporter's failed trials never back off.
 - [fallback-reuses-a-lost-number](fallback-reuses-a-lost-number.md): A fallback reused the number of a lost one.
 - [fenced-standbys-ledger-adopted](fenced-standbys-ledger-adopted.md): After a restore, an older ledger could be adopted for good.
+- [findings-of-fresh-seeds](findings-of-fresh-seeds.md): Rare findings of the simulation that were traced and left.
 - [first-move-after-a-restart-is-abrupt](first-move-after-a-restart-is-abrupt.md): The first move after a forwarder's restart does not wait for a key frame.
 - [first-swap-guesses-the-skew](first-swap-guesses-the-skew.md): A site's first swap misses a tier that comes very early.
 - [flood-locks-out-api-callers](flood-locks-out-api-callers.md): A flood from many addresses locks callers out of the API.
@@ -140,6 +141,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [m3u-entry-dropped-unnamed](m3u-entry-dropped-unnamed.md): An M3U entry without an address was dropped unnamed.
 - [many-shards-lose-quorum-to-reads](many-shards-lose-quorum-to-reads.md): With many shards, reads raised a false `no_quorum`.
 - [mend-guesses-after-a-lost-table](mend-guesses-after-a-lost-table.md): A mend guesses what a lost table held.
+- [mend-takes-back-a-last-raise](mend-takes-back-a-last-raise.md): A mend takes back a raise of the forwarder's last 100 ms.
 - [monitor-counts-the-upload-shaper](monitor-counts-the-upload-shaper.md): A site that uploaded more than it watched had the wrong shaper counted.
 - [monitor-exempt-tv-counted-as-shaped](monitor-exempt-tv-counted-as-shaped.md): TV that bypassed the ingress shaper was held to its rate.
 - [monitor-ignores-shaper-of-a-router-port](monitor-ignores-shaper-of-a-router-port.md): The monitor ignores the outgoing shaper of any router port of a bridge.
@@ -227,6 +229,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [restore-reorders-two-tokens-readings](restore-reorders-two-tokens-readings.md): A restore brings back an older reading if two tokens have pushed for one source.
 - [restore-revives-withdrawn-budget](restore-revives-withdrawn-budget.md): A restore brought back a cut that had been withdrawn.
 - [restore-revives-withdrawn-reading](restore-revives-withdrawn-reading.md): A reading that was withdrawn after a restore came back.
+- [restore-revives-withdrawn-tiers](restore-revives-withdrawn-tiers.md): A restore brought withdrawn tiers back.
 - [restore-revokes-tokens-late](restore-revokes-tokens-late.md): After a quick restore, a revoked token worked for up to 30 s.
 - [restore-shrinks-uplink-parks-viewers](restore-shrinks-uplink-parks-viewers.md): A restore put a site's old uplink back.
 - [restore-undoes-applied-uplink](restore-undoes-applied-uplink.md): A network that was applied after a restore was undone, or undid too much.
@@ -245,6 +248,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [revoked-token-finishes-held-call](revoked-token-finishes-held-call.md): A revoked token finished a call that it had held open.
 - [revoked-viewer-still-joins](revoked-viewer-still-joins.md): Overrides were confirmed before the site had them.
 - [rollback-is-not-what-was-shown](rollback-is-not-what-was-shown.md): A rollback gives something other than its preview.
+- [room-taken-from-a-lossy-viewer](room-taken-from-a-lossy-viewer.md): A lower priority took the room of a viewer that had been lowered for loss.
 - [rounded-mtp-strands-a-paced-player](rounded-mtp-strands-a-paced-player.md): A rounded `mtp` kept a paced player on its lowest tier.
 - [run-passes-though-nobody-is-raised](run-passes-though-nobody-is-raised.md): The checker passed a run in which half of the viewers were never raised.
 - [safe-to-restart-on-old-news](safe-to-restart-on-old-news.md): The API called a restart safe on news that was 3 s old.
