@@ -18,7 +18,8 @@ In the second, phones and tablets that share 800 are charged for a group of 400 
 
 ## Two that are the controllers'
 
-Both have a row in the known issues, and no test yet.
+Both have a row in the known issues. `KeptRoomTest` and `ReturnAfterRestoreTest` play the seeds, less every event that could be dropped singly, so both rest on timing.
+The first passes if the leader keeps time. It also passes if the fast clock of another site's agent does, which shows how narrow the case is. A plain script of the second (100 viewers, a cut, a restore and critical arrivals) passed on five seeds.
 
 **Kept room outlasts its 10 s under a slow leader** (`codecs`, 77310196). The leader's clock ran 8.3% slow for 4.6 s. The holds' clock lost 0.3 s against the site's in that time, since a planner that tied the two discounts the site's leaps forward.
 A refusal's room was still kept 10.23 s later, which was 9.94 s by that clock, and a lower priority was refused for it. 0.5.0 discounts leaps too, but we have no run of it that shows this.
