@@ -28,7 +28,7 @@ We had five cores, so up to three sets of jobs shared them, with the unit tests 
 | The Spin models | 4 | 69 s | 154 s |
 
 Replaying those times through the runner's order gives 500 s on 32 cores, or 620 s with the starved times, and 17 to 21 minutes on 16. These are computed.
-The first whole run, in a fresh clone on 28 idle cores with the programs installed, took 538 s: 368 jobs took 422 s of that.
+The first whole run, in a fresh clone on 28 idle cores with the programs installed, took 538 s: 368 jobs took 422 s of that. A second, on 30 cores, took 544 s.
 The build with its linters took 105 to 127 s on five cores, and runs beside the installation.
 
 **Longest first gains little by itself**: 499 s against 519 s in the order of the files, which happens to put `cli` early. It guards against a long class that starts last.
