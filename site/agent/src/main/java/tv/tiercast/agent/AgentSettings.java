@@ -2,6 +2,7 @@ package tv.tiercast.agent;
 
 import java.util.BitSet;
 import java.util.List;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 
@@ -10,7 +11,7 @@ import tv.tiercast.runtime.BadInputException;
  *
  * @param controllers site ports of some controllers; the agent learns the others from them
  */
-public record AgentSettings(List<Address> controllers, List<LaneSettings> lanes, StartingRole role) {
+public record AgentSettings(List<Address> controllers, List<LaneSettings> lanes, StartingRole role, Planning planning) {
     public AgentSettings {
         controllers = List.copyOf(controllers);
         lanes = List.copyOf(lanes);
@@ -24,6 +25,10 @@ public record AgentSettings(List<Address> controllers, List<LaneSettings> lanes,
             }
             seen.set(site);
         });
+    }
+
+    public AgentSettings(List<Address> controllers, List<LaneSettings> lanes, StartingRole role) {
+        this(controllers, lanes, role, Planning.usual());
     }
 
     public AgentSettings(List<Address> controllers, List<LaneSettings> lanes) {
