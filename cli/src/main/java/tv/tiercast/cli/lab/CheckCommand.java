@@ -3,6 +3,7 @@ package tv.tiercast.cli.lab;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -12,6 +13,7 @@ import tv.tiercast.checker.Checker;
 import tv.tiercast.checker.Verdict;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
+import tv.tiercast.checker.history.SiteStory;
 import tv.tiercast.runtime.BadInputException;
 
 @Command(
@@ -30,12 +32,22 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print one JSON value.")
     private boolean json;
 
+    @Option(
+            names = "--story",
+            paramLabel = "SITE",
+            description = "First print all that was seen of this site, to standard error.")
+    private @Nullable Integer storySite;
+
     @Override
     public Integer call() {
         if (!Files.isDirectory(folder)) {
             throw new BadInputException(folder + ": no such folder; name the one that a run was given as --out");
         }
-        Verdict verdict = Checker.check(History.open(HistoryStore.inRunFolder(folder)));
+        History history = History.open(HistoryStore.inRunFolder(folder));
+        if (storySite != null) {
+            SiteStory.of(history, storySite).forEach(spec.commandLine().getErr()::println);
+        }
+        Verdict verdict = Checker.check(history);
         spec.commandLine()
                 .getOut()
                 .println(

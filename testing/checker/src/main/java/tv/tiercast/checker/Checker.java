@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Findings;
 import tv.tiercast.checker.replay.RunFacts;
 
@@ -34,6 +35,11 @@ public final class Checker {
             doubts.add("only " + run.faults() + " of " + history.header().getExpectedFaults() + " faults fired");
         }
         doubts.addAll(traffic.doubts(run.sites().size()));
+        for (Check check : DueChecks.in(history, run)) {
+            if (traffic.admitted() > 0 && findings.judged(check) == 0) {
+                doubts.add("the check " + check.key() + " judged no case");
+            }
+        }
         return new Verdict(findings, traffic, doubts);
     }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
+import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Findings;
 import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.checker.replay.Violation;
@@ -45,6 +46,10 @@ public final class Verdict {
         return findings.judged(promise);
     }
 
+    public long judged(Check check) {
+        return findings.judged(check);
+    }
+
     /** The first few of each promise, in order of time. */
     public List<Violation> violations() {
         Comparator<Violation> byTime = Comparator.comparingDouble(Violation::atS);
@@ -71,6 +76,8 @@ public final class Verdict {
         counts().forEach(json.putObject("violations")::put);
         ObjectNode judged = json.putObject("judged");
         Stream.of(Promise.values()).forEach(promise -> judged.put(promise.key(), judged(promise)));
+        ObjectNode checks = json.putObject("checks");
+        Stream.of(Check.values()).forEach(check -> checks.put(check.key(), judged(check)));
         json.putObject("traffic")
                 .put("viewers", traffic.viewers())
                 .put("admitted", traffic.admitted())

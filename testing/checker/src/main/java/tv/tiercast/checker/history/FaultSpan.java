@@ -20,6 +20,11 @@ public record FaultSpan(Fault fault, long fromUs, long untilUs) {
         return fault.getDetail().startsWith("MEMBER");
     }
 
+    /** The controllers were restored or recovered, so they may have lost what no site had heard of. */
+    public boolean losesHistory() {
+        return fault.getDetail().equals("RESTORE") || fault.getDetail().equals("RECOVERY");
+    }
+
     public boolean fullDisk() {
         return fault.getDetail().contains("disk=full");
     }

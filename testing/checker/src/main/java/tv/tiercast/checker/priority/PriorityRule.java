@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.replay.Catalog;
+import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.Commit.Refused;
@@ -103,6 +104,9 @@ public final class PriorityRule implements PromiseRule {
         }
         noteLoweredAnyway(commit, after);
         boolean refit = before == null || !sameCatalog || commit.budgetKbps() < before.budgetKbps();
+        if (commit.kind() == Commit.Kind.OPENING) {
+            site.judge(Check.OPENING);
+        }
         checkLowerings(commit, refit ? after.holdingBack() : after);
         if (commit.kind().isOneRecord()) {
             refusals.checkRoomWasKept(commit, after);
@@ -156,7 +160,7 @@ public final class PriorityRule implements PromiseRule {
 
     /** A fallback uses no measurement, so each viewer's ceiling is the tier that it had. */
     private void checkFallback(DeliveryStep step, Catalog catalog) {
-        site.judge(PRIORITY);
+        site.judge(Check.LOWERING_BY_FALLBACK);
         PassedOver delivered = new PassedOver(
                         new Occupancy(catalog, ReplayedViewer::place),
                         site.table().budgetKbps())
@@ -188,7 +192,7 @@ public final class PriorityRule implements PromiseRule {
         if (now == null || !step.installed() || site.table().fallbackNumber() != 0 || leastKbps < beforeKbps) {
             return;
         }
-        site.judge(PRIORITY);
+        site.judge(Check.ENDED_CUT);
         PassedOver uncut = new PassedOver(now.occupancy(), leastKbps).holdingBack();
         long decidedAfterUs = site.outages().decidedAfterUs(step.acceptedUs(), step.acceptedUs());
         step.moves().stream()
@@ -247,7 +251,7 @@ public final class PriorityRule implements PromiseRule {
         for (Placement placement : commit.placements()) {
             if (!placement.from().sameGroup(placement.to())) {
                 after.occupancy().move(placement.viewer(), placement.from(), placement.to());
-                if (placement.isMove() && (commit.replanned() || commit.kind() == Commit.Kind.MEND)) {
+                if (placement.isMove() && (commit.replanned() || commit.kind().startsFromHeld())) {
                     raising.onPlacedOnPaper(placement.viewer(), after);
                 } else {
                     raising.onPlaced(placement.viewer(), after);
@@ -269,7 +273,7 @@ public final class PriorityRule implements PromiseRule {
     /** In the net effect of several records, a fall may be a cut whose recovery is not due yet. A parking may not. */
     private void checkLowerings(Commit commit, PassedOver after) {
         // A site that has lost its table cannot know which rises it installed, and may give none back unmeasured.
-        boolean forgot = commit.kind() == Commit.Kind.MEND
+        boolean forgot = commit.kind().startsFromHeld()
                 && site.forgotTable(
                         Math.min(site.seenUntilUs(), commit.acceptedUs()) - ReplayedSite.SLACK_US, commit.acceptedUs());
 
@@ -291,10 +295,12 @@ public final class PriorityRule implements PromiseRule {
             Ceiling kept = ceilings.toKeep(move, commit).atMost(sureKbps);
             raising.onLowered(move, kept, after);
             boolean measured = site.outages().reportsReachedPlanner(commit.decidedAfterUs(), commit.acceptedUs());
-            Ceiling ceiling = measured
-                    ? kept.orHigher(ceilings.toRise(viewer, commit.decidedAfterUs(), commit.acceptedUs()))
-                    : kept;
-            site.judge(PRIORITY);
+            Ceiling ceiling = commit.kind().isUnmeasured()
+                    ? new Ceiling(Math.min(presentKbps, sureKbps), 0)
+                    : measured
+                            ? kept.orHigher(ceilings.toRise(viewer, commit.decidedAfterUs(), commit.acceptedUs()))
+                            : kept;
+            site.judge(commit.kind() == Commit.Kind.CUT ? Check.LOWERING_BY_CUT : Check.LOWERING);
             int kbps = after.tierKbps(viewer, ceiling);
             if (kbps != 0) {
                 site.report(

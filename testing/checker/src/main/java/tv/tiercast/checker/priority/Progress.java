@@ -1,5 +1,6 @@
 package tv.tiercast.checker.priority;
 
+import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.Promise;
@@ -56,7 +57,7 @@ final class Progress {
         if (!site.outages().calm(fromUs, atUs) || !site.watched(fromUs, atUs - ReplayedSite.SETTLE_US)) {
             return;
         }
-        site.judge(Promise.PRIORITY);
+        site.judge(Check.STEADY_STATE);
         PassedOver state = new PassedOver(occupancy, leastKbps).holdingBackIfSpent();
         for (ReplayedViewer viewer : site.table().viewers()) {
             int kbps = state.isShort(viewer) ? state.tierKbps(viewer, ceilings.toRise(viewer, fromUs, atUs)) : 0;

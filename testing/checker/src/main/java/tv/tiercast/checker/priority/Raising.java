@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.Promise;
@@ -107,7 +108,7 @@ final class Raising {
             }
             long waitedUs = waiting.note(viewer, kbps, state.budgetKbps(), elapsedUs, atUs - unchangedSinceUs);
             if (kbps != 0) {
-                site.judge(Promise.PRIORITY);
+                site.judge(Check.WAIT);
             }
             if (waitedUs > hold.longestWaitUs(viewer)) {
                 waiting.forget(viewer);
@@ -125,13 +126,13 @@ final class Raising {
         for (int priority = 1; priority < Squeeze.LOWEST; priority++) {
             Takings takings = new Takings(commit, priority, state);
             if (!takings.isEmpty()) {
-                site.judge(Promise.PRIORITY);
+                site.judge(Check.ROOM_OF_THE_WAITING);
             }
             Optional<Takings.Loss> loss = takings.isEmpty() ? Optional.empty() : takings.from(claims(priority, commit));
             if (loss.isPresent()) {
                 report(loss.get().viewer(), commit.acceptedUs(), describe(loss.get(), commit), state);
             } else if (orders.canBeTried(shortfalls.size()) && orders.hasRequestBelow(priority)) {
-                site.judge(Promise.PRIORITY);
+                site.judge(Check.ORDER_OF_REQUESTS);
                 claims(priority, commit).entrySet().stream()
                         .filter(claim -> !orders.canSpare(claim.getKey(), claim.getValue()))
                         .findFirst()

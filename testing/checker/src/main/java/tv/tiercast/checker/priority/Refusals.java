@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.Commit.Refused;
@@ -79,7 +80,7 @@ final class Refusals {
         long costKbps = state.occupancy()
                         .costWithKbps(Squeeze.below(viewer.priority() - 1), viewer, request.channel(), lowestKbps)
                 + keptKbps(viewer.priority(), state);
-        site.judge(Promise.PRIORITY);
+        site.judge(Check.REFUSAL);
         if (lowestKbps == 0) {
             return;
         }
@@ -129,7 +130,7 @@ final class Refusals {
             if (lower.isEmpty()) {
                 continue;
             }
-            site.judge(Promise.PRIORITY);
+            site.judge(Check.ROOM_OF_THE_REFUSED);
             LongSupplier lack = () -> floorWithKbps(claim.request, state) - state.budgetKbps();
             long wouldLackKbps = state.occupancy().without(lower, lack);
             boolean cameFree = wouldLackKbps <= 0 || wouldLackKbps < claim.lackedKbps;

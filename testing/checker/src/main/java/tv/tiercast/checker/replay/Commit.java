@@ -10,7 +10,7 @@ import tv.tiercast.protocol.ledger.Reason;
  * @param catalog the one that it was planned with; null if the history does not say
  * @param decidedAfterUs it was planned between this time and {@code acceptedUs}, when the forwarder took it
  * @param endsInstall no later record of its install can have taken it back
- * @param replanned a later mend of its install has planned it again
+ * @param replanned a later mend or opening of its install has planned it again
  */
 public record Commit(
         Kind kind,
@@ -27,7 +27,11 @@ public record Commit(
         RECORD,
         /** A record that plans again what expired on its way. */
         MEND,
-        /** No record: what a fallback had done to the viewers of the mend that follows, which starts from there. */
+        /** A record that only lowers or parks, without measurements. */
+        CUT,
+        /** The snapshot with which an owner starts. It too is planned without measurements. */
+        OPENING,
+        /** No record: what a fallback had done before the mend or opening that follows, which starts from there. */
         FALLBACK,
         /** The net effect of an install whose records are not shown. */
         INSTALL,
@@ -35,7 +39,17 @@ public record Commit(
         JUMP;
 
         public boolean isOneRecord() {
-            return this == RECORD || this == MEND;
+            return this == RECORD || this == CUT || startsFromHeld();
+        }
+
+        /** Whether it plans again what was committed and not delivered. */
+        public boolean startsFromHeld() {
+            return this == MEND || this == OPENING;
+        }
+
+        /** Each viewer's ceiling is then the tier that it had, whatever it has reported. */
+        public boolean isUnmeasured() {
+            return this == CUT || this == OPENING;
         }
     }
 
@@ -82,14 +96,14 @@ public record Commit(
     /** A request that was refused for budget. */
     public record Refused(ReplayedViewer viewer, int channel) {}
 
-    /** The tier that the viewer had when this was planned. A mend starts from what was really delivered. */
+    /** The tier that the viewer had when this was planned. */
     public int presentKbps(Placement move) {
-        return kind == Kind.MEND ? move.leastKbps() : move.from.kbps();
+        return kind.startsFromHeld() ? move.leastKbps() : move.from.kbps();
     }
 
     /** Only a tier above this is a gain. A mend may take back a lowering that was never delivered. */
     public int mostHadKbps(Placement move) {
-        return kind == Kind.MEND
+        return kind.startsFromHeld()
                 ? Math.max(move.from.kbps(), Math.max(move.heldKbps, heldWhenPlannedKbps(move)))
                 : move.from.kbps();
     }

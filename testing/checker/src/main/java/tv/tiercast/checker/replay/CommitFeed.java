@@ -3,16 +3,14 @@ package tv.tiercast.checker.replay;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import tv.tiercast.checker.replay.Commit.Kind;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.Commit.Refused;
 import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Delivery;
-import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -20,10 +18,9 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /** Follows a site's committed ledger, record by record where the forwarder shows them, and else by net effects. */
-final class CommitFeed {
-    private final ReplayedSite site;
+abstract sealed class CommitFeed permits ChainFeed, MendFeed {
+    final ReplayedSite site;
     private final List<PromiseRule> rules;
-    private final RecordDates dates;
     private long version;
     private long configVersion;
     private long budgetKbps;
@@ -32,49 +29,59 @@ final class CommitFeed {
     private long acceptedUs;
     private long atUs;
     private long lastVersion;
-    private long lastMendVersion;
 
-    /** The table was first seen under a fallback, which hides the committed one until it ends. */
+    /** The next record may not follow what is known. A table that is first seen under a fallback hides the committed one. */
     private boolean hidden;
 
     CommitFeed(ReplayedSite site, List<PromiseRule> rules) {
         this.site = site;
         this.rules = rules;
-        this.dates = new RecordDates(site);
     }
+
+    /** Makes commits of the decisions that a delivery shows. */
+    abstract void readDecisions(Delivery delivery, Function<ReplayedViewer, Place> held);
+
+    /** Whether a later decision of the same delivery has planned this version again. */
+    abstract boolean isReplanned(long committedVersion);
 
     /** Call before the table changes. {@code held} gives what the forwarder was delivering to a viewer. */
     void beforeDelivery(Delivery delivery, long deliveredUs, Function<ReplayedViewer, Place> held) {
         atUs = deliveredUs;
         acceptedUs = deliveredUs - delivery.getSavingUs();
         lastVersion = delivery.getVersion();
-        undatedAfterUs = dates.plannedAfterUs(acceptedUs);
-        lastMendVersion = delivery.getDecisionsList().stream()
-                .map(Decision::getRecord)
-                .filter(record -> record.getMendId() != 0)
-                .mapToLong(SiteRecord::getVersion)
-                .max()
-                .orElse(0);
-        long newestWallMs = delivery.getDecisionsList().stream()
-                .mapToLong(decision -> decision.getRecord().getWallMs())
-                .max()
-                .orElse(0);
-        for (Decision decision : delivery.getDecisionsList()) {
-            if (decision.getSnapshot().getVersion() > version) {
-                hidden = false;
-                decidedAfterUs = Math.max(decidedAfterUs, undatedAfterUs);
-                budgetKbps = decision.getBudgetKbps();
-                onSnapshot(decision.getSnapshot());
-            } else if (decision.getRecord().getVersion() == version + 1 && !hidden) {
-                decidedAfterUs =
-                        Math.max(decidedAfterUs, dates.plannedAfterUs(decision.getRecord(), acceptedUs, newestWallMs));
-                if (decision.getRecord().getMendId() != 0) {
-                    startFromFallback(decision.getRecord(), version + 1 == lastMendVersion, held);
-                }
-                budgetKbps = decision.getBudgetKbps();
-                onRecord(decision.getRecord(), heldBy(decision.getRecord(), delivery, held));
-            }
-        }
+        undatedAfterUs = site.outages().decidedAfterUs(Math.min(acceptedUs, site.gapSinceUs()), acceptedUs);
+        readDecisions(delivery, held);
+    }
+
+    long version() {
+        return version;
+    }
+
+    long acceptedUs() {
+        return acceptedUs;
+    }
+
+    /** The earliest that what is being delivered may have been planned, by the faults alone. */
+    long undatedAfterUs() {
+        return undatedAfterUs;
+    }
+
+    long decidedAfterUs() {
+        return decidedAfterUs;
+    }
+
+    /** The next commit was planned after this time, and so are all that follow. */
+    void noteDecidedAfter(long afterUs) {
+        decidedAfterUs = Math.max(decidedAfterUs, afterUs);
+    }
+
+    boolean isHidden() {
+        return hidden;
+    }
+
+    /** The site may have gone back to a ledger that was never seen. */
+    void loseTrack() {
+        hidden = true;
     }
 
     /** Catches up with whatever the table has gained that was not shown. */
@@ -82,7 +89,7 @@ final class CommitFeed {
         if (delivery.getVersion() <= version) {
             return;
         }
-        decidedAfterUs = Math.max(decidedAfterUs, undatedAfterUs);
+        noteDecidedAfter(undatedAfterUs);
         boolean inStep = !step.afterGap() && step.versionBefore() == version && !hidden;
         hidden = delivery.getFallbackNumber() != 0;
         Kind kind = !inStep ? Kind.JUMP : delivery.getVersion() == version + 1 ? Kind.RECORD : Kind.INSTALL;
@@ -97,68 +104,25 @@ final class CommitFeed {
         commit(kind, placements, List.of());
     }
 
-    /**
-     * A fallback never enters the ledger, but its answer is judged against what was delivered. Earlier mends were planned
-     * before it. Any of them may withdraw an admission that was never delivered, which is no new admission: the viewer has
-     * been where it is all along.
-     */
-    private void startFromFallback(SiteRecord mend, boolean isAnswer, Function<ReplayedViewer, Place> held) {
-        boolean answersFallback = isAnswer && site.table().fallbackNumber() != 0;
-        List<Placement> starts = new ArrayList<>();
-        for (Change change : mend.getChangesList()) {
-            ReplayedViewer viewer = site.table().viewer(change.getViewer());
-            Place place = viewer.place();
-            boolean fallen = answersFallback
-                    && place.number() > site.table().version()
-                    && place.channel() == viewer.committed().channel()
-                    && place.kbps() < viewer.committed().kbps();
-            boolean withdrawn = isWithdrawn(mend, change) && place.channel() == channelOf(change);
-            if (fallen || withdrawn) {
-                starts.add(place(viewer, place, held.apply(viewer), withdrawn));
-            }
-        }
-        if (answersFallback || !starts.isEmpty()) {
-            commit(Kind.FALLBACK, starts, List.of());
-        }
+    /** Whether the fallback that stands has put the viewer below its committed tier. */
+    boolean hasFallen(ReplayedViewer viewer) {
+        Place place = viewer.place();
+        return place.number() > site.table().version()
+                && place.channel() == viewer.committed().channel()
+                && place.kbps() < viewer.committed().kbps();
     }
 
-    /**
-     * A mend starts from the table that it names, and a new owner may install a later raise before the mend comes. A mend
-     * that then leaves the viewer as it is has lowered it only if it goes below what the viewer held in that table.
-     */
-    private Function<ReplayedViewer, Place> heldBy(
-            SiteRecord record, Delivery delivery, Function<ReplayedViewer, Place> held) {
-        if (record.getMendId() == 0 || record.getInstalledVersion() == 0 || !deliversOnlyChanges(delivery)) {
-            return held;
-        }
-        Map<Long, Holding> next = new HashMap<>();
-        delivery.getHoldingsList().forEach(holding -> next.put(holding.getViewer(), holding));
-        return viewer -> {
-            Place now = held.apply(viewer);
-            Holding after = next.get(viewer.id());
-            if (after != null && (after.getChannel() != now.channel() || after.getKbps() < now.kbps())) {
-                return now;
-            }
-            Place then = viewer.heldIn(record.getInstalledVersion(), decidedAfterUs);
-            return then.channel() == now.channel() && then.kbps() < now.kbps() ? then : now;
-        };
-    }
-
-    private boolean deliversOnlyChanges(Delivery delivery) {
-        return !delivery.getWhole()
-                && delivery.getFallbackNumber() == 0
-                && !site.table().isAheadOf(delivery);
-    }
-
-    private static boolean isWithdrawn(SiteRecord record, Change change) {
+    static boolean isWithdrawn(SiteRecord record, Change change) {
         return record.getWithdrawnList().contains(change.getViewer());
     }
 
-    private static int channelOf(Change change) {
+    static int channelOf(Change change) {
         return change.getGone() ? 0 : change.getChannel();
     }
 
-    private void onRecord(SiteRecord record, Function<ReplayedViewer, Place> held) {
+    void onRecord(Kind kind, Decision decision, Function<ReplayedViewer, Place> held) {
+        SiteRecord record = decision.getRecord();
+        budgetKbps = decision.getBudgetKbps();
         version = record.getVersion();
         if (record.hasOwner()) {
             site.outages().onNewOwner(acceptedUs);
@@ -181,29 +145,46 @@ final class CommitFeed {
                 refusals.add(new Refused(viewer, refusal.getChannel()));
             }
         }
-        commit(record.getMendId() == 0 ? Kind.RECORD : Kind.MEND, placements, refusals);
+        commit(kind, placements, refusals);
     }
 
-    private void onSnapshot(SiteSnapshot snapshot) {
+    /** Takes a snapshot as the net effect of records that are not known. */
+    void jumpTo(Decision decision) {
+        List<Placement> placements = new ArrayList<>();
+        readSnapshot(
+                decision,
+                (viewer, to) -> placeIfNew(
+                        Kind.JUMP,
+                        viewer,
+                        new Place(to.number(), to.channel(), to.kbps(), Reason.REASON_UNSPECIFIED, to.sinceUs()),
+                        placements));
+        commit(Kind.JUMP, placements, List.of());
+    }
+
+    /** Moves on to a snapshot's version, and hands over the place that it has for each viewer, member or not. */
+    void readSnapshot(Decision decision, BiConsumer<ReplayedViewer, Place> onPlace) {
+        SiteSnapshot snapshot = decision.getSnapshot();
+        hidden = false;
+        budgetKbps = decision.getBudgetKbps();
         version = snapshot.getVersion();
         configVersion = snapshot.getConfigVersion();
-        List<Placement> placements = new ArrayList<>();
         for (int row = 0; row < snapshot.getViewerCount(); row++) {
-            Place to = new Place(
-                    snapshot.getNumber(row),
-                    snapshot.getChannel(row),
-                    snapshot.getKbps(row),
-                    Reason.REASON_UNSPECIFIED,
-                    atUs);
-            placeIfNew(Kind.JUMP, site.table().viewer(snapshot.getViewer(row)), to, placements);
+            Reason reason = row < snapshot.getReasonCount() ? Reason.forNumber(snapshot.getReason(row)) : null;
+            onPlace.accept(
+                    site.table().viewer(snapshot.getViewer(row)),
+                    new Place(
+                            snapshot.getNumber(row),
+                            snapshot.getChannel(row),
+                            snapshot.getKbps(row),
+                            reason == null ? Reason.REASON_UNSPECIFIED : reason,
+                            atUs));
         }
         LongSet members = new LongOpenHashSet(snapshot.getViewerList());
         for (ReplayedViewer viewer : site.table().viewers()) {
             if (!members.contains(viewer.id())) {
-                placeIfNew(Kind.JUMP, viewer, Place.NOWHERE, placements);
+                onPlace.accept(viewer, Place.NOWHERE);
             }
         }
-        commit(Kind.JUMP, placements, List.of());
     }
 
     private void placeIfNew(Kind kind, ReplayedViewer viewer, Place to, List<Placement> placements) {
@@ -215,7 +196,7 @@ final class CommitFeed {
         }
     }
 
-    private static Placement place(ReplayedViewer viewer, Place to, Place held, boolean requested) {
+    static Placement place(ReplayedViewer viewer, Place to, Place held, boolean requested) {
         Place from = viewer.committed();
         // A net effect is worked out after its step, when the viewer holds the new place already.
         int settledKbps = to.equals(viewer.place()) ? from.kbps() : viewer.settledKbps(from.channel());
@@ -237,7 +218,7 @@ final class CommitFeed {
         return found;
     }
 
-    private void commit(Kind kind, List<Placement> placements, List<Refused> refusals) {
+    void commit(Kind kind, List<Placement> placements, List<Refused> refusals) {
         Commit commit = new Commit(
                 kind,
                 version,
@@ -246,7 +227,7 @@ final class CommitFeed {
                 decidedAfterUs,
                 acceptedUs,
                 version == lastVersion,
-                version < lastMendVersion,
+                isReplanned(version),
                 placements,
                 refusals);
         rules.forEach(rule -> rule.onCommit(commit));

@@ -28,7 +28,7 @@ final class DeliveryFeed {
         this.site = site;
         this.table = site.table();
         this.rules = rules;
-        this.commits = new CommitFeed(site, rules);
+        this.commits = site.sitesPlan() ? new ChainFeed(site, rules) : new MendFeed(site, rules);
     }
 
     void onLost(long seenUs) {
@@ -48,11 +48,13 @@ final class DeliveryFeed {
 
     void onDelivery(Delivery delivery) {
         long atUs = clock.toLabUs(life, delivery.getAtUs());
-        if (afterGap
-                && table.fallbackNumber() != 0
-                && delivery.getVersion() > table.version()
-                && site.lostFallback(atUs)) {
-            table.dropFallback(atUs);
+        if (afterGap && delivery.getVersion() > table.version()) {
+            if (table.endsWithEarlyCut() && site.lostEarlyCut(atUs)) {
+                table.dropEarlyCuts(atUs);
+                commits.loseTrack();
+            } else if (table.fallbackNumber() != 0 && site.lostFallback(atUs)) {
+                table.dropFallback(atUs);
+            }
         }
         boolean older = table.isAheadOf(delivery);
         if (older && (delivery.getWhole() || mending == null)) {
@@ -93,9 +95,16 @@ final class DeliveryFeed {
         List<DeliveryStep.Move> moves = new ArrayList<>(holdings.size());
         boolean fellBack = delivery.getFallbackNumber() != 0 && delivery.getFallbackNumber() != table.fallbackNumber();
         DeliveryStep step = new DeliveryStep(
-                atUs, atUs - delivery.getSavingUs(), table.version(), afterGap, !delivery.getWhole(), fellBack, moves);
-        table.advance(delivery);
-        if (step.fellBack()) {
+                delivery,
+                atUs,
+                atUs - delivery.getSavingUs(),
+                table.version(),
+                afterGap,
+                !delivery.getWhole(),
+                fellBack,
+                moves);
+        table.advance(step);
+        if (step.fellBack() || step.cutEarly()) {
             site.noteFallback(atUs);
         }
         for (Holding holding : holdings) {

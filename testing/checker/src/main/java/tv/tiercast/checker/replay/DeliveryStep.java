@@ -2,6 +2,7 @@ package tv.tiercast.checker.replay;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.forwarder.Delivery;
 
 /**
  * One change of a site's table, already applied.
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param fellBack it brings a fallback that is new
  */
 public record DeliveryStep(
+        Delivery delivery,
         long atUs,
         long acceptedUs,
         long versionBefore,
@@ -20,6 +22,18 @@ public record DeliveryStep(
         boolean installed,
         boolean fellBack,
         List<Move> moves) {
+    /** Whether it brings a cut that did not wait to be stored. */
+    public boolean cutEarly() {
+        return delivery.getDecisionsList().stream()
+                .anyMatch(decision -> decision.getRecord().getEarly());
+    }
+
+    /** Whether it brings a snapshot that is newer than the table was. */
+    public boolean bringsSnapshot() {
+        return delivery.getDecisionsCount() > 0
+                && delivery.getDecisions(0).getSnapshot().getVersion() > versionBefore;
+    }
+
     /**
      * One viewer's part in a step. The places are the same if only its handoff changed.
      *

@@ -3,17 +3,18 @@ package tv.tiercast.checker.replay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The violations found, and how many cases were judged. One thread fills it. */
 public final class Findings {
     private static final int DESCRIBED_PER_PROMISE = 20;
 
     private final long[] violations = new long[Promise.values().length];
-    private final long[] judged = new long[Promise.values().length];
+    private final long[] judged = new long[Check.values().length];
     private final List<Violation> described = new ArrayList<>();
 
-    public void judge(Promise promise) {
-        judged[index(promise)]++;
+    public void judge(Check check) {
+        judged[index(check)]++;
     }
 
     public void add(Promise promise, Supplier<Violation> violation) {
@@ -25,7 +26,9 @@ public final class Findings {
     public void addAll(Findings other) {
         for (Promise promise : Promise.values()) {
             violations[index(promise)] += other.violations(promise);
-            judged[index(promise)] += other.judged(promise);
+        }
+        for (Check check : Check.values()) {
+            judged[index(check)] += other.judged(check);
         }
         described.addAll(other.described);
     }
@@ -35,7 +38,14 @@ public final class Findings {
     }
 
     public long judged(Promise promise) {
-        return judged[index(promise)];
+        return Stream.of(Check.values())
+                .filter(check -> check.promise() == promise)
+                .mapToLong(this::judged)
+                .sum();
+    }
+
+    public long judged(Check check) {
+        return judged[index(check)];
     }
 
     /** The first few of each promise. */
@@ -44,7 +54,7 @@ public final class Findings {
     }
 
     @SuppressWarnings("EnumOrdinal") // An array, because judge() is called for every event.
-    private static int index(Promise promise) {
-        return promise.ordinal();
+    private static int index(Enum<?> constant) {
+        return constant.ordinal();
     }
 }

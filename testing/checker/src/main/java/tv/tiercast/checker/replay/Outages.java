@@ -11,7 +11,7 @@ import tv.tiercast.checker.history.FaultSpan;
 
 /** The faults that may have touched one site. Any controller's fault may touch every site. */
 public final class Outages {
-    /** The longest that a record takes from its planner to the forwarder, while no fault is in its way. */
+    /** The longest that a record takes from the controllers' door to the forwarder, while no fault is in its way. */
     static final long TRANSIT_US = 1_000_000;
 
     /** Time for a site to find its leader again after a fault has begun or ended. */
@@ -32,6 +32,12 @@ public final class Outages {
     private final List<FaultSpan> spans = new ArrayList<>();
     private final List<FaultSpan> agentFaults = new ArrayList<>();
     private final NavigableSet<Long> takeoversUs = new TreeSet<>();
+    private final long transitUs;
+
+    /** @param outwardUs how long a record travels before it reaches the controllers */
+    Outages(long outwardUs) {
+        transitUs = outwardUs + TRANSIT_US;
+    }
 
     /** {@code whole} is the same fault for as long as its node suffered it, even if a standby took the site. */
     void add(FaultSpan span, FaultSpan whole) {
@@ -163,13 +169,13 @@ public final class Outages {
 
     /** The earliest that a record may have been planned, if it reached the forwarder between these times. */
     public long decidedAfterUs(long fromUs, long untilUs) {
-        long afterUs = fromUs - TRANSIT_US;
+        long afterUs = fromUs - transitUs;
         for (int i = spans.size() - 1; i >= 0; i--) {
             FaultSpan span = spans.get(i);
             if (span.fromUs() <= untilUs
                     && span.untilUs() >= afterUs - FAILOVER_US
-                    && span.fromUs() - TRANSIT_US < afterUs) {
-                afterUs = span.fromUs() - TRANSIT_US;
+                    && span.fromUs() - transitUs < afterUs) {
+                afterUs = span.fromUs() - transitUs;
                 i = spans.size();
             }
         }

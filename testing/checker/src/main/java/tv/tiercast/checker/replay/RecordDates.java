@@ -1,5 +1,6 @@
 package tv.tiercast.checker.replay;
 
+import tv.tiercast.checker.history.History;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
@@ -19,11 +20,6 @@ final class RecordDates {
         this.site = site;
     }
 
-    /** The same for what bears no date. */
-    long plannedAfterUs(long acceptedUs) {
-        return site.outages().decidedAfterUs(Math.min(acceptedUs, site.gapSinceUs()), acceptedUs);
-    }
-
     /** @param newestWallMs of the records that were installed with it, none of which was planned after the install */
     long plannedAfterUs(SiteRecord record, long acceptedUs, long newestWallMs) {
         boolean comparable = record.getWallMs() != 0 && site.outages().calm(lastUs, acceptedUs);
@@ -31,9 +27,9 @@ final class RecordDates {
         long tookUs = acceptedUs - record.getWallMs() * 1_000;
         quickestUs = comparable ? Math.min(quickestUs, tookUs) : Long.MAX_VALUE;
         if (record.getWallMs() == 0) {
-            return plannedAfterUs(acceptedUs);
+            return History.NEVER_US;
         }
         long lateUs = tookUs - Math.min(quickestUs, acceptedUs - newestWallMs * 1_000);
-        return Math.min(plannedAfterUs(acceptedUs), acceptedUs - lateUs - Outages.TRANSIT_US / 2);
+        return acceptedUs - lateUs - Outages.TRANSIT_US / 2;
     }
 }

@@ -48,6 +48,7 @@ public final class ReplayedSite {
     private final List<Gap> gaps = new ArrayList<>();
     private long gapSinceUs = Long.MIN_VALUE / 2;
     private boolean inGap = true;
+    private boolean doubted = true;
     private long seenUntilUs = Long.MIN_VALUE / 2;
     private long readingKbps = Long.MAX_VALUE;
     private long readingSinceUs;
@@ -83,6 +84,14 @@ public final class ReplayedSite {
 
     public Outages outages() {
         return run.outages(id);
+    }
+
+    public boolean sitesPlan() {
+        return run.sitesPlan();
+    }
+
+    public StoredLog log() {
+        return run.log(id);
     }
 
     public Declarations declarations() {
@@ -122,7 +131,13 @@ public final class ReplayedSite {
                 .toList();
     }
 
-    /** Whether a new fallback was seen between these times. */
+    /** Whether anything held its budget to this figure, or a lower one, at some time between these. */
+    public boolean wasCappedAt(long kbps, long fromUs, long untilUs) {
+        return caps().stream()
+                .anyMatch(cap -> cap.kbps() <= kbps && cap.fromUs() <= untilUs && cap.untilUs() >= fromUs);
+    }
+
+    /** Whether a new fallback or an early cut was seen between these times. */
     public boolean fellBack(long fromUs, long untilUs) {
         Long firstUs = fallbacksUs.ceiling(fromUs);
         return firstUs != null && firstUs <= untilUs;
@@ -131,6 +146,11 @@ public final class ReplayedSite {
     /** The table is known up to this time, gaps aside. */
     public long seenUntilUs() {
         return seenUntilUs;
+    }
+
+    /** Whether the forwarder is down, unwatched or behind what it has delivered. */
+    public boolean isInGap() {
+        return inGap;
     }
 
     /** Since when the table has not been seen; never, while it is in sight. */
@@ -198,8 +218,8 @@ public final class ReplayedSite {
     }
 
     /** Counts a case that could have been a violation. */
-    public void judge(Promise promise) {
-        findings.judge(promise);
+    public void judge(Check check) {
+        findings.judge(check);
     }
 
     public void report(Promise promise, @Nullable ReplayedViewer viewer, long atUs, String what) {
@@ -232,7 +252,23 @@ public final class ReplayedSite {
                         && outages().any(madeUs, atUs, span -> span.is(Fault.Kind.KILL, Fault.Target.AGENT)));
     }
 
+    /** The same for the last early cut, of which the controllers have a copy unless a fault was in its way. */
+    boolean lostEarlyCut(long atUs) {
+        long madeUs = fallbacksUs.last();
+        return lostFallback(atUs) && !outages().served(madeUs, madeUs + roundTripUs() / 2 + Outages.TRANSIT_US);
+    }
+
+    /** Whether the forwarder has been away since the chain's last record. Its table may then lack some that the log has. */
+    public boolean isDoubted() {
+        return doubted;
+    }
+
+    void endDoubt() {
+        doubted = false;
+    }
+
     void beginGap() {
+        doubted = true;
         gapSinceUs = inGap ? gapSinceUs : seenUntilUs;
         inGap = true;
     }

@@ -14,6 +14,10 @@ public final class ReplayedTable {
     private final Load withHandoffs = new Load();
     private long version;
     private long fallbackNumber;
+
+    /** The version beneath the early cuts with which the table ends, if it does. */
+    private long uncutVersion;
+
     private long budgetKbps;
     private final UnreadSpans unread;
 
@@ -70,7 +74,14 @@ public final class ReplayedTable {
         return withHandoffs.kbps;
     }
 
-    void advance(Delivery delivery) {
+    /** Whether nothing that the controllers must have stored has been delivered since the last early cut. */
+    boolean endsWithEarlyCut() {
+        return uncutVersion < version;
+    }
+
+    void advance(DeliveryStep step) {
+        Delivery delivery = step.delivery();
+        uncutVersion = delivery.getVersion() == version || step.cutEarly() ? uncutVersion : delivery.getVersion();
         version = delivery.getVersion();
         fallbackNumber = delivery.getFallbackNumber();
         budgetKbps = delivery.getBudgetKbps();
@@ -78,11 +89,21 @@ public final class ReplayedTable {
 
     /** Puts those that fell back where the ledger has them. One that was first seen on its channel fallen stays. */
     void dropFallback(long atUs) {
+        dropAfter(version, atUs);
+    }
+
+    /** The same for the early cuts with which the table ends, and any fallback over them. */
+    void dropEarlyCuts(long atUs) {
+        dropAfter(uncutVersion, atUs);
+        uncutVersion = version;
+    }
+
+    private void dropAfter(long keptVersion, long atUs) {
         fallbackNumber = 0;
         for (ReplayedViewer viewer : viewers) {
-            if (viewer.place().number() > version) {
+            if (viewer.place().number() > keptVersion) {
                 viewer.delivered().stream()
-                        .filter(place -> place.number() <= version)
+                        .filter(place -> place.number() <= keptVersion)
                         .reduce((first, second) -> second)
                         .filter(place -> place.channel() == viewer.place().channel())
                         .ifPresent(place -> place(

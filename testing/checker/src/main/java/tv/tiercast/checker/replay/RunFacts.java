@@ -24,6 +24,7 @@ public final class RunFacts {
     private final Catalog catalog;
     private final Map<Integer, Declarations> declarations = new TreeMap<>();
     private final Map<Integer, Outages> outages = new HashMap<>();
+    private final Map<Integer, StoredLog> logs = new HashMap<>();
     private final Map<Integer, RunEvent> ledgers = new HashMap<>();
     private final NavigableMap<Long, Catalog> laterCatalogs = new TreeMap<>();
     private final Map<Long, Catalog> byVersion = new HashMap<>();
@@ -35,7 +36,9 @@ public final class RunFacts {
         byVersion.put(1L, catalog);
         for (SiteConfig site : history.header().getNetwork().getSitesList()) {
             declarations.put(site.getId(), new Declarations());
-            outages.put(site.getId(), new Outages());
+            // A site's own record goes to the controllers before it comes back.
+            outages.put(site.getId(), new Outages(sitesPlan() ? roundTripUs() / 2 : 0));
+            logs.put(site.getId(), new StoredLog());
         }
         allowBases(history.header().getNetwork());
         List<FaultSpan> spans = history.faults();
@@ -49,6 +52,8 @@ public final class RunFacts {
                     declarations(event.getDeclarationAnswered().getSite())
                             .onAnswered(event.getDeclarationAnswered(), event.getAtUs());
                 case LEDGER -> ledgers.put(event.getLedger().getSite(), event);
+                case STORED -> log(event.getStored().getSite()).add(event.getStored(), event.getAtUs());
+                case GRANTED -> log(event.getGranted().getSite()).add(event.getGranted());
                 case NETWORK -> {
                     allowBases(event.getNetwork());
                     Catalog later = new Catalog(event.getNetwork());
@@ -62,6 +67,10 @@ public final class RunFacts {
 
     public Set<Integer> sites() {
         return declarations.keySet();
+    }
+
+    public boolean sitesPlan() {
+        return history.header().getSitesPlan();
     }
 
     public int faults() {
@@ -97,7 +106,11 @@ public final class RunFacts {
     }
 
     public Outages outages(int site) {
-        return outages.getOrDefault(site, new Outages());
+        return outages.getOrDefault(site, new Outages(0));
+    }
+
+    StoredLog log(int site) {
+        return logs.getOrDefault(site, new StoredLog());
     }
 
     @Nullable

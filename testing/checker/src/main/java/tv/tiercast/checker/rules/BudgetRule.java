@@ -6,6 +6,7 @@ import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.PromiseRule;
 import tv.tiercast.checker.replay.ReplayedSite;
@@ -33,6 +34,7 @@ final class BudgetRule implements PromiseRule {
         checkDeclarations(atUs);
         long calmFromUs = atUs - SETTLE_US;
         if (site.outages().calm(calmFromUs, atUs) && site.watched(calmFromUs, atUs)) {
+            site.judge(Check.SETTLED_BUDGET);
             if (site.readingSinceUs() < calmFromUs) {
                 requireAtMost(site.readingKbps(), atUs, "its link monitor has long reported");
             }
@@ -45,7 +47,7 @@ final class BudgetRule implements PromiseRule {
 
     @Override
     public void onStep(DeliveryStep step) {
-        site.judge(BUDGET);
+        site.judge(Check.LOAD);
         mostSinceCountersKbps = Math.max(mostSinceCountersKbps, table.budgetKbps());
         if (table.assignedKbps() > table.budgetKbps()) {
             report(
@@ -57,7 +59,7 @@ final class BudgetRule implements PromiseRule {
 
     @Override
     public void onCounters(Counters counters, long atUs) {
-        site.judge(BUDGET);
+        site.judge(Check.COUNTERS);
         if (counters.getLoadKbps() != table.loadKbps()) {
             report(
                     atUs,
@@ -92,7 +94,7 @@ final class BudgetRule implements PromiseRule {
                         span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk())) {
             return;
         }
-        site.judge(BUDGET);
+        site.judge(Check.SAVED_BUDGET);
         long mostKbps = site.declarations().mostInForceKbps(atUs - SLACK_US, atUs + SLACK_US);
         if (older.getBudgetKbps() > mostKbps) {
             report(

@@ -8,6 +8,7 @@ import java.util.List;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
 import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.PromiseRule;
 import tv.tiercast.checker.replay.ReplayedSite;
@@ -79,7 +80,7 @@ final class CutOffRule implements PromiseRule {
     @Override
     public void onTime(long atUs) {
         if (hasNoticed(atUs)) {
-            site.judge(CUT_OFF);
+            site.judge(Check.STANDSTILL);
         }
     }
 
@@ -88,7 +89,7 @@ final class CutOffRule implements PromiseRule {
         if (request.channel() == 0 || cutOffSinceUs(site, atUs) + NOTICE_US + SLACK_US > request.sentUs()) {
             return;
         }
-        site.judge(CUT_OFF);
+        site.judge(Check.ANSWER_WHILE_CUT_OFF);
         if (answer.getOutcome() == Answer.Outcome.ADMITTED) {
             site.report(CUT_OFF, viewer, atUs, request + " was admitted while the site was cut off");
         }

@@ -5,6 +5,7 @@ import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
 import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
 import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.PromiseRule;
@@ -37,7 +38,7 @@ final class DurableRule implements PromiseRule {
             if (move.isOnlyHandoff()) {
                 continue;
             }
-            site.judge(DURABLE);
+            site.judge(Check.NUMBERING);
             // A record that a fallback held back may be numbered below it, but not for a viewer that the fallback
             // moved.
             if (move.to().number() <= step.versionBefore()
@@ -117,7 +118,7 @@ final class DurableRule implements PromiseRule {
                 || !isKnownToAgent(viewer, endUs)) {
             return;
         }
-        site.judge(DURABLE);
+        site.judge(Check.TELLING);
         if (viewer.heard().stream().noneMatch(heard -> heard.number() >= place.number())) {
             site.report(DURABLE, viewer, place.sinceUs(), "it was never told of " + place);
         }

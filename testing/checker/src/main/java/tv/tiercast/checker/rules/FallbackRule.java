@@ -8,6 +8,7 @@ import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
 import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.PromiseRule;
 import tv.tiercast.checker.replay.ReplayedSite;
@@ -16,7 +17,7 @@ import tv.tiercast.checker.replay.ReplayedTable;
 /**
  * A fallback is the one decision that viewers may hear of before it is committed. It only lowers or parks, to fit a cut
  * that really was made. The site heard from a controller in the last 500 ms, and saved it before telling anyone. The
- * controllers then take it into the ledger.
+ * controllers then take it into the ledger. An owner's early cut is judged as one, and {@link StorageRule} sees it stored.
  */
 final class FallbackRule implements PromiseRule {
     private static final long LEASE_US = 500_000;
@@ -49,17 +50,20 @@ final class FallbackRule implements PromiseRule {
 
     @Override
     public void onStep(DeliveryStep step) {
-        if (step.fellBack()) {
+        boolean early = step.cutEarly();
+        if (step.fellBack() || early) {
             // One that was made while nobody watched may date from any time since.
             long madeAfterUs = step.afterGap() ? seenUs : step.acceptedUs();
-            site.judge(DURABLE);
+            site.judge(early ? Check.EARLY_CUT : Check.FALLBACK);
             checkLease(madeAfterUs, step);
             checkCause(madeAfterUs, step);
+        }
+        if (step.fellBack()) {
             standsSinceUs = Math.min(standsSinceUs, step.atUs());
         } else if (table.fallbackNumber() == 0) {
             standsSinceUs = History.NEVER_US;
         }
-        if (table.fallbackNumber() != 0 && (!step.afterGap() || step.versionBefore() == table.version())) {
+        if ((early || table.fallbackNumber() != 0) && (!step.afterGap() || step.versionBefore() == table.version())) {
             step.moves().stream().filter(move -> !move.isOnlyHandoff()).forEach(move -> checkMove(move, step));
         }
         assignedKbps = table.assignedKbps();
@@ -75,7 +79,7 @@ final class FallbackRule implements PromiseRule {
                                 span -> span.fault().getKind() == Fault.Kind.CUT_OFF)) {
             return; // the site may have heard the new controller
         }
-        site.judge(CUT_OFF);
+        site.judge(Check.LEASE);
         long silentUs = madeAfterUs - CutOffRule.cutOffSinceUs(site, madeAfterUs);
         if (silentUs > LEASE_US + site.roundTripUs() / 2 + SLACK_US
                 && CutOffRule.cutOffSinceUs(site, step.acceptedUs()) <= madeAfterUs) {
@@ -85,11 +89,7 @@ final class FallbackRule implements PromiseRule {
 
     private void checkCause(long madeAfterUs, DeliveryStep step) {
         long sinceUs = site.outages().decidedAfterUs(madeAfterUs, step.acceptedUs());
-        boolean cut = site.caps().stream()
-                .anyMatch(cap -> cap.kbps() <= table.budgetKbps()
-                        && cap.fromUs() <= step.acceptedUs() + SLACK_US
-                        && cap.untilUs() >= sinceUs);
-        if (!cut) {
+        if (!site.wasCappedAt(table.budgetKbps(), sinceUs, step.acceptedUs() + SLACK_US)) {
             site.report(
                     DURABLE,
                     null,

@@ -5,6 +5,7 @@ import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.DeliveryStep;
@@ -24,14 +25,11 @@ import tv.tiercast.protocol.ledger.Reason;
 final class FreshRule implements PromiseRule {
     private static final long OLDEST_US = 5_000_000;
 
-    private static final long UNSURE_US = 60_000_000;
-
     /** No filter moves a viewer off a tier that its link could carry this many times over. */
     private static final int AMPLE_HEADROOM = 2;
 
     private final ReplayedSite site;
-    private long mendedUs = Long.MIN_VALUE / 2;
-    private long mendedBeforeUs = Long.MIN_VALUE / 2;
+    private final MendTimes mends = new MendTimes();
 
     FreshRule(ReplayedSite site) {
         this.site = site;
@@ -40,10 +38,7 @@ final class FreshRule implements PromiseRule {
     /** Judges each record against the last committed assignment, however it reached the forwarder. */
     @Override
     public void onCommit(Commit commit) {
-        if (commit.kind() == Commit.Kind.MEND && commit.acceptedUs() != mendedUs) {
-            mendedBeforeUs = mendedUs;
-            mendedUs = commit.acceptedUs();
-        }
+        mends.onCommit(commit);
         for (Placement move : commit.placements()) {
             String flaw = move.isMove() ? flaw(commit, move) : null;
             if (flaw != null) {
@@ -71,7 +66,7 @@ final class FreshRule implements PromiseRule {
                         && commit.kind().isOneRecord())) {
             return null;
         }
-        site.judge(FRESH);
+        site.judge(Check.PLANNED_MOVE);
         // A record that expired is installed all the same if a mend follows it, or if it leaves the viewer as it is.
         boolean inEffect = commit.kind().isOneRecord()
                 && commit.endsInstall()
@@ -105,7 +100,7 @@ final class FreshRule implements PromiseRule {
             if (reports == null || !reports.coverFrom(fromUs) || !needsMeasurement(move, step)) {
                 continue;
             }
-            site.judge(FRESH);
+            site.judge(Check.DELIVERED_MOVE);
             List<Report> usable = reports.measuredBetween(fromUs, step.acceptedUs() + SLACK_US).stream()
                     .filter(report -> report.sentUs() <= step.acceptedUs() + SLACK_US)
                     .toList();
@@ -133,7 +128,7 @@ final class FreshRule implements PromiseRule {
                                 && heard.kbps() >= to.kbps())) {
             return;
         }
-        site.judge(FRESH);
+        site.judge(Check.REFILL);
         if (viewer.link()
                         .between(step.acceptedUs() - SLACK_US, step.acceptedUs())
                         .mostKbps()
@@ -150,10 +145,10 @@ final class FreshRule implements PromiseRule {
     private boolean needsMeasurement(DeliveryStep.Move move, DeliveryStep step) {
         Place to = move.to();
         if (move.isDown()) {
-            // A mend keeps an expired lowering only if a fault has left the site unsure whether it installed it.
-            long sureUs = Math.max(mendedUs - UNSURE_US, mendedBeforeUs - ReplayedSite.SETTLE_US);
-            return to.isForLink()
-                    && (step.acceptedUs() != mendedUs || site.outages().locallyCalm(sureUs, mendedUs));
+            // An opening keeps a stored lowering if the forwarder may have delivered it and lost it.
+            boolean unsure = (site.sitesPlan() && step.bringsSnapshot() && site.isDoubted())
+                    || mends.isUnsureMend(step, site.outages());
+            return to.isForLink() && !unsure;
         }
         return move.isUp()
                 && to.reason() != Reason.REQUESTED

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
+import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.PromiseRule;
 import tv.tiercast.checker.replay.ReplayedSite;
@@ -56,7 +57,7 @@ final class HandoffRule implements PromiseRule {
             if (move.handoffs() == 0) {
                 sinceUs.remove(move.viewer());
             } else if (sinceUs.putIfAbsent(move.viewer(), step.atUs()) == null) {
-                site.judge(HANDOFF);
+                site.judge(Check.HANDOFF);
             }
             if (move.handoffs() > 1) {
                 site.report(HANDOFF, move.viewer(), step.atUs(), "it holds " + (move.handoffs() + 1) + " groups");

@@ -6,6 +6,7 @@ import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.RunEvent;
+import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.ReplayedSite;
@@ -59,7 +60,7 @@ final class LedgerComparison {
                             ledger.getKbps(row),
                             Reason.REASON_UNSPECIFIED,
                             given.getAtUs());
-            site.judge(DURABLE);
+            site.judge(Check.FINAL_LEDGER);
             if (!agrees(viewer, committed, ledger.getVersion())) {
                 site.report(
                         DURABLE,

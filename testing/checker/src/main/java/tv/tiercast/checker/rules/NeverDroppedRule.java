@@ -4,7 +4,8 @@ import static tv.tiercast.checker.replay.Promise.NEVER_DROPPED;
 import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
 import java.util.stream.LongStream;
-import tv.tiercast.checker.replay.DeliveryStep;
+import tv.tiercast.checker.replay.Check;
+import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.PromiseRule;
 import tv.tiercast.checker.replay.ReplayedSite;
@@ -26,11 +27,12 @@ final class NeverDroppedRule implements PromiseRule {
     }
 
     @Override
-    public void onStep(DeliveryStep step) {
-        boolean oneRecord = !step.afterGap() && site.table().version() == step.versionBefore() + 1;
-        for (DeliveryStep.Move move : step.moves()) {
-            if (oneRecord && !move.from().isMember() && move.to().isParked()) {
-                site.report(NEVER_DROPPED, move.viewer(), step.atUs(), "its join was admitted to the slate");
+    public void onCommit(Commit commit) {
+        for (Commit.Placement move : commit.placements()) {
+            if (commit.kind().isOneRecord()
+                    && !move.from().isMember()
+                    && move.to().isParked()) {
+                site.report(NEVER_DROPPED, move.viewer(), commit.acceptedUs(), "its join was admitted to the slate");
             }
         }
     }
@@ -58,7 +60,7 @@ final class NeverDroppedRule implements PromiseRule {
 
     private void checkAdmission(ReplayedViewer viewer, Request request) {
         if (request.isAdmitted() && site.watched(request.sentUs() - SLACK_US, request.settledUs() + SLACK_US)) {
-            site.judge(NEVER_DROPPED);
+            site.judge(Check.ADMISSION);
             if (!RequestEffects.heldWhenAnswered(viewer, request)) {
                 site.report(NEVER_DROPPED, viewer, request.settledUs(), request + " was admitted but not delivered");
             }

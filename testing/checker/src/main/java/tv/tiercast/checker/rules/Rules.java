@@ -1,16 +1,17 @@
 package tv.tiercast.checker.rules;
 
+import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.checker.priority.PriorityRule;
 import tv.tiercast.checker.replay.PromiseRule;
 import tv.tiercast.checker.replay.ReplayedSite;
 
-/** One rule for each promise, and one for the fallback, which touches several. */
+/** One rule for each promise, and one for each mechanism that touches several. */
 public final class Rules {
     private Rules() {}
 
     public static List<PromiseRule> of(ReplayedSite site) {
-        return List.of(
+        List<PromiseRule> rules = new ArrayList<>(List.of(
                 new DurableRule(site),
                 new BudgetRule(site),
                 new HandoffRule(site),
@@ -18,6 +19,11 @@ public final class Rules {
                 new PriorityRule(site),
                 new FreshRule(site),
                 new CutOffRule(site),
-                new FallbackRule(site));
+                new FallbackRule(site)));
+        if (site.sitesPlan()) {
+            rules.addAll(
+                    List.of(new VoidRule(site), new StorageRule(site), new OpeningRule(site), new DeclaredRule(site)));
+        }
+        return rules;
     }
 }

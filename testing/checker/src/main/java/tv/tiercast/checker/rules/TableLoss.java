@@ -7,6 +7,7 @@ import java.util.List;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
 import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.checker.replay.ReplayedSite;
@@ -25,6 +26,7 @@ final class TableLoss {
     }
 
     void onOlderTable(long version, long atUs) {
+        site.judge(Check.LOST_TABLE);
         olderSinceUs = atUs;
         lostAtUs = site.seenUntilUs();
         List<FaultSpan> faults = site.outages().during(lostAtUs - SLACK_US, atUs).stream()

@@ -9,6 +9,7 @@ import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.RunHeader;
 import tv.tiercast.checker.history.Window;
 import tv.tiercast.lab.scenario.Scenario;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
 
 /**
@@ -35,7 +36,14 @@ public final class Conductor {
     private final RunLog log;
     private final LeaderWatch watch;
 
-    public Conductor(Scenario scenario, NetworkConfig network, int shards, Stage stage, OperatorSeat seat, RunLog log) {
+    public Conductor(
+            Scenario scenario,
+            NetworkConfig network,
+            Planning planning,
+            int shards,
+            Stage stage,
+            OperatorSeat seat,
+            RunLog log) {
         this.scenario = scenario;
         this.stage = stage;
         this.seat = seat;
@@ -46,6 +54,7 @@ public final class Conductor {
                         .setSeed(scenario.seed())
                         .setNetwork(network)
                         .setControllers(scenario.controllers())
+                        .setSitesPlan(planning == Planning.AT_SITES)
                         .setAgentsPerSite(scenario.agentsPerSite())
                         .setExpectedFaults(FaultPlayer.faultsOf(scenario).size())
                         .setRoundTripMs(scenario.roundTripMs())));

@@ -27,6 +27,7 @@ import tv.tiercast.lab.fleet.UsageMeter;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.lab.video.VideoNetwork;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
@@ -136,8 +137,8 @@ public final class Run implements AutoCloseable {
                 narrator.note(event);
             });
             HttpSeat seat = new HttpSeat(operator, observer);
-            Conductor conductor =
-                    onLoop(() -> new Conductor(scenario, network, plan.sizing().shards(), bed.stage, seat, log));
+            Conductor conductor = onLoop(() -> new Conductor(
+                    scenario, network, Planning.usual(), plan.sizing().shards(), bed.stage, seat, log));
             seatAudience();
             conduct(conductor, coordinator, log);
             loop.execute(() -> coordinator.finish(keepPlaying));

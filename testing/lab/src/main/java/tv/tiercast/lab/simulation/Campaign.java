@@ -13,14 +13,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import tv.tiercast.checker.Verdict;
+import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Promise;
+import tv.tiercast.protocol.Planning;
 
 /** Runs many seeds, one per thread at a time, and adds up what they showed. */
 public final class Campaign {
     private static final int FAILURES_KEPT = 1_000;
 
     private final Map<Long, List<String>> failures = new TreeMap<>();
-    private final Map<Promise, Long> judged = new EnumMap<>(Promise.class);
+    private final Map<Check, Long> judged = new EnumMap<>(Check.class);
     private long seeds;
     private long failed;
     private long faults;
@@ -28,12 +30,17 @@ public final class Campaign {
 
     /** {@code onOutcome} is called for one seed at a time, with the number of seeds done. */
     public static Campaign run(
-            Mix mix, long firstSeed, long count, int threads, BiConsumer<SeedOutcome, Long> onOutcome) {
+            Mix mix,
+            Planning planning,
+            long firstSeed,
+            long count,
+            int threads,
+            BiConsumer<SeedOutcome, Long> onOutcome) {
         Campaign campaign = new Campaign();
         AtomicLong taken = new AtomicLong();
         Runnable work = () -> {
             for (long next = taken.getAndIncrement(); next < count; next = taken.getAndIncrement()) {
-                SeedOutcome outcome = Simulation.run(firstSeed + next, mix);
+                SeedOutcome outcome = Simulation.run(firstSeed + next, mix, planning);
                 synchronized (campaign) {
                     campaign.add(outcome);
                     onOutcome.accept(outcome, campaign.seeds);
@@ -63,7 +70,14 @@ public final class Campaign {
     }
 
     public long judged(Promise promise) {
-        return judged.getOrDefault(promise, 0L);
+        return Stream.of(Check.values())
+                .filter(check -> check.promise() == promise)
+                .mapToLong(this::judged)
+                .sum();
+    }
+
+    public long judged(Check check) {
+        return judged.getOrDefault(check, 0L);
     }
 
     public ObjectNode toJson() {
@@ -74,7 +88,9 @@ public final class Campaign {
                 .put("faults", faults)
                 .put("simulated_s", simulatedMs / 1_000);
         ObjectNode cases = json.putObject("judged");
-        judged.forEach((promise, count) -> cases.put(promise.key(), count));
+        Stream.of(Promise.values()).forEach(promise -> cases.put(promise.key(), judged(promise)));
+        ObjectNode checks = json.putObject("checks");
+        judged.forEach((check, count) -> checks.put(check.key(), count));
         ArrayNode list = json.putArray("failures");
         failures.forEach((seed, problems) ->
                 problems.forEach(list.addObject().put("seed", seed).putArray("problems")::add));
@@ -89,7 +105,9 @@ public final class Campaign {
                 seeds,
                 faults,
                 simulatedMs / 1_000));
-        judged.forEach((promise, count) -> text.append(String.format(Locale.ROOT, " %s %,d;", promise.key(), count)));
+        Stream.of(Promise.values())
+                .forEach(
+                        promise -> text.append(String.format(Locale.ROOT, " %s %,d;", promise.key(), judged(promise))));
         text.setCharAt(text.length() - 1, '.');
         return text.toString();
     }
@@ -99,8 +117,8 @@ public final class Campaign {
         faults += outcome.faults();
         simulatedMs += outcome.simulatedMs();
         Verdict verdict = outcome.verdict();
-        for (Promise promise : Promise.values()) {
-            judged.merge(promise, verdict == null ? 0 : verdict.judged(promise), Long::sum);
+        for (Check check : Check.values()) {
+            judged.merge(check, verdict == null ? 0 : verdict.judged(check), Long::sum);
         }
         if (!outcome.passed() && failed++ < FAILURES_KEPT) {
             failures.put(outcome.plot().seed(), outcome.problems());

@@ -39,7 +39,7 @@ final class RecordWatch implements SimNetwork.Tap {
     @Override
     public byte[] pass(Machine from, Machine to, byte[] bytes) {
         // A restored cluster has lost its records, and is meant to learn from the sites.
-        if (problems.isEmpty() && !fleet.hasLostHistory() && fleet.isController(from) && !fleet.isController(to)) {
+        if (problems.isEmpty() && fleet.losses() == 0 && fleet.isController(from) && !fleet.isController(to)) {
             try {
                 ControllerFrame frame = ControllerFrame.parseFrom(bytes);
                 for (ShardPresence shard : frame.getPresence().getShardsList()) {

@@ -21,6 +21,7 @@ import tv.tiercast.forwarder.ForwarderSettings;
 import tv.tiercast.lab.audience.SiteRoute;
 import tv.tiercast.lab.conduct.Node;
 import tv.tiercast.lab.scenario.Scenario;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.replication.ClusterSettings;
 import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.Address;
@@ -43,6 +44,7 @@ final class SimFleet {
     private final World world;
     private final Scenario scenario;
     private final int shards;
+    private final Planning planning;
     private final List<SimHost> controllers = new ArrayList<>();
     private final List<Machine> controllerMachines = new ArrayList<>();
     private final List<SimHost> forwarders = new ArrayList<>();
@@ -50,9 +52,10 @@ final class SimFleet {
     private final List<SimHost> retired = new ArrayList<>();
     private @Nullable SimHost lastSpoiled;
     private boolean shortOfAMember;
-    private boolean lostHistory;
+    private int losses;
 
-    SimFleet(World world, Scenario scenario, int shards) {
+    SimFleet(World world, Scenario scenario, int shards, Planning planning) {
+        this.planning = planning;
         this.shards = shards;
         this.world = world;
         this.scenario = scenario;
@@ -92,7 +95,7 @@ final class SimFleet {
             }
             host.keepCopyOfDisk();
         }
-        lostHistory = !forwarders.isEmpty();
+        losses += forwarders.isEmpty() ? 0 : 1;
     }
 
     /** Empties the other founders' disks, while they are down. */
@@ -100,11 +103,12 @@ final class SimFleet {
         founders().stream()
                 .filter(host -> host != founders().get(survivor))
                 .forEach(host -> host.machine().disk().erase());
-        lostHistory = true;
+        losses++;
     }
 
-    boolean hasLostHistory() {
-        return lostHistory;
+    /** How often the controllers have lost history. */
+    int losses() {
+        return losses;
     }
 
     List<SimHost> founders() {
@@ -134,6 +138,14 @@ final class SimFleet {
 
     boolean isController(Machine machine) {
         return controllerMachines.contains(machine);
+    }
+
+    boolean isAgent(Machine machine) {
+        return machine.name().startsWith("agent");
+    }
+
+    boolean isForwarder(Machine machine) {
+        return machine.name().startsWith("forwarder");
     }
 
     SimHost rivalAgent(int index) {
@@ -235,7 +247,11 @@ final class SimFleet {
                 .mapToObj(other -> member(other).peerAddress())
                 .toList();
         ControllerSettings settings = new ControllerSettings(
-                new ClusterSettings(id, FOLDER, null, peers, Map.of()), null, SimSeat::answerWithLedger);
+                new ClusterSettings(id, FOLDER, null, peers, Map.of()),
+                null,
+                SimSeat::answerWithLedger,
+                null,
+                planning);
         return host(Node.controller(id), SiteSet.ALL, platform -> new ControllerNode(platform, settings));
     }
 
@@ -261,7 +277,7 @@ final class SimFleet {
         SimHost host = host(
                 Node.agent(number),
                 sitesOf(index),
-                platform -> new AgentNode(platform, new AgentSettings(seeds, lanes, role)));
+                platform -> new AgentNode(platform, new AgentSettings(seeds, lanes, role, planning)));
         Duration roundTrip = Duration.ofNanos(Math.round(scenario.roundTripMs() * 1e6));
         controllers.forEach(
                 controller -> world.network().setRoundTrip(controller.machine(), host.machine(), roundTrip));

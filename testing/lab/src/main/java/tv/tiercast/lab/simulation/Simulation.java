@@ -29,6 +29,7 @@ import tv.tiercast.lab.conduct.Conductor;
 import tv.tiercast.lab.conduct.RunLog;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Scenario;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ticket.MasterKeys;
@@ -51,6 +52,7 @@ public final class Simulation {
     private static final long CALM_US = ReplayedSite.SETTLE_US + 1_200_000;
 
     private final Plot plot;
+    private final Planning planning;
     private final Scenario scenario;
     private final HistoryStore store;
     private final World world;
@@ -62,17 +64,21 @@ public final class Simulation {
     private boolean recovered;
 
     public Simulation(Plot plot, HistoryStore store) {
+        this(plot, Planning.usual(), store);
+    }
+
+    public Simulation(Plot plot, Planning planning, HistoryStore store) {
+        this.planning = planning;
         this.plot = plot;
         this.scenario = Scenario.parse(plot.scenario());
         this.store = store;
         this.world = new World(plot.seed());
         this.masterKey = MasterKeys.generate(1, world.random()::nextLong);
-        this.fleet = new SimFleet(world, scenario, plot.shards());
-        world.network().watchFrames(new RecordWatch(fleet, plot.shards(), problems));
+        this.fleet = new SimFleet(world, scenario, plot.shards(), planning);
     }
 
-    public static SeedOutcome run(long seed, Mix mix) {
-        return new Simulation(Plotter.draw(seed, mix), HistoryStore.inMemory()).run();
+    public static SeedOutcome run(long seed, Mix mix, Planning planning) {
+        return new Simulation(Plotter.draw(seed, mix), planning, HistoryStore.inMemory()).run();
     }
 
     /** For watching, or tampering with, the traffic. */
@@ -109,8 +115,13 @@ public final class Simulation {
         try (HistoryWriter<RunEvent> writer = HistoryWriter.forRun(store)) {
             RunLog log = new RunLog(loop, writer::write);
             SimSeat seat = new SimSeat(world, fleet, plot.shards());
-            Conductor conductor =
-                    new Conductor(scenario, network, plot.shards(), new SimStage(world, fleet, plot), seat, log);
+            Conductor conductor = new Conductor(
+                    scenario, network, planning, plot.shards(), new SimStage(world, fleet, plot), seat, log);
+            world.network()
+                    .watchFrames(
+                            planning == Planning.AT_SITES
+                                    ? new ChainWatch(fleet, log, problems)
+                                    : new RecordWatch(fleet, plot.shards(), problems));
             AudienceCoordinator coordinator =
                     new AudienceCoordinator(runner, loop, RUNNER, scenario, 1, store, audience);
             await("the new cluster is ready", () -> fleet.ailments().isEmpty());

@@ -6,11 +6,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.checker.replay.Promise;
+import tv.tiercast.protocol.Planning;
 
 class SimulationTest {
     @Test
     void theFirstSeedsKeepEveryPromise() {
-        Campaign campaign = Campaign.run(Mix.DEFAULT, 1, 40, 2, (outcome, done) -> {});
+        Campaign campaign = Campaign.run(Mix.DEFAULT, Planning.AT_CONTROLLERS, 1, 40, 2, (outcome, done) -> {});
         assertThat(campaign.failures()).isEmpty();
         assertThat(Promise.values())
                 .allSatisfy(promise -> assertThat(campaign.judged(promise)).isPositive());
@@ -19,10 +20,12 @@ class SimulationTest {
     @Test
     void aSeedAlwaysGivesTheSameHistory() {
         for (long seed = 101; seed <= 103; seed++) {
-            String fingerprint = Simulation.run(seed, Mix.DEFAULT).fingerprint();
+            String fingerprint =
+                    Simulation.run(seed, Mix.DEFAULT, Planning.AT_CONTROLLERS).fingerprint();
             assertThat(fingerprint)
                     .isNotEmpty()
-                    .isEqualTo(Simulation.run(seed, Mix.DEFAULT).fingerprint());
+                    .isEqualTo(Simulation.run(seed, Mix.DEFAULT, Planning.AT_CONTROLLERS)
+                            .fingerprint());
         }
     }
 
@@ -38,7 +41,8 @@ class SimulationTest {
         "RENEWALS, 10"
     })
     void theHarderMixesKeepEveryPromise(Mix mix, int seeds) {
-        assertThat(Campaign.run(mix, 1, seeds, 2, (outcome, done) -> {}).failures())
+        assertThat(Campaign.run(mix, Planning.AT_CONTROLLERS, 1, seeds, 2, (outcome, done) -> {})
+                        .failures())
                 .isEmpty();
     }
 }

@@ -22,6 +22,7 @@ import tv.tiercast.forwarder.plane.Holdings;
 import tv.tiercast.lab.conduct.Node;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Scenario;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
@@ -40,7 +41,7 @@ class SteeredSiteTest {
             agents_per_site: 1
             sites: {count: 2, viewers: 10}
             """);
-    private final SimFleet fleet = new SimFleet(world, scenario, 1);
+    private final SimFleet fleet = new SimFleet(world, scenario, 1, Planning.usual());
     private final TicketKey masterKey = MasterKeys.generate(1, world.random()::nextLong);
     private final Map<Long, Integer> toldKbps = new HashMap<>();
 

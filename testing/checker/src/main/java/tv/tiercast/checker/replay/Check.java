@@ -1,0 +1,83 @@
+package tv.tiercast.checker.replay;
+
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Set;
+
+/** One thing that a rule judges. Cases are counted for each, since a check that has met none proves nothing. */
+public enum Check {
+    NUMBERING(Promise.DURABLE),
+    TELLING(Promise.DURABLE),
+    FINAL_LEDGER(Promise.DURABLE),
+    LOST_TABLE(Promise.DURABLE),
+    FALLBACK(Promise.DURABLE),
+    EARLY_CUT(Promise.DURABLE),
+    EARLY_CUT_STORED(Promise.DURABLE),
+    STORED_FIRST(Promise.DURABLE),
+    PARENT(Promise.DURABLE),
+    VOID(Promise.DURABLE),
+    RENUMBERING(Promise.DURABLE),
+
+    LOAD(Promise.BUDGET),
+    COUNTERS(Promise.BUDGET),
+    SAVED_BUDGET(Promise.BUDGET),
+    SETTLED_BUDGET(Promise.BUDGET),
+    RETURNED_BUDGET(Promise.BUDGET),
+    PENDING_DECLARATION(Promise.BUDGET),
+
+    HANDOFF(Promise.HANDOFF),
+
+    ADMISSION(Promise.NEVER_DROPPED),
+
+    LOWERING(Promise.PRIORITY),
+    LOWERING_BY_FALLBACK(Promise.PRIORITY),
+    LOWERING_BY_CUT(Promise.PRIORITY),
+    OPENING(Promise.PRIORITY),
+    ENDED_CUT(Promise.PRIORITY),
+    REFUSAL(Promise.PRIORITY),
+    ROOM_OF_THE_REFUSED(Promise.PRIORITY),
+    ROOM_OF_THE_WAITING(Promise.PRIORITY),
+    ORDER_OF_REQUESTS(Promise.PRIORITY),
+    WAIT(Promise.PRIORITY),
+    STEADY_STATE(Promise.PRIORITY),
+
+    PLANNED_MOVE(Promise.FRESH),
+    DELIVERED_MOVE(Promise.FRESH),
+    REFILL(Promise.FRESH),
+    UNMEASURED_OPENING(Promise.FRESH),
+
+    STANDSTILL(Promise.CUT_OFF),
+    ANSWER_WHILE_CUT_OFF(Promise.CUT_OFF),
+    LEASE(Promise.CUT_OFF);
+
+    private final Promise promise;
+
+    Check(Promise promise) {
+        this.promise = promise;
+    }
+
+    /** Those that have no case where the controllers plan. */
+    public static Set<Check> ofChains() {
+        return EnumSet.of(
+                EARLY_CUT,
+                EARLY_CUT_STORED,
+                STORED_FIRST,
+                PARENT,
+                VOID,
+                RENUMBERING,
+                RETURNED_BUDGET,
+                PENDING_DECLARATION,
+                LOWERING_BY_CUT,
+                OPENING,
+                UNMEASURED_OPENING);
+    }
+
+    public Promise promise() {
+        return promise;
+    }
+
+    /** Such as {@code priority.refusal}. */
+    public String key() {
+        return promise.key() + "." + name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,79 @@
+package tv.tiercast.checker.rules;
+
+import static tv.tiercast.checker.replay.ReplayedSite.SETTLE_US;
+import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
+
+import tv.tiercast.checker.history.FaultSpan;
+import tv.tiercast.checker.replay.Check;
+import tv.tiercast.checker.replay.Commit;
+import tv.tiercast.checker.replay.DeliveryStep;
+import tv.tiercast.checker.replay.Promise;
+import tv.tiercast.checker.replay.PromiseRule;
+import tv.tiercast.checker.replay.ReplayedSite;
+import tv.tiercast.checker.replay.ReplayedTable;
+import tv.tiercast.protocol.forwarder.Counters;
+
+/**
+ * A site that plans works out its own budget. A declaration binds all that it plans after the commit, even while the answer
+ * is {@code pending}, and a cut that has ended does not bind for long. {@link BudgetRule} judges the rest.
+ */
+final class DeclaredRule implements PromiseRule {
+    private final ReplayedSite site;
+    private long decidedAfterUs = Long.MIN_VALUE / 2;
+    private long reportedKbps = -1;
+
+    DeclaredRule(ReplayedSite site) {
+        this.site = site;
+    }
+
+    @Override
+    public void onCommit(Commit commit) {
+        decidedAfterUs = commit.decidedAfterUs();
+    }
+
+    @Override
+    public void onStep(DeliveryStep step) {
+        ReplayedTable table = site.table();
+        if (step.afterGap() || step.cutEarly() || table.version() == step.versionBefore()) {
+            return;
+        }
+        long answeredByUs = decidedAfterUs - SLACK_US;
+        long sentByUs = step.acceptedUs() + SLACK_US;
+        long declaredKbps = site.declarations().mostCommittedKbps(answeredByUs, sentByUs);
+        if (declaredKbps >= site.declarations().mostInForceKbps(answeredByUs, sentByUs)
+                || site.outages().any(decidedAfterUs - SETTLE_US, step.acceptedUs(), FaultSpan::losesHistory)) {
+            return;
+        }
+        site.judge(Check.PENDING_DECLARATION);
+        if (table.assignedKbps() > declaredKbps) {
+            site.report(
+                    Promise.BUDGET,
+                    null,
+                    step.atUs(),
+                    "version " + table.version() + " costs " + table.assignedKbps()
+                            + " kbit/s, though it was planned after the controllers had committed " + declaredKbps);
+        }
+    }
+
+    @Override
+    public void onCounters(Counters counters, long atUs) {
+        long fromUs = atUs - SETTLE_US;
+        long budgetKbps = site.table().budgetKbps();
+        if (site.table().version() == 0
+                || budgetKbps == reportedKbps
+                || !site.outages().calm(fromUs, atUs)
+                || !site.watched(fromUs, atUs)) {
+            return;
+        }
+        site.judge(Check.RETURNED_BUDGET);
+        if (!site.wasCappedAt(budgetKbps, fromUs, atUs + SLACK_US)) {
+            reportedKbps = budgetKbps;
+            site.report(
+                    Promise.BUDGET,
+                    null,
+                    atUs,
+                    "it still keeps to " + budgetKbps
+                            + " kbit/s, which no link reading or declaration has called for in 5 s");
+        }
+    }
+}

@@ -1,0 +1,176 @@
+package tv.tiercast.lab.simulation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import tv.tiercast.checker.history.Granted;
+import tv.tiercast.checker.history.RunEvent;
+import tv.tiercast.checker.history.Stored;
+import tv.tiercast.core.chain.Steps;
+import tv.tiercast.core.ledger.CutRecord;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.lab.conduct.RunLog;
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.chain.DeclaredBudget;
+import tv.tiercast.protocol.chain.SiteAppend;
+import tv.tiercast.protocol.chain.SiteGrant;
+import tv.tiercast.protocol.chain.SiteReceipt;
+import tv.tiercast.protocol.chain.StoredChain;
+import tv.tiercast.protocol.forwarder.Decision;
+import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/** What {@link ChainWatch} has seen of one site since the controllers last lost history. Earlier owners are not judged. */
+final class WatchedChain {
+    private final int site;
+    private final RunLog log;
+    private final Consumer<String> problems;
+    private final Map<Long, Long> ownerByEpoch = new HashMap<>();
+    private final Map<Long, DeclaredBudget> revisions = new HashMap<>();
+    private final Map<Long, ChainStep> proposed = new HashMap<>();
+
+    /** The newest version of its own that each epoch's owner was told is stored. */
+    private final NavigableMap<Long, Long> storedByEpoch = new TreeMap<>();
+
+    private final Map<Long, SiteGrant> grantByOwner = new HashMap<>();
+    private long storedVersion;
+
+    WatchedChain(int site, RunLog log, Consumer<String> problems) {
+        this.site = site;
+        this.log = log;
+        this.problems = problems;
+    }
+
+    void onDeclared(DeclaredBudget declared) {
+        requireSame(revisions, declared.getRevision(), declared, "lost write: two sets of declarations bear revision ");
+    }
+
+    void onGrant(SiteGrant grant) {
+        if (grant.getAsker() != grant.getOwner().getClockId()) {
+            return;
+        }
+        long epoch = grant.getOwner().getEpoch();
+        requireSame(ownerByEpoch, epoch, grant.getAsker(), "lost write: two agents were granted epoch ");
+        onDeclared(grant.getDeclared());
+        Map.Entry<Long, Long> earlier = storedByEpoch.lowerEntry(epoch);
+        if (earlier != null
+                && (grant.getEndEpoch() < earlier.getKey()
+                        || (grant.hasChain() && endOf(grant.getChain()) < earlier.getValue()))) {
+            problems.accept("lost write: the grant of epoch " + epoch + " lacks version " + earlier.getValue());
+        }
+        grantByOwner.put(grant.getAsker(), grant);
+        // A repeat that comes after the owner has begun to write is not what it opens the site from.
+        if (!proposed.containsKey(grant.getFirstVersion())) {
+            log.write(RunEvent.newBuilder()
+                    .setGranted(Granted.newBuilder()
+                            .setSite(site)
+                            .setEpoch(epoch)
+                            .addAllLog(grant.hasChain() ? decisionsOf(grant.getChain()) : List.of())));
+        }
+    }
+
+    void onAppend(SiteAppend append) {
+        if (grantByOwner.containsKey(append.getClockId())) {
+            append.getStepsList()
+                    .forEach(step -> requireSame(proposed, Steps.versionOf(step), step, "two steps bear version "));
+        }
+    }
+
+    void onReceipt(SiteReceipt receipt) {
+        SiteGrant grant = grantByOwner.get(receipt.getAsker());
+        if (grant == null) {
+            return;
+        }
+        if (receipt.hasDeclared()) {
+            onDeclared(receipt.getDeclared());
+        }
+        switch (receipt.getBroken()) {
+            case HISTORY_LOST -> problems.accept("lost write: the controllers lack what they had acknowledged");
+            case TOO_FAR_AHEAD, UNFIT_STEP ->
+                problems.accept("its owner wrote a step that cannot be stored: " + receipt.getDetail());
+            default -> {}
+        }
+        if (receipt.getStoredVersion() >= grant.getFirstVersion()) {
+            storedByEpoch.merge(grant.getOwner().getEpoch(), receipt.getStoredVersion(), Math::max);
+            if (receipt.getStoredVersion() > storedVersion) {
+                storedVersion = receipt.getStoredVersion();
+                log.write(RunEvent.newBuilder()
+                        .setStored(Stored.newBuilder().setSite(site).setVersion(storedVersion)));
+            }
+        }
+    }
+
+    /** The forwarder must get what the controllers got. A cut may come to it in rows, and an early one may come first. */
+    void onInstall(Install install) {
+        if (!ownerByEpoch.containsKey(install.getEpoch())) {
+            return;
+        }
+        for (SiteRecord record : install.getRecordsList()) {
+            ChainStep step = proposed.get(record.getVersion());
+            if (record.getParent() != 0 && (step == null ? !record.getEarly() : !isSame(step.getRecord(), record))) {
+                problems.accept(
+                        "its forwarder and its controllers got different records of version " + record.getVersion());
+            }
+        }
+    }
+
+    private static boolean isSame(SiteRecord stored, SiteRecord installed) {
+        return stored.equals(installed)
+                || (stored.hasCohorts()
+                        && stored.toBuilder()
+                                .clearCohorts()
+                                .build()
+                                .equals(installed.toBuilder().clearChanges().build()));
+    }
+
+    private <T> void requireSame(Map<Long, T> seen, long number, T value, String otherwise) {
+        T first = seen.putIfAbsent(number, value);
+        if (first != null && !first.equals(value)) {
+            problems.accept(otherwise + number);
+        }
+    }
+
+    private static long endOf(StoredChain chain) {
+        return chain.getTailList().stream()
+                .mapToLong(Steps::versionOf)
+                .reduce(chain.getBase().getVersion(), Math::max);
+    }
+
+    private List<Decision> decisionsOf(StoredChain chain) {
+        Ledger ledger = Ledger.fromSnapshot(chain.getBase());
+        List<Decision> decisions = new ArrayList<>();
+        decisions.add(Decision.newBuilder()
+                .setSnapshot(chain.getBase())
+                .setBudgetKbps(ledger.budgetKbps())
+                .build());
+        for (ChainStep step : chain.getTailList()) {
+            Decision.Builder decision = Decision.newBuilder();
+            if (step.hasOpening()) {
+                ledger = Ledger.fromSnapshot(step.getOpening());
+                decision.setSnapshot(step.getOpening());
+            } else {
+                decision.setRecord(applyInRows(ledger, step.getRecord()));
+            }
+            decisions.add(decision.setBudgetKbps(ledger.budgetKbps()).build());
+        }
+        return decisions;
+    }
+
+    private SiteRecord applyInRows(Ledger ledger, SiteRecord record) {
+        while (ledger.version() + 1 < record.getVersion()) {
+            ledger.apply(SiteRecord.newBuilder()
+                    .setSite(site)
+                    .setVersion(ledger.version() + 1)
+                    .build());
+        }
+        SiteRecord rows = record.hasCohorts()
+                ? CutRecord.applyTo(new Ledger(ledger), record).inRows(ledger)
+                : record;
+        ledger.apply(rows);
+        return rows;
+    }
+}
