@@ -8,7 +8,7 @@ and [a rough watch of long pauses](bugs/long-bursts-look-drained.md) (`200b00bd`
 
 The fault is common to all three. Silence is a property of the stream, and the question is about the switch. No history of a stream shows its next pause, and a new stream has no history.
 
-## The choice
+## The first choice: a setting
 
 `--leave-ms` says how long the upstream switch may go on sending. A left group counts for that long whatever the counters show, and then for as long as it still arrives, up to 3 s more.
 The second part is the old rule of two datagrams. It keeps an evenly paced stream safe under a wrong setting or a lost leave. `BurstGaps` and `LongPauses` are deleted, and with them 40 readings of the counters a second at every site.
@@ -49,3 +49,25 @@ Each takes the absence of something for proof, as silence did, and none could be
 
 Three cases of `MulticastPlaneTest` have lost their marks. The older cases of bursts run with the default, and wait 20 ms longer for the new channel. The two that bound the time without packets give the switch's true figure, and that bound no longer grows with the bursts.
 `tools/rechecks/bridge-swap-meets-key-frame.py` gives the last two rows above.
+
+## The second choice: measure it after all
+
+The default of 3 s was a regression for every site that followed the manual: 79 pictures lost in a swap, where 0.5.0 lost 5. A flag that most sites need is no fix, so the first idea of the list above was built, with the three things that it lacked.
+
+- **A control.** A leave is a trial only if the group was arriving up to that moment, with pauses under 1 s, and if something else crossed the uplink between 0.25 and 1.25 s after it.
+- **Several samples.** The stay is the median of the last three trials, so one lost leave darkens nobody later. It is also the true figure of a slow switch, so the second that the default wasted there is gone.
+- **A way back.** One slow trial ends the trust in fast leave.
+
+That left the first leave after a start, which is often a cut. There the stream's own history is the only evidence, so the old rule serves, for that leave alone: silence counts once it is twice the longest pause of the last minute.
+The pauses now come from the kernel's timestamps in the ring that counts loss, and are exact. A group that is under 2 s old has no history, and waits 3 s.
+
+| For the first leave | Why it lost |
+|---|---|
+| Wait 3 s | It is the regression again, once for every start. |
+| Assume fast leave | Every older test of bursts is a site's first leave, and would overfill the uplink. |
+| Try an unwatched tier at the start | A full site has no room for one, and only a full site cares. |
+| Leave a new group for a moment, before its first key frame | The viewer's receiver would report the gap as loss. |
+
+What remains is a steady stream that stalls for the first time during that one leave, behind a slow switch. It overfills the uplink by its rate, for what is left of the 2 s. The setting still rules that out.
+
+Without any flag, behind a Linux bridge with fast leave, six swaps among scene cuts lost 5, 6 and four times no pictures.

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-"""Behind a switch with fast leave, and with --leave-ms 0, a swap without room for both tiers loses few pictures.
+"""Behind a switch with fast leave, a swap without room for both tiers loses few pictures.
 
 By default the upper tier arrives 100 ms ahead of the lower, and the site's first swap may lose 6 pictures. With --scene-cuts the
-key frames come unevenly, and fewer than three of six swaps may lose over 10. With --no-flag the forwarder keeps its standard
-leave time, which shows what that costs behind such a switch."""
+key frames come unevenly, and fewer than three of six swaps may lose over 10."""
 import random
 import sys
 sys.dont_write_bytecode = True
@@ -22,7 +21,7 @@ def key_frames():
 
 
 def case():
-    flags = bridges() + ([] if '--no-flag' in sys.argv else ['--leave-ms', '0'])
+    flags = bridges()
     x264 = '-c:v libx264 -preset ultrafast -g 999 -sc_threshold 0 -forced-idr 1 -force_key_frames '
     x264 += ','.join(f'{number / 25:.2f}' for number in key_frames())
     low = timed(encode('low.ts', '320x180', 300, SECONDS, x264))

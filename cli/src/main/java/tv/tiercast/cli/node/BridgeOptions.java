@@ -10,8 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 import tv.tiercast.forwarder.linux.LinuxBridge;
 import tv.tiercast.forwarder.plane.ByteCounters;
@@ -27,7 +25,6 @@ import tv.tiercast.runtime.real.RealPlatform;
 
 /** The forwarder's flags for steering real multicast. */
 final class BridgeOptions {
-    private static final Logger LOG = LoggerFactory.getLogger(BridgeOptions.class);
     private static final int LONGEST_LEAVE_MS = 30_000;
     private static final String SITE = "{site}";
     private static final int MOST_SITES = 64;
@@ -54,13 +51,11 @@ final class BridgeOptions {
             description = "Groups that are not television, such as a firmware carousel. Every line gets them.")
     private List<String> passed = List.of();
 
-    // With 0, a move or channel change that needs a left group's room waits for milliseconds, not 3 s. That is not the
-    // default since it overfills the uplink behind a switch without fast leave. See journal/leave-time.md.
     @Option(
             names = "--leave-ms",
             paramLabel = "MS",
             description = "How long the upstream switch may go on sending a group that the site has left."
-                    + " Give 0 if it has fast leave. Default: 3000, which covers IGMP's standard timers.")
+                    + " By default, the forwarder measures that.")
     private @Nullable Integer leaveMs;
 
     DataPlane.Factory open(RealPlatform platform, SiteSet sites, Path dataFolder) {
@@ -91,13 +86,10 @@ final class BridgeOptions {
                 : new ByteCounters();
     }
 
+    @Nullable
     Duration leaveTime() {
         if (leaveMs == null) {
-            LOG.info(
-                    "a group that is left keeps its room on the uplink for {} s; if the upstream switch has fast leave,"
-                            + " give --leave-ms 0, so that pictures at a full site do not wait for that",
-                    MulticastPlane.STANDARD_LEAVE_TIME.toSeconds());
-            return MulticastPlane.STANDARD_LEAVE_TIME;
+            return null;
         }
         if (leaveMs < 0 || leaveMs > LONGEST_LEAVE_MS) {
             throw new BadInputException("--leave-ms must be from 0 to " + LONGEST_LEAVE_MS + ", not " + leaveMs);

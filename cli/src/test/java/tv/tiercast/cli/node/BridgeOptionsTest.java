@@ -11,8 +11,8 @@ import tv.tiercast.runtime.BadInputException;
 
 class BridgeOptionsTest {
     @Test
-    void theLeaveTimeIsTheStandardOneUnlessItIsGiven() {
-        assertThat(parse().leaveTime()).hasSeconds(3);
+    void theLeaveTimeIsMeasuredUnlessItIsGiven() {
+        assertThat(parse().leaveTime()).isNull();
         assertThat(parse("--leave-ms=0").leaveTime()).isZero();
     }
 

@@ -132,11 +132,16 @@ final class FakeSwitch implements MulticastSwitch {
             if (listener != null && isKeyFrame(world.nowMs() - lateMs(flow))) {
                 listener.onKeyFrame(real, 0);
             }
-            Integer oneIn = losesOneIn.get(flow.group() >> 16 & 0xFF);
-            if (tap != null && oneIn != null && world.nowMs() % oneIn != 0) {
+            int oneIn = losesOneIn.getOrDefault(flow.group() >> 16 & 0xFF, Integer.MAX_VALUE);
+            if (tap != null && sends && kbps(flow) != deadKbps && world.nowMs() % oneIn != 0) {
                 byte[] datagram = TestStreams.rtp((int) world.nowMs());
                 tap.onDatagram(
-                        Integer.toUnsignedLong(flow.group()) << 16 | 5_000, SOURCE, datagram, datagram.length, true);
+                        Integer.toUnsignedLong(flow.group()) << 16 | 5_000,
+                        SOURCE,
+                        datagram,
+                        datagram.length,
+                        true,
+                        world.nowMs() * 1_000);
             }
         }
         if (intruder != null) {

@@ -33,6 +33,9 @@ import tv.tiercast.runtime.Identity.Role;
 import tv.tiercast.testing.KnownBug;
 
 class MulticastPlaneTest {
+    /** The default leave time. */
+    private static final Duration MEASURED = null;
+
     private Map<Long, String> ports = Map.of(1L, "p1", 2L, "p2", 3L, "p1", 4L, "p4");
     private Duration leaveTime = Duration.ZERO;
     private final ForwarderRig rig = new ForwarderRig(
@@ -218,7 +221,7 @@ class MulticastPlaneTest {
     @Test
     void aSitesFirstLeaveAllowsForBurstsToo() {
         device.burstMs = 100;
-        loseFastLeave(MulticastPlane.STANDARD_LEAVE_TIME);
+        loseFastLeave(MEASURED);
         play(0, place(1, 7, 4_500, REQUESTED));
         commit(5_000, place(1, 8, 2_500, REQUESTED));
         rig.world.runFor(ofMillis(3_020));
@@ -310,7 +313,7 @@ class MulticastPlaneTest {
     void aBurstyGroupAmongPacedOnesCountsUntilItHasDrained(long watchedMs) {
         device.burstMs = 40;
         device.pacedChannels.addAll(List.of(5, 6, 8));
-        loseFastLeave(MulticastPlane.STANDARD_LEAVE_TIME);
+        loseFastLeave(MEASURED);
         play(0, place(2, 5, 800, REQUESTED), place(4, 6, 800, REQUESTED));
         commit(7_000, place(1, 7, 4_500, REQUESTED));
         rig.world.runFor(ofMillis(watchedMs));
@@ -327,7 +330,7 @@ class MulticastPlaneTest {
         device.burstMs = onMs + offMs;
         device.burstLastsMs = onMs;
         device.pacedChannels.addAll(List.of(5, 6, 8));
-        loseFastLeave(MulticastPlane.STANDARD_LEAVE_TIME);
+        loseFastLeave(MEASURED);
         play(0, place(2, 5, 800, REQUESTED), place(4, 6, 800, REQUESTED));
         for (long watchedMs : List.of(9_300L, 150L, 2_700L, 21_100L, 5_900L)) {
             commit(7_000, place(1, 7, 4_500, REQUESTED));
@@ -357,7 +360,7 @@ class MulticastPlaneTest {
     }
 
     private void leaveANewGroup(long watchedMs) {
-        loseFastLeave(MulticastPlane.STANDARD_LEAVE_TIME);
+        loseFastLeave(MEASURED);
         play(0, place(2, 5, 800, REQUESTED), place(4, 6, 800, REQUESTED));
         commit(7_000, place(1, 7, 4_500, REQUESTED));
         rig.world.runFor(ofMillis(watchedMs));
@@ -422,7 +425,7 @@ class MulticastPlaneTest {
     @Test
     void aGroupWhoseBurstsAreOverASecondApartCountsAgainstTheLink() {
         device.burstMs = 1_500;
-        loseFastLeave(MulticastPlane.STANDARD_LEAVE_TIME);
+        loseFastLeave(MEASURED);
         play(0, place(1, 7, 4_500, REQUESTED));
         rig.world.runFor(ofMillis(7_500));
         commit(5_000, place(1, 8, 2_500, REQUESTED));
@@ -614,9 +617,8 @@ class MulticastPlaneTest {
     }
 
     @Test
-    @KnownBug("the forwarder cannot see that a switch has fast leave, so by default a cut waits out the leave time")
     void behindFastLeaveACutDarkensNobodyByDefault() {
-        loseFastLeave(MulticastPlane.STANDARD_LEAVE_TIME);
+        loseFastLeave(MEASURED);
         device.leaveMs = 0;
         List<Moment> moments = play(300, place(1, 7, 4_500, REQUESTED));
         commit(3_000, place(1, 7, 2_500, BUDGET));
@@ -626,8 +628,69 @@ class MulticastPlaneTest {
     }
 
     @Test
+    void onceALeaveHasShownFastLeaveEvenANewGroupWithLongPausesFreesItsRoomAtOnce() {
+        tryTheSwitch(0, 0);
+        leaveAPausingGroup();
+        rig.world.runFor(ofMillis(20));
+
+        assertThat(device.gets("p1")).containsExactly(2_500);
+    }
+
+    @Test
+    void aLeaveDuringAnOutageDoesNotPassForFastLeave() {
+        tryTheSwitch(2_000, 2_500);
+        leaveAPausingGroup();
+        rig.world.runFor(ofSeconds(4));
+
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
+    }
+
+    @Test
+    void oneSlowLeaveEndsTheTrustInFastLeave() {
+        tryTheSwitch(0, 0);
+        device.leaveMs = 2_000;
+        commit(5_000, place(1, 4, 400, REQUESTED));
+        rig.world.runFor(ofSeconds(4));
+        leaveAPausingGroup();
+        rig.world.runFor(ofSeconds(4));
+
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
+    }
+
+    @Test
+    void behindASlowSwitchAStallIsNotTakenForTheEndAndNobodyWaitsLongerThanTheSwitchTakes() {
+        tryTheSwitch(2_000, 0);
+        List<Moment> moments = play(0, place(1, 7, 4_500, REQUESTED));
+        device.mutedFromMs = rig.world.nowMs();
+        device.mutedUntilMs = device.mutedFromMs + 900;
+        commit(5_000, place(1, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofSeconds(4));
+
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
+        assertThat(moments).filteredOn(moment -> moment.kbps().isEmpty()).hasSizeLessThan(80);
+    }
+
+    /** A steady group is left, perhaps just as the uplink fails for a while. */
+    private void tryTheSwitch(long leaveMs, long outageMs) {
+        loseFastLeave(MEASURED);
+        device.leaveMs = leaveMs;
+        play(0, place(1, 5, 400, REQUESTED));
+        device.mutedFromMs = rig.world.nowMs();
+        device.mutedUntilMs = device.mutedFromMs + outageMs;
+        commit(5_000, place(1, 6, 400, REQUESTED));
+        rig.world.runFor(ofSeconds(4));
+    }
+
+    private void leaveAPausingGroup() {
+        device.burstMs = 1_500;
+        commit(5_000, place(1, 7, 4_500, REQUESTED));
+        rig.world.runFor(ofMillis(1_700));
+        commit(5_000, place(1, 8, 2_500, REQUESTED));
+    }
+
+    @Test
     void theStandardLeaveTimeCoversABusySwitch() {
-        loseFastLeave(MulticastPlane.STANDARD_LEAVE_TIME);
+        loseFastLeave(MEASURED);
         device.leaveMs = 3_000;
         device.burstMs = 1_500;
         play(0, place(1, 7, 4_500, REQUESTED));

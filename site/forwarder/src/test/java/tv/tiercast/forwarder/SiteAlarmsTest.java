@@ -25,8 +25,7 @@ class SiteAlarmsTest {
     private final ForwarderRig rig = new ForwarderRig(
             1,
             (site, loop, clockUs) -> site == 0
-                    ? new MulticastPlane(
-                            device(), MulticastPlane.STANDARD_LEAVE_TIME, () -> Map.of(1L, "p1"), loop, clockUs)
+                    ? new MulticastPlane(device(), null, () -> Map.of(1L, "p1"), loop, clockUs)
                     : new ByteCounters());
     private final FakeSwitch device = new FakeSwitch(rig.world);
     private ForwarderRig.Peer agent = rig.connect(Role.AGENT, "0-1");

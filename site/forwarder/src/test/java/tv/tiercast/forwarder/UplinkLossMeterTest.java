@@ -72,7 +72,8 @@ class UplinkLossMeterTest {
     @Test
     void theRestOfAFragmentedDatagramIsNoLoss() {
         for (int i = 0; i < 50; i++) {
-            meter.onDatagram(FEED.address(), FEED.source(), TestStreams.bare(i), i % 2 == 0 ? 1_316 : 500, i % 2 == 0);
+            meter.onDatagram(
+                    FEED.address(), FEED.source(), TestStreams.bare(i), i % 2 == 0 ? 1_316 : 500, i % 2 == 0, 0);
         }
 
         assertThat(take()).isEmpty();
@@ -82,8 +83,8 @@ class UplinkLossMeterTest {
     void otherPortsAndSendersAreNotMixedIn() {
         for (int i = 0; i < 50; i++) {
             send(TestStreams::rtp, IntStream.of(i));
-            meter.onDatagram(FEED.address() + 2, FEED.source(), TestStreams.rtp(1_000 + 3 * i), 1_328, true);
-            meter.onDatagram(FEED.address(), FEED.source() + 1, TestStreams.rtp(1_000 + 3 * i), 1_328, true);
+            meter.onDatagram(FEED.address() + 2, FEED.source(), TestStreams.rtp(1_000 + 3 * i), 1_328, true, 0);
+            meter.onDatagram(FEED.address(), FEED.source() + 1, TestStreams.rtp(1_000 + 3 * i), 1_328, true, 0);
         }
 
         assertThat(take()).isEmpty();
@@ -95,7 +96,7 @@ class UplinkLossMeterTest {
         for (int i = 0; i < 20_000; i++) {
             byte[] noise = i % 2 == 0 ? TestStreams.bare(i) : TestStreams.rtp(i);
             random.ints(200, 0, noise.length).forEach(at -> noise[at] = (byte) random.nextInt());
-            meter.onDatagram(FEED.address(), FEED.source(), noise, random.nextInt(noise.length + 1), true);
+            meter.onDatagram(FEED.address(), FEED.source(), noise, random.nextInt(noise.length + 1), true, 0);
         }
         send(TestStreams::rtp, IntStream.of(20_000));
         IntStream.range(0, 11).forEach(reading -> take());
@@ -107,7 +108,8 @@ class UplinkLossMeterTest {
 
     private void send(IntFunction<byte[]> stream, IntStream numbers) {
         numbers.mapToObj(stream)
-                .forEach(datagram -> meter.onDatagram(FEED.address(), FEED.source(), datagram, datagram.length, true));
+                .forEach(datagram ->
+                        meter.onDatagram(FEED.address(), FEED.source(), datagram, datagram.length, true, 0));
     }
 
     private List<GroupLoss> take() {

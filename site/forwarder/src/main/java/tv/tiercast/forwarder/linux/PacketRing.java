@@ -34,6 +34,8 @@ final class PacketRing implements AutoCloseable {
     private static final int BLOCK_PACKETS = 12;
     private static final int BLOCK_FIRST = 16;
     private static final int PACKET_NEXT = 0;
+    private static final int PACKET_SECONDS = 4;
+    private static final int PACKET_NANOS = 8;
     private static final int PACKET_BYTES = 12;
     private static final int PACKET_IP = 26;
     private static final int STATUS_KERNEL = 0;
@@ -138,12 +140,14 @@ final class PacketRing implements AutoCloseable {
         int start = block * BLOCK_BYTES;
         int at = start + ring.getInt(start + BLOCK_FIRST);
         for (int left = ring.getInt(start + BLOCK_PACKETS); left > 0; left--) {
-            show(to, at + Short.toUnsignedInt(ring.getShort(at + PACKET_IP)), ring.getInt(at + PACKET_BYTES));
+            long atUs = Integer.toUnsignedLong(ring.getInt(at + PACKET_SECONDS)) * 1_000_000
+                    + ring.getInt(at + PACKET_NANOS) / 1_000;
+            show(to, at + Short.toUnsignedInt(ring.getShort(at + PACKET_IP)), ring.getInt(at + PACKET_BYTES), atUs);
             at += ring.getInt(at + PACKET_NEXT);
         }
     }
 
-    private void show(Tap to, int ip, int bytes) {
+    private void show(Tap to, int ip, int bytes, long atUs) {
         int udp = ip + (wire.get(ip) & 0xF) * 4;
         int present = ip + bytes - udp - UDP_HEADER_BYTES;
         if (present > 0) {
@@ -152,7 +156,7 @@ final class PacketRing implements AutoCloseable {
             wire.get(udp + UDP_HEADER_BYTES, payload, 0, length);
             long address =
                     Integer.toUnsignedLong(wire.getInt(ip + 16)) << 16 | Short.toUnsignedInt(wire.getShort(udp + 2));
-            to.onDatagram(address, wire.getInt(ip + 12), payload, length, length == stated);
+            to.onDatagram(address, wire.getInt(ip + 12), payload, length, length == stated, atUs);
         }
     }
 }

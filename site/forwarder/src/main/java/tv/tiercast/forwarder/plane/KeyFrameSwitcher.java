@@ -318,6 +318,6 @@ final class KeyFrameSwitcher {
         boolean needsRoom = tuner.stage == Stage.WAITING
                 && upstream.viewers(tuner.feed.flow()) == 0
                 && upstream.wantedKbps() + tuner.feed.kbps() > roomKbps;
-        return tuner.dueUs - (needsRoom ? upstream.drainUs(tuner.old.kbps()) : 0);
+        return tuner.dueUs - (needsRoom ? upstream.drainUs(tuner.old) : 0);
     }
 }

@@ -28,9 +28,6 @@ import tv.tiercast.runtime.Loop;
  * the promises: leave upstream, add to ports, remove from ports, and join upstream as far as there is room.
  */
 public final class MulticastPlane implements DataPlane {
-    /** IGMP's timers keep a left group for 2 s, and a busy switch may take one more of their intervals. */
-    public static final Duration STANDARD_LEAVE_TIME = Duration.ofSeconds(3);
-
     private static final Logger LOG = LoggerFactory.getLogger(MulticastPlane.class);
     private static final long DRAIN_POLL_US = 3_000;
 
@@ -40,6 +37,7 @@ public final class MulticastPlane implements DataPlane {
     private final LongSupplier clockUs;
     private final UplinkMeter meter;
     private final UplinkLossMeter loss = new UplinkLossMeter();
+    private final LeaveTime leaveTime;
     private final UpstreamMemberships upstream;
     private final UpstreamAudit audit;
     private final SilentGroups silence;
@@ -56,12 +54,12 @@ public final class MulticastPlane implements DataPlane {
     private List<Concern> concerns = List.of();
 
     /**
-     * @param leaveTime how long the upstream switch may go on sending a group that the site has left
+     * @param statedLeaveTime how long the upstream switch may go on sending a group that was left, or null to measure it
      * @param ports each viewer's port, which is asked again every second
      */
     public MulticastPlane(
             MulticastSwitch device,
-            Duration leaveTime,
+            @Nullable Duration statedLeaveTime,
             Supplier<Map<Long, String>> ports,
             Loop loop,
             LongSupplier clockUs) {
@@ -70,7 +68,8 @@ public final class MulticastPlane implements DataPlane {
         this.loop = loop;
         this.clockUs = clockUs;
         meter = new UplinkMeter(device);
-        upstream = new UpstreamMemberships(device, meter, MICROSECONDS.convert(leaveTime));
+        leaveTime = new LeaveTime(statedLeaveTime, meter);
+        upstream = new UpstreamMemberships(device, meter, leaveTime, loss::longestPauseUs);
         audit = new UpstreamAudit(device, upstream, meter, clockUs.getAsLong());
         silence = new SilentGroups(meter);
         entries = new PortEntries(device);
@@ -176,6 +175,7 @@ public final class MulticastPlane implements DataPlane {
         audit.answer(0, clockUs.getAsLong());
         device.listen(new UplinkListener());
         device.tap(loss);
+        loop.every(UplinkMeter.EVERY_US, MICROSECONDS, this::look);
         loop.every(1, SECONDS, this::tend);
     }
 
@@ -222,6 +222,12 @@ public final class MulticastPlane implements DataPlane {
         timer = atUs == Long.MAX_VALUE
                 ? null
                 : loop.schedule(Math.max(0, atUs - clockUs.getAsLong()), MICROSECONDS, this::step);
+    }
+
+    private void look() {
+        long nowUs = clockUs.getAsLong();
+        meter.read(nowUs);
+        leaveTime.look(nowUs);
     }
 
     private void tend() {

@@ -27,8 +27,9 @@ public interface MulticastSwitch {
          *
          * @param address as in {@link Feed}
          * @param whole false if this is only its start
+         * @param atUs when it came, by a clock that serves only to compare datagrams
          */
-        void onDatagram(long address, int source, byte[] data, int length, boolean whole);
+        void onDatagram(long address, int source, byte[] data, int length, boolean whole, long atUs);
 
         /** Datagrams have come that it was not shown. */
         void onSkipped();

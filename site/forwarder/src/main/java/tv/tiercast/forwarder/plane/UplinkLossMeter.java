@@ -10,7 +10,7 @@ import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.ts.PacketReader;
 import tv.tiercast.protocol.ts.TsDatagrams;
 
-/** Counts the packets that each joined group lacks when it reaches the site, just as a viewer's receiver would. */
+/** Counts the packets that each joined group lacks when it reaches the site, just as a viewer's receiver would, and times its pauses. */
 public final class UplinkLossMeter implements MulticastSwitch.Tap {
     /** Any second lies within so many readings, 100 ms apart. */
     private static final int READINGS = 11;
@@ -43,6 +43,15 @@ public final class UplinkLossMeter implements MulticastSwitch.Tap {
         return loss.build();
     }
 
+    long longestPauseUs(Feed feed) {
+        for (Stream stream : byAddress.getOrDefault(feed.address(), List.of())) {
+            if (stream.source == feed.source()) {
+                return stream.pauses.longestUs();
+            }
+        }
+        return Pauses.UNKNOWN_US;
+    }
+
     private void follow(List<Membership> joined) {
         Map<Membership, Stream> next = new HashMap<>();
         Long2ObjectMap<List<Stream>> index = new Long2ObjectOpenHashMap<>();
@@ -58,11 +67,12 @@ public final class UplinkLossMeter implements MulticastSwitch.Tap {
     }
 
     @Override
-    public void onDatagram(long address, int source, byte[] data, int length, boolean whole) {
+    public void onDatagram(long address, int source, byte[] data, int length, boolean whole, long atUs) {
         List<Stream> candidates = byAddress.getOrDefault(address, List.of());
         for (int i = 0; i < candidates.size(); i++) {
             Stream stream = candidates.get(i);
             if (stream.source == 0 || stream.source == source) {
+                stream.pauses.onDatagram(atUs);
                 stream.onDatagram(data, length, whole);
             }
         }
@@ -76,6 +86,7 @@ public final class UplinkLossMeter implements MulticastSwitch.Tap {
     /** The tap's thread counts, and the site's loop takes the counts. */
     private static final class Stream implements PacketReader.Meter {
         final int source;
+        final Pauses pauses = new Pauses();
 
         private final long[] sentByReading = new long[READINGS];
         private final long[] lostByReading = new long[READINGS];

@@ -7,6 +7,9 @@ import java.util.Map;
 
 /** The switch's counters, as totals, and the time at which each flow last brought something. */
 final class UplinkMeter {
+    /** It is read at least this often. */
+    static final long EVERY_US = 50_000;
+
     /** Longer than the switch keeps an idle count. */
     private static final long IDLE_US = 60_000_000;
 
@@ -23,6 +26,7 @@ final class UplinkMeter {
     private final Map<Flow, Long> lastRead = new HashMap<>();
 
     private long totalBytes;
+    private long movedUs = Long.MIN_VALUE;
 
     UplinkMeter(MulticastSwitch device) {
         this.device = device;
@@ -35,6 +39,7 @@ final class UplinkMeter {
             long more = each.getValue() - (each.getValue() < before ? 0 : before);
             if (more > 0) {
                 totalBytes += more;
+                movedUs = nowUs;
                 add(each.getKey(), more, nowUs);
                 add(each.getKey().fromAnySource(), more, nowUs);
             }
@@ -64,6 +69,11 @@ final class UplinkMeter {
     long movedUs(Flow flow) {
         Count count = counts.get(flow);
         return count == null ? Long.MIN_VALUE : count.movedUs;
+    }
+
+    /** The same for the whole uplink. */
+    long movedUs() {
+        return movedUs;
     }
 
     /** By their real sources. */

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.forwarder.plane.UplinkLossMeter.Membership;
 
@@ -47,11 +48,12 @@ final class UpstreamMemberships {
         }
     }
 
-    private record Draining(int kbps, long leftUs) {}
+    private record Draining(int kbps, long pauseUs, long leftUs) {}
 
     private final MulticastSwitch device;
     private final UplinkMeter meter;
-    private final long leaveUs;
+    private final LeaveTime leaveTime;
+    private final ToLongFunction<Feed> pauses;
     private final Map<Flow, Demand> demands = new HashMap<>();
     /** Those that are wanted and not joined, or joined and not wanted. */
     private final Set<Demand> unsettled = new LinkedHashSet<>();
@@ -59,19 +61,20 @@ final class UpstreamMemberships {
     private final Map<Flow, Draining> draining = new LinkedHashMap<>();
     private long wantedKbps;
 
-    UpstreamMemberships(MulticastSwitch device, UplinkMeter meter, long leaveUs) {
+    UpstreamMemberships(MulticastSwitch device, UplinkMeter meter, LeaveTime leaveTime, ToLongFunction<Feed> pauses) {
         this.device = device;
         this.meter = meter;
-        this.leaveUs = leaveUs;
+        this.leaveTime = leaveTime;
+        this.pauses = pauses;
     }
 
     long leaveUs() {
-        return leaveUs;
+        return leaveTime.longestUs();
     }
 
-    /** How long after its leave a flow of this rate frees its room, if the upstream switch keeps its time. */
-    long drainUs(int kbps) {
-        return leaveUs + silenceUs(kbps);
+    /** How long after its leave this group frees its room, if the upstream switch keeps its time. */
+    long drainUs(Feed feed) {
+        return leaveTime.stayUs(pauses.applyAsLong(feed)) + silenceUs(feed.kbps());
     }
 
     void want(Feed feed, int rank) {
@@ -133,7 +136,9 @@ final class UpstreamMemberships {
                 demands.remove(demand.flow);
                 if (demand.joined) {
                     left.add(demand.flow);
-                    draining.put(demand.flow, new Draining(demand.kbps, nowUs));
+                    long pauseUs = demand.feed == null ? Pauses.UNKNOWN_US : pauses.applyAsLong(demand.feed);
+                    draining.put(demand.flow, new Draining(demand.kbps, pauseUs, nowUs));
+                    leaveTime.onLeft(demand.flow, pauseUs, nowUs);
                 }
             }
         }
@@ -221,7 +226,7 @@ final class UpstreamMemberships {
     }
 
     void forgetDrained(long nowUs) {
-        draining.values().removeIf(left -> nowUs - left.leftUs > leaveUs + LONGEST_OVERSTAY_US);
+        draining.values().removeIf(left -> nowUs - left.leftUs > leaveUs() + LONGEST_OVERSTAY_US);
     }
 
     private Flow markJoined(Demand demand, long nowUs) {
@@ -230,14 +235,17 @@ final class UpstreamMemberships {
         demand.bytesAtJoin = meter.bytes(demand.flow);
         unsettled.remove(demand);
         draining.remove(demand.flow);
+        leaveTime.onJoined(demand.flow);
         return demand.flow;
     }
 
     private boolean isStillArriving(Flow flow, Draining left, long nowUs) {
         long sinceUs = nowUs - left.leftUs;
-        return sinceUs < drainUs(left.kbps)
-                || (sinceUs <= leaveUs + LONGEST_OVERSTAY_US
-                        && meter.hasMovedSince(flow, nowUs - silenceUs(left.kbps)));
+        long silenceUs = silenceUs(left.kbps);
+        long doubtUs = sinceUs < leaveUs() ? leaveTime.doubtUs(left.pauseUs) : 0;
+        return sinceUs < leaveTime.stayUs(left.pauseUs) + silenceUs
+                || (sinceUs <= leaveUs() + LONGEST_OVERSTAY_US
+                        && meter.hasMovedSince(flow, nowUs - doubtUs - silenceUs));
     }
 
     /** The time of two datagrams. */

@@ -113,9 +113,9 @@ class LinuxBridgeIT {
             Thread.sleep(100); // for earlier datagrams to leave the ring
             bridge.tap(new MulticastSwitch.Tap() {
                 @Override
-                public void onDatagram(long address, int source, byte[] data, int length, boolean whole) {
+                public void onDatagram(long address, int source, byte[] data, int length, boolean whole, long atUs) {
                     mayRead.acquireUninterruptibly();
-                    meter.onDatagram(address, source, data, length, whole);
+                    meter.onDatagram(address, source, data, length, whole, atUs);
                     unseen.countDown();
                 }
 

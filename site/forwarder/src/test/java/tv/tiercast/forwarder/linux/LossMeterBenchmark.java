@@ -92,10 +92,10 @@ public final class LossMeterBenchmark implements MulticastSwitch.Tap {
     }
 
     @Override
-    public void onDatagram(long address, int source, byte[] data, int length, boolean whole) {
+    public void onDatagram(long address, int source, byte[] data, int length, boolean whole, long atUs) {
         readerThread = Thread.currentThread().getId();
         shown++;
-        meter.onDatagram(address, source, data, length, whole);
+        meter.onDatagram(address, source, data, length, whole, atUs);
     }
 
     @Override

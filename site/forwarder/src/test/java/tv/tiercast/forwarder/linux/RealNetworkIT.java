@@ -63,6 +63,12 @@ class RealNetworkIT {
         holds("picturesOutlastADeadForwarder");
     }
 
+    @Test
+    @KnownBug("without nft_meta_bridge, a port counts as another bridge's until the next survey")
+    void aPortFromAnotherBridgeIsGuardedAtOnce() throws Exception {
+        holds("aPortFromAnotherBridgeIsGuardedAtOnce");
+    }
+
     static final class Stories {
         private Stories() {}
 
@@ -223,6 +229,27 @@ class RealNetworkIT {
                     await("the port", () -> sh("bridge link show dev p2").contains("forwarding"));
                     sh("ip addr add 239.1.1.2/32 dev v2 autojoin; sleep 1.5");
                     assertThat(gets("v2", OTHER)).isFalse();
+                }
+            }
+        }
+
+        /** It loads the rules of a kernel without nft_meta_bridge, whatever this one has. */
+        static void aPortFromAnotherBridgeIsGuardedAtOnce(BridgedSite site) throws Exception {
+            site.plugLine(2);
+            sh("ip link add office up type bridge; ip link set p2 master office");
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                watch(bridge);
+                bridge.join(List.of(OTHER));
+                await("the other group", () -> gets("up0", OTHER));
+                synchronized (bridge) {
+                    String rules = sh("nft list ruleset").replace("meta ibrname \"br0\"", "iifname != @others");
+                    sh("nft -f - <<'END'\nflush ruleset\n" + rules + "END");
+                    sh("ip link set p2 master br0");
+                    await("the port", () -> sh("bridge link show dev p2").contains("forwarding"));
+                    sh("ip addr add 239.1.1.2/32 dev v2 autojoin; sleep 1.5");
+                    assertThat(gets("v2", OTHER))
+                            .as("a group that it joined by itself")
+                            .isFalse();
                 }
             }
         }

@@ -60,7 +60,6 @@ public final class VideoNetwork {
         return List.of(
                 "--bridge=br{site}",
                 "--uplink=up{site}",
-                "--leave-ms=0",
                 "--ports=" + folderIn(runFolder).resolve("ports.csv"));
     }
 
