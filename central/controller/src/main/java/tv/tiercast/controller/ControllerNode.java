@@ -7,9 +7,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.call.ClusterOperator;
+import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.site.RestoredLedgers;
+import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
@@ -25,10 +27,14 @@ public final class ControllerNode {
     private final ShardRouter router;
 
     public ControllerNode(Platform platform, ControllerSettings settings) {
+        this(platform, settings, Chronicler.NONE);
+    }
+
+    public ControllerNode(Platform platform, ControllerSettings settings, Chronicler chronicler) {
         this.platform = platform;
         this.cluster = new ClusterNode(platform, settings.cluster());
         this.operator = new ClusterOperator(platform, cluster);
-        this.router = new ShardRouter(platform, settings, cluster, operator);
+        this.router = new ShardRouter(platform, settings, cluster, operator, chronicler);
         cluster.start(router);
     }
 
@@ -48,6 +54,14 @@ public final class ControllerNode {
 
     public Operator operator() {
         return operator;
+    }
+
+    /** Sends a message to a controller's {@link Chronicler}, with no promise of delivery. */
+    public void tellChronicler(int controller, ByteString message) {
+        router.send(
+                controller,
+                Cluster.NO_SHARD,
+                PeerMessage.newBuilder().setForChronicler(message).build());
     }
 
     /** Those that this controller enforces. It may have heard of some before its settings have them. */

@@ -19,6 +19,7 @@ import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.rehearsal.Drills;
 import tv.tiercast.controller.restore.LostSettings;
 import tv.tiercast.controller.shard.ShardStateMachine;
@@ -50,13 +51,24 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
     private volatile @Nullable ClusterView fleet;
     private volatile @Nullable Drills drills;
 
-    ShardRouter(Platform platform, ControllerSettings settings, Cluster cluster, ClusterOperator operator) {
+    ShardRouter(
+            Platform platform,
+            ControllerSettings settings,
+            Cluster cluster,
+            ClusterOperator operator,
+            Chronicler chronicler) {
         this.settings = settings;
         this.cluster = cluster;
         this.operator = operator;
         ClusterClock clock = new ClusterClock(platform::wallMs, cluster.loop()::nowMs);
         this.node = new NodeContext(
-                cluster.id(), () -> requireNonNull(fleet), this::send, clock, platform::wallMs, new Counters());
+                cluster.id(),
+                () -> requireNonNull(fleet),
+                this::send,
+                clock,
+                platform::wallMs,
+                new Counters(),
+                chronicler);
         this.guard = platform.network().guard();
         this.lostSettings = new LostSettings(
                 platform, operator, operator::isRecovering, settings.foundingKey(), platform.newLoop("hand-back"));
@@ -153,7 +165,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         listing.complete(self);
     }
 
-    private void send(int controller, int shard, PeerMessage message) {
+    void send(int controller, int shard, PeerMessage message) {
         if (controller == node.id()) {
             cluster.loopOf(shard).execute(() -> deliver(controller, shard, message));
         } else {
@@ -165,6 +177,8 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         if (message.hasWallMs()) {
             node.clock().heard(from, message.getWallMs());
             operator.onVitals(from, message.getVitals());
+        } else if (message.hasForChronicler()) {
+            node.chronicler().onMessage(from, message.getForChronicler());
         } else if (shard == Cluster.NO_SHARD) {
             operator.onAnswer(from, message);
         } else {

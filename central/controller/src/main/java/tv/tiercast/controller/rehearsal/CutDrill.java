@@ -10,6 +10,7 @@ import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.shard.ShardStateMachine;
 import tv.tiercast.controller.site.Formats;
@@ -59,7 +60,8 @@ public final class CutDrill implements ShardStateMachine.Watcher {
                 (to, number, message) -> pass(overTheWire(message)),
                 clock,
                 replica::nowMs,
-                counters);
+                counters,
+                Chronicler.NONE);
         this.shard = new ShardStateMachine(replica, node, (view, query) -> query, this);
         this.calls = new DeclareCalls(replica, node, controller -> true);
     }

@@ -264,6 +264,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             consider(site);
         }
         gauges = ShardGauges.of(leadership != null, sites.all());
+        node.chronicler().onTick(sites, node.clock().likeliestMs(), post.hasQuorum(), leadership != null);
         endTurn();
     }
 

@@ -79,7 +79,7 @@ public final class ReplicatedSite implements SiteView {
             claims.onOwner(message);
             session.onMessage(origin, message, withStates);
             relayKeyNotes(message);
-            reports.onMessage(message, host.node().wallMs().getAsLong());
+            reports.onMessage(message, wallMs(), host.node().chronicler());
             deliveries.onInstalled(session.contact.installedVersion(), this::wallMs);
             noteAppliedBudget();
             if (sampledBudgetVersion != log.budgetVersion() && hasAppliedBudget()) {
@@ -123,6 +123,7 @@ public final class ReplicatedSite implements SiteView {
         }
         SiteRecord record = step.record();
         count(record);
+        chronicle(step);
         noteDelivery(record);
         if (step.endsSession()) {
             changeOwner();
@@ -363,6 +364,15 @@ public final class ReplicatedSite implements SiteView {
             session.feed.send(
                     ToSite.newBuilder().setSite(id()).setKeyNote(inherited).build());
         }
+    }
+
+    private void chronicle(LogStep step) {
+        SiteRecord record = step.record();
+        if (step.encoded().hasAdopted()) {
+            host.node().chronicler().onOpening(step.encoded().getAdopted(), record.getWallMs());
+        }
+        boolean pending = session.contact.isHeard() && (!isConnected() || session.contact.forwarderDown());
+        host.node().chronicler().onRecord(record, record.getWallMs(), pending);
     }
 
     private void count(SiteRecord record) {

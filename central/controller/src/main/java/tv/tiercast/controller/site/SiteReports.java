@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
@@ -30,7 +31,7 @@ final class SiteReports {
     private long keysVersion;
 
     /** Takes a message from the site's owner. */
-    void onMessage(FromSite message, long wallMs) {
+    void onMessage(FromSite message, long wallMs, Chronicler chronicler) {
         Digest digest = message.getDigest();
         if (message.getClockId() != clockId) {
             clockId = message.getClockId();
@@ -47,7 +48,11 @@ final class SiteReports {
                     .forEach(node -> steersVideo = Optional.of(node.getSteersVideo()));
         }
         for (LocalRefusal refusal : digest.getLocalRefusalsList()) {
-            keep(refusal, wallMs - (message.getNowMs() - refusal.getAtMs()));
+            long refusedWallMs = wallMs - (message.getNowMs() - refusal.getAtMs());
+            if (!refusals.containsKey(new Key(clockId, refusal.getNumber()))) {
+                chronicler.onLocalRefusal(message.getSite(), refusal.getRefusal(), refusedWallMs);
+            }
+            keep(refusal, refusedWallMs);
         }
     }
 

@@ -13,6 +13,7 @@ import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.rehearsal.LoneReplica;
 import tv.tiercast.controller.site.Formats;
@@ -59,7 +60,8 @@ final class LoneShard implements ShardStateMachine.Watcher {
                 new Directory(1, List.of(others), List.of(), List.of(), Map.of(), here, List.of(here), 1, settings),
                 null);
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
-        NodeContext node = new NodeContext(0, () -> fleet, (to, number, message) -> {}, clock, this::wallMs, counters);
+        NodeContext node = new NodeContext(
+                0, () -> fleet, (to, number, message) -> {}, clock, this::wallMs, counters, Chronicler.NONE);
         shard = new ShardStateMachine(replica, node, (view, query) -> query, this);
     }
 

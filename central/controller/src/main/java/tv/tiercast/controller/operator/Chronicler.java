@@ -1,0 +1,34 @@
+package tv.tiercast.controller.operator;
+
+import com.google.protobuf.ByteString;
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+
+/**
+ * Hears what happens at the sites of one controller's replicas, to keep their history. It is called on the shards' loops,
+ * where cuts wait for it, so it only takes note. Nothing that a controller decides depends on it.
+ */
+public interface Chronicler {
+    Chronicler NONE = new Chronicler() {};
+
+    /**
+     * A record has become part of the site's ledger. After a restart, the log's records come again.
+     *
+     * @param loggedWallMs when the shard's log took it, which is the same at every replica
+     * @param pending the site is out of reach, so it has not been delivered
+     */
+    default void onRecord(SiteRecord record, long loggedWallMs, boolean pending) {}
+
+    /** The log has put this ledger in the place of the site's, as when an agent opens the site. */
+    default void onOpening(SiteSnapshot opening, long loggedWallMs) {}
+
+    /** The site's agent has refused a request by itself, so that no record holds it. */
+    default void onLocalRefusal(int site, Refusal refusal, long refusedWallMs) {}
+
+    /** Called several times a second for each shard. The view is good only during the call. */
+    default void onTick(ShardView shard, long wallMs, boolean hasQuorum, boolean leading) {}
+
+    /** A message from the chronicler of this or another controller. */
+    default void onMessage(int from, ByteString message) {}
+}
