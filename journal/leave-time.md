@@ -58,7 +58,7 @@ The default of 3 s was a regression for every site that followed the manual: 79 
 - **Several samples.** The stay is the median of the last three trials, so one lost leave darkens nobody later. It is also the true figure of a slow switch, so the second that the default wasted there is gone.
 - **A way back.** One slow trial ends the trust in fast leave.
 
-That left the first leave after a start, which is often a cut. There the stream's own history is the only evidence, so the old rule serves, for that leave alone: silence counts once it is twice the longest pause of the last minute.
+That left the first leave after a start, which is often a cut. There the stream's own history is the only evidence, so the old rule serves, for that leave alone: silence counts once it is a quarter longer than the longest pause of the last minute. Twice as long was tried first, and cost a first swap 7 pictures.
 The pauses now come from the kernel's timestamps in the ring that counts loss, and are exact. A group that is under 2 s old has no history, and waits 3 s.
 
 | For the first leave | Why it lost |

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How long the upstream switch goes on sending a flow that the site has left. Unless the operator has stated that, every
- * leave is a trial of the switch. Until one has shown fast leave, a flow's silence counts only once it is twice as long
- * as the flow's own pauses. See journal/leave-time.md.
+ * leave is a trial of the switch. Until one has shown fast leave, a flow's silence counts only once it is a quarter longer
+ * than the flow's own pauses. See journal/leave-time.md.
  */
 final class LeaveTime {
     /** IGMP's timers keep a left group for 2 s, and a busy switch may take one more of their intervals. */
@@ -26,14 +26,12 @@ final class LeaveTime {
 
     private static final class Trial {
         final long leftUs;
-        final long pauseUs;
 
         /** Groups are left just when the uplink fails, and then every switch looks fast. */
         boolean uplinkLived;
 
-        Trial(long leftUs, long pauseUs) {
+        Trial(long leftUs) {
             this.leftUs = leftUs;
-            this.pauseUs = pauseUs;
         }
     }
 
@@ -61,12 +59,12 @@ final class LeaveTime {
 
     /** How long a silence of that flow may be a mere pause. */
     long doubtUs(long pauseUs) {
-        return stated != null || isFast ? 0 : 2 * pauseUs;
+        return stated != null || isFast ? 0 : pauseUs + pauseUs / 4;
     }
 
     void onLeft(Flow flow, long pauseUs, long nowUs) {
         if (pauseUs < TELLING_PAUSE_US && meter.hasMovedSince(flow, nowUs - pauseUs - 2 * UplinkMeter.EVERY_US)) {
-            trials.put(flow, new Trial(nowUs, pauseUs));
+            trials.put(flow, new Trial(nowUs));
         }
     }
 
