@@ -2,10 +2,12 @@ package tv.tiercast.core.chain;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.SiteRecord;
 
 /** Numbers one owner's steps, and sends them to the controllers until they are stored or voided. */
 final class Appender {
@@ -28,6 +30,8 @@ final class Appender {
     private long savedRevision;
     private long baseVersion;
     private long confirmedRevision;
+    private long cutVersion;
+    private long versionBeforeCut;
     private long reportMs = NEVER;
     private long repeatMs = NEVER;
 
@@ -83,6 +87,17 @@ final class Appender {
         reportMs = Math.min(reportMs, world.nowMs() + REPORT_MS);
     }
 
+    /** Until the controllers' base has this early cut, they show the site as carrying more than it does. */
+    void onCutDelivered(SiteRecord cut) {
+        versionBeforeCut = versionBeforeUnreportedCut().orElse(cut.getParent());
+        cutVersion = cut.getVersion();
+        reportMs = world.nowMs();
+    }
+
+    OptionalLong versionBeforeUnreportedCut() {
+        return cutVersion > baseVersion ? OptionalLong.of(versionBeforeCut) : OptionalLong.empty();
+    }
+
     /** An operator may be waiting for this. */
     void onSaved(long revision) {
         if (revision > savedRevision) {
@@ -134,7 +149,7 @@ final class Appender {
         sentVersion = lastVersion;
         reportMs = NEVER;
         repeatMs = repeats || repeatMs == NEVER ? nowMs + patienceMs() : repeatMs;
-        world.send(append.build());
+        world.send(append.build(), repeats);
     }
 
     private long patienceMs() {

@@ -84,6 +84,7 @@ final class ChainWriter implements Tenure {
                 voidTail(cut);
             }
         }
+        installer.installNote();
         planAhead();
         return Outcome.GOES_ON;
     }

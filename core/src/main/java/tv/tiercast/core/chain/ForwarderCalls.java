@@ -1,5 +1,6 @@
 package tv.tiercast.core.chain;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -7,18 +8,25 @@ import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Open;
+import tv.tiercast.protocol.forwarder.SavedReadings;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /** Pairs a site's calls on one link with their answers, which the forwarder gives in order. */
 final class ForwarderCalls {
     static final Consumer<ForwarderEvent> IGNORED = answer -> {};
 
+    private record Call(boolean reads, Consumer<ForwarderEvent> onAnswer) {}
+
     private final int site;
     private final SiteWorld world;
-    private final Queue<Consumer<ForwarderEvent>> waiting = new ArrayDeque<>();
+    private final Queue<Call> waiting = new ArrayDeque<>();
     private boolean connected;
     private boolean saved = true;
     private boolean diskUnknown;
+    private ByteString savedNote = ByteString.EMPTY;
+
+    /** They are handed back with each read, in case the forwarder's disk has lost them. */
+    private SavedReadings readings = SavedReadings.getDefaultInstance();
 
     ForwarderCalls(int site, SiteWorld world) {
         this.site = site;
@@ -34,6 +42,10 @@ final class ForwarderCalls {
         return connected;
     }
 
+    boolean isIdle() {
+        return waiting.isEmpty();
+    }
+
     /** Whether the forwarder's disk holds all that it is known to deliver. */
     boolean isSaved() {
         return saved && !diskUnknown;
@@ -45,18 +57,27 @@ final class ForwarderCalls {
     }
 
     void read(Open.Builder open, Consumer<ForwarderEvent> onAnswer) {
-        call(ForwarderCall.newBuilder().setOpen(open), onAnswer);
+        call(ForwarderCall.newBuilder().setOpen(open.setReadings(readings)), onAnswer);
     }
 
     void install(Install.Builder install, Consumer<ForwarderEvent> onAnswer) {
         call(ForwarderCall.newBuilder().setInstall(install), onAnswer);
     }
 
+    /** Has the install carry the agent's note, if the forwarder has another. Returns whether it does. */
+    boolean addNote(Install.Builder install) {
+        ByteString note = world.note();
+        if (!note.isEmpty() && !note.equals(savedNote)) {
+            savedNote = note;
+            install.setNote(note);
+        }
+        return install.hasNote();
+    }
+
     /** The answers that are still to come were meant for a role that has ended. */
     void abandon() {
         for (int left = waiting.size(); left > 0; left--) {
-            waiting.remove();
-            waiting.add(IGNORED);
+            waiting.add(new Call(waiting.remove().reads, IGNORED));
         }
     }
 
@@ -67,14 +88,24 @@ final class ForwarderCalls {
         }
         // Another agent's install comes without a word of the disk, and an early cut may have no other copy.
         diskUnknown |= event.getApplied().getRecordsList().stream().anyMatch(SiteRecord::getEarly);
-        if ((event.hasTable() || event.hasInstalled() || event.hasRejected()) && !waiting.isEmpty()) {
-            waiting.remove().accept(event);
+        if (event.hasTable()) {
+            savedNote = event.getTable().getNote();
+            readings = event.getTable().getCapacity().getAll();
+        } else if (event.hasCapacity()) {
+            readings = event.getCapacity().getAll();
+        } else if (event.hasRejected()) {
+            savedNote = ByteString.EMPTY;
+        }
+        // An answer of the other kind is for a steward that had this link before.
+        Call next = waiting.peek();
+        if (next != null && (event.hasRejected() || (next.reads ? event.hasTable() : event.hasInstalled()))) {
+            waiting.remove().onAnswer.accept(event);
         }
     }
 
     private void call(ForwarderCall.Builder call, Consumer<ForwarderEvent> onAnswer) {
         if (connected) {
-            waiting.add(onAnswer);
+            waiting.add(new Call(call.hasOpen(), onAnswer));
             world.send(call.setSite(site).build());
         }
     }

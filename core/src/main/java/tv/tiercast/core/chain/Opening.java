@@ -58,7 +58,11 @@ final class Opening {
         return catalog.version() >= newest.configVersion();
     }
 
-    /** Before it is fitted. */
+    /** These two are from before it is fitted. */
+    Budget budget() {
+        return newest.budget();
+    }
+
     long loadKbps() {
         return newest.amendedBy(lowerings()).loadKbps();
     }

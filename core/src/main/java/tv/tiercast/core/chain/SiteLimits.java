@@ -1,5 +1,7 @@
 package tv.tiercast.core.chain;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
@@ -8,6 +10,7 @@ import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.plan.FallbackPlanner;
 import tv.tiercast.protocol.chain.DeclaredBudget;
 import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.site.FallbackObstacle;
 
 /** The budget that a site should have, from the newest revision and its own reading, and when it may cut to it unheard. */
 final class SiteLimits {
@@ -21,7 +24,7 @@ final class SiteLimits {
     record EarlyCut(Budget budget, Lineup catalog) {}
 
     /** Working the terms out looks at every viewer while a change is put off. */
-    private record KnownTerms(Ledger ledger, long planVersion, long configVersion, SiteTerms terms) {}
+    private record KnownTerms(Ledger ledger, long planVersion, SiteTerms.Wanted settings, SiteTerms terms) {}
 
     private final SiteWorld world;
     private @Nullable KnownTerms known;
@@ -46,27 +49,27 @@ final class SiteLimits {
     }
 
     /** What the next record on this ledger should have as its budget. */
+    @SuppressWarnings("ReferenceEquality") // settings are replaced only when they change
     Budget wanted(Ledger ledger, SiteTerms.Wanted settings) {
-        long configVersion = settings.catalog().version();
         if (known == null
                 || known.ledger != ledger
                 || known.planVersion != ledger.planVersion()
-                || known.configVersion != configVersion) {
-            known = new KnownTerms(ledger, ledger.planVersion(), configVersion, SiteTerms.of(ledger, settings));
+                || known.settings != settings) {
+            known = new KnownTerms(ledger, ledger.planVersion(), settings, SiteTerms.of(ledger, settings));
         }
         SiteTerms terms = known.terms;
         Budget budget = Budgets.withTvShare(terms.applyTo(declared.into(ledger.budget())), terms.tvShare());
-        return withOwnFacts(Budgets.withUplink(budget, terms.uplinkKbps()), false);
+        return withReading(world.withOwnFacts(Budgets.withUplink(budget, terms.uplinkKbps())), false);
     }
 
     /** A budget under the newest revision and reading. These bind at once, whereas settings wait their turn in the tail. */
     Budget binding(Budget ledgers) {
-        return withOwnFacts(declared.into(ledgers), false);
+        return withReading(declared.into(ledgers), false);
     }
 
     /** A forwarder applies a share only once its table has it, but a replica does so at once. */
-    private Budget withOwnFacts(Budget budget, boolean confirmedOnly) {
-        return Budgets.withTvShare(world.withOwnFacts(budget, confirmedOnly), Budgets.tvShare(budget));
+    private Budget withReading(Budget budget, boolean confirmedOnly) {
+        return Budgets.withTvShare(world.withReading(budget, confirmedOnly), Budgets.tvShare(budget));
     }
 
     /** A step that leaves this budget may not be installed with a higher load. */
@@ -92,15 +95,31 @@ final class SiteLimits {
     EarlyCut earlyCutOf(Ledger delivered) {
         // A revision that has waited out a pause may have ended, so only a receipt can show that it still binds.
         boolean vouched = world.nowMs() - vouchedMs < LEASE_MS;
-        Budget budget = withOwnFacts(vouched ? declared.into(delivered.budget()) : delivered.budget(), true);
+        Budget budget = withReading(vouched ? declared.into(delivered.budget()) : delivered.budget(), true);
         if (Budgets.effectiveKbps(budget) >= delivered.loadKbps()) {
             return null;
         }
-        SiteTerms.Wanted settings = world.settings();
-        SiteWorld.Surroundings now = world.surroundings();
-        boolean clear = now.leaseAgeMs() < LEASE_MS && !now.slowDisk();
-        return clear && settings != null && FallbackPlanner.knows(delivered, settings.catalog())
-                ? new EarlyCut(budget, settings.catalog())
+        return obstacleTo(delivered) == FallbackObstacle.NO_OBSTACLE
+                ? new EarlyCut(budget, requireNonNull(world.settings()).catalog())
                 : null;
+    }
+
+    FallbackObstacle obstacleTo(Ledger delivered) {
+        SiteWorld.Surroundings now = world.surroundings();
+        if (now.leaseAgeMs() >= LEASE_MS) {
+            return FallbackObstacle.OUT_OF_TOUCH;
+        }
+        if (now.slowDisk()) {
+            return FallbackObstacle.SLOW_DISK;
+        }
+        SiteTerms.Wanted settings = world.settings();
+        return settings != null && FallbackPlanner.knows(delivered, settings.catalog())
+                ? FallbackObstacle.NO_OBSTACLE
+                : FallbackObstacle.OTHER_CATALOG;
+    }
+
+    /** On the forwarder's clock. It goes with a cut, since either process may be paused before that is applied. */
+    long leaseEndUs() {
+        return world.forwarderUs(world.nowMs() + LEASE_MS - world.surroundings().leaseAgeMs());
     }
 }

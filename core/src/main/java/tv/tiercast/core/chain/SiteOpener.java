@@ -61,7 +61,7 @@ final class SiteOpener implements Tenure {
         }
         if (proposal == null || isOutdated(proposal)) {
             // One opening is under way at a time, so that a reading which wobbles cannot flood a shrunken link.
-            if (appender.wasAnswered()) {
+            if (appender.wasAnswered() && parts.world().hasTimeToPlan()) {
                 propose(new Opening(copy.table(), copy.delivered(), alone ? null : log));
             }
         } else if (appender.storedVersion() >= proposal.ledger.version()
@@ -84,6 +84,7 @@ final class SiteOpener implements Tenure {
         if (settings == null || !opening.canBeFittedUnder(settings.catalog())) {
             return;
         }
+        world.onOpening(opening.budget(), parts.copy().table(), parts.copy().restsOnDisk());
         SiteSnapshot snapshot = opening.fit(
                 appender.owner(),
                 appender.nextVersion(),

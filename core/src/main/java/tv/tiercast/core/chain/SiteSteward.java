@@ -1,5 +1,6 @@
 package tv.tiercast.core.chain;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.Tenure.Outcome;
 import tv.tiercast.core.ledger.FallbackOverlay;
@@ -12,6 +13,7 @@ import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.ledger.Fallback;
 import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.site.FallbackObstacle;
 import tv.tiercast.protocol.standby.Applied;
 
 /**
@@ -28,13 +30,19 @@ public final class SiteSteward {
         OWNING
     }
 
+    private static final int GRANT_BYTES_PER_VIEWER = 40;
+    private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
     private final SiteParts parts;
     private final SiteWorld world;
     private final TableCopy copy;
     private @Nullable Owner claimant;
     private @Nullable Tenure tenure;
     private long replacesEpoch;
-    private long claimAgainMs;
+    private long claimedMs;
+
+    /** The claim has been granted, but the grant has not come. */
+    private boolean grantOwed;
 
     // The highest that this agent has had, since controllers that lose their history could give them out again.
     private long knownEpoch;
@@ -60,14 +68,74 @@ public final class SiteSteward {
         return Math.max(knownEpoch, copy.knownEpoch());
     }
 
-    /** What viewers may be told that they hold; null while that is in doubt, or is on no disk. */
+    /** The newest ledger that the agent has seen delivered. */
+    public Ledger delivered() {
+        return tenure instanceof ChainWriter writer ? writer.chain().base() : copy.delivered();
+    }
+
+    /** Its version beneath any fallback. */
+    public long tableVersion() {
+        return tenure instanceof ChainWriter
+                ? delivered().version()
+                : copy.table().version();
+    }
+
+    /** Whether it may be from an old disk, so that viewers have long left its tiers. */
+    public boolean isDoubted() {
+        return !(tenure instanceof ChainWriter) && copy.restsOnDisk();
+    }
+
+    /** The version beneath the cuts that are delivered, and that the controllers' base is not known to have; or empty. */
+    public OptionalLong versionBeforeUnstoredCut() {
+        if (tenure instanceof ChainWriter writer) {
+            return writer.appender().versionBeforeUnreportedCut();
+        }
+        return copy.fallback() == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(copy.table().version());
+    }
+
+    /** Whether the forwarder has answered every call, and no step waits to be stored or delivered. */
+    public boolean isSettled() {
+        return parts.calls().isIdle()
+                && (tenure instanceof ChainWriter writer
+                        ? writer.chain().entries().isEmpty()
+                        : tenure == null);
+    }
+
+    /** Whether this owner is the agent, in its present claim or tenure. */
+    public boolean isSelf(Owner owner) {
+        Owner self = tenure == null ? claimant : tenure.appender().owner();
+        return self != null && self.getClockId() == owner.getClockId();
+    }
+
+    public long knownRevision() {
+        return parts.limits().revision();
+    }
+
+    /** Whether the site delivers more than the newest reading or revision allows. */
+    public boolean isOverloaded() {
+        return delivered().loadKbps() > parts.limits().maxLoadKbps(delivered().budget());
+    }
+
+    /** What would keep a cut from being made without the controllers. */
+    public FallbackObstacle obstacleToCut() {
+        if (!parts.calls().isConnected()) {
+            return FallbackObstacle.FORWARDER_AWAY;
+        }
+        return !(tenure instanceof ChainWriter) && copy.isRead() && !isTrusted()
+                ? FallbackObstacle.DOUBTED_TABLE
+                : parts.limits().obstacleTo(delivered());
+    }
+
+    /** What viewers may be told that they hold; null while that is on no disk. They ignore a table that is too old. */
     public @Nullable Ledger tellable() {
         boolean saved = parts.calls().isSaved();
         if (tenure instanceof ChainWriter writer) {
             Ledger delivered = writer.chain().base();
             return saved || delivered.version() <= writer.appender().storedVersion() ? delivered : null;
         }
-        return saved && isTrusted() ? copy.delivered() : null;
+        return saved ? copy.delivered() : null;
     }
 
     /** The owner's delivered and planned ledgers; null unless it owns the site. */
@@ -85,7 +153,22 @@ public final class SiteSteward {
         if (role() == Role.STANDING_BY) {
             claimant = world.newOwner();
             replacesEpoch = failedEpoch;
-            claimAgainMs = 0;
+            claimedMs = LONG_AGO;
+            grantOwed = false;
+        }
+    }
+
+    /** Takes news of an owner from any source. A forwarder's news has only the epoch. */
+    public void onOwner(Owner owner) {
+        if (isSelf(owner)) {
+            grantOwed = true;
+            return;
+        }
+        knownEpoch = Math.max(knownEpoch, owner.getEpoch());
+        if (tenure != null && owner.getEpoch() > tenure.appender().owner().getEpoch()) {
+            end(Outcome.REPLACED);
+        } else if (owner.getEpoch() > replacesEpoch) {
+            claimant = null;
         }
     }
 
@@ -102,6 +185,7 @@ public final class SiteSteward {
         knownEpoch = Math.max(knownEpoch, grant.getOwner().getEpoch());
         if (grant.getOwner().getClockId() == grant.getAsker()) {
             onDeclared(grant.getDeclared(), echoMs);
+            world.onGranted(grant.getOwner());
             tenure = new SiteOpener(parts, grant);
             if (!parts.calls().isConnected()) {
                 end(Outcome.OPEN_AGAIN);
@@ -129,7 +213,7 @@ public final class SiteSteward {
     }
 
     public void onNewLeader() {
-        claimAgainMs = 0;
+        claimedMs = LONG_AGO;
         if (tenure != null) {
             tenure.appender().repeatNow();
         }
@@ -206,12 +290,15 @@ public final class SiteSteward {
     }
 
     private long claimDueMs() {
-        return copy.isRead() ? claimAgainMs : Long.MAX_VALUE;
+        long everyMs = grantOwed
+                ? world.patienceMs(copy.table().size() * GRANT_BYTES_PER_VIEWER)
+                : world.claimEveryMs(copy.isRead());
+        return everyMs == Long.MAX_VALUE ? everyMs : Math.max(0, claimedMs + everyMs);
     }
 
     private void sendClaim(Owner owner) {
         Ledger delivered = copy.delivered();
-        claimAgainMs = world.nowMs() + world.patienceMs(0);
+        claimedMs = world.nowMs();
         world.send(SiteClaim.newBuilder()
                 .setOwner(owner)
                 .setReplacesEpoch(replacesEpoch)
@@ -243,7 +330,9 @@ public final class SiteSteward {
         SiteLimits.EarlyCut cut = parts.limits().earlyCutOf(copy.delivered());
         if (cut != null && next.getRecordsCount() < FallbackOverlay.MAX_RECORDS) {
             next.addRecords(FallbackPlanner.plan(copy.delivered(), cut.catalog(), cut.budget()));
-            copy.fallBack(new FallbackOverlay(copy.table(), next.build()));
+            FallbackOverlay fallback = new FallbackOverlay(copy.table(), next.build());
+            copy.fallBack(fallback);
+            world.onCutSent(fallback.delivered());
         }
     }
 

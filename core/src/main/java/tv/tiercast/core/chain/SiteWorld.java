@@ -1,5 +1,6 @@
 package tv.tiercast.core.chain;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
@@ -27,11 +28,17 @@ public interface SiteWorld {
     SiteTerms.@Nullable Wanted settings();
 
     /**
-     * A budget with what only the site knows, above all its link monitor's reading.
+     * A budget with the link monitor's reading, which binds at once.
      *
      * @param confirmedOnly leaves out a reading that comes from a disk, and that no monitor has confirmed
      */
-    Budget withOwnFacts(Budget budget, boolean confirmedOnly);
+    Budget withReading(Budget budget, boolean confirmedOnly);
+
+    /** A budget with all else that only the site knows. That waits its turn in the tail, and no cut has it. */
+    Budget withOwnFacts(Budget budget);
+
+    /** What the forwarder should keep for the next agent; empty if there is nothing yet. */
+    ByteString note();
 
     /** Under the {@code clock_id} of the last {@link #newOwner}. */
     Measurements measurements();
@@ -45,6 +52,13 @@ public interface SiteWorld {
     /** This agent as an owner, with a {@code clock_id} that has never been used, and no epoch. */
     Owner newOwner();
 
+    /**
+     * How often a claim is sent, as things stand; {@link Long#MAX_VALUE} if it must wait.
+     *
+     * @param tableRead without the table a grant opens nothing, but its agent can answer viewers and controllers
+     */
+    long claimEveryMs(boolean tableRead);
+
     /** How long a message of this size may go unanswered before it is sent again. */
     long patienceMs(int bytes);
 
@@ -53,10 +67,23 @@ public interface SiteWorld {
 
     void send(SiteClaim claim);
 
-    void send(SiteAppend append);
+    /** @param repeat an earlier one has gone unanswered */
+    void send(SiteAppend append, boolean repeat);
 
     /** On the link that the steward was last told of, and on no later one. */
     void send(ForwarderCall call);
+
+    /** The agent has been granted the site, perhaps in its own place. */
+    void onGranted(Owner owner);
+
+    /** An opening is about to be fitted. The budget that it starts from may have readings that the table's disk has lost. */
+    void onOpening(Budget logged, Ledger table, boolean restsOnDisk);
+
+    /** An early cut or a fallback has just been sent to the forwarder. This ledger shows it until the next record is planned. */
+    void onCutSent(Ledger cut);
+
+    /** A record was stored too late for its measurements, so the next should rest on younger ones. */
+    void onExpired();
 
     /** The site is open, and this ledger settles every earlier request: one that it does not show had no effect. */
     void onOpened(Ledger opened);

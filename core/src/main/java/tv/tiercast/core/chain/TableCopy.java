@@ -37,6 +37,7 @@ final class TableCopy {
     /** The forwarder has not restarted since an owner last installed a record or an opening. */
     private boolean unbroken;
 
+    private boolean fromDisk = true;
     private long forwardersEpoch;
     private long ownEpoch;
 
@@ -71,6 +72,11 @@ final class TableCopy {
     /** Whether this is what the forwarder has, and viewers can have heard nothing later from it. */
     boolean isTrusted(boolean standbyPossible) {
         return match == Match.SAME && (unbroken || (isOwn() && !standbyPossible));
+    }
+
+    /** Whether it is only what a disk says, and no agent that is still running has seen it delivered. */
+    boolean restsOnDisk() {
+        return fromDisk && !isOwn();
     }
 
     /** The epoch of the table's owner if no later step can have been delivered under it, or else 0. */
@@ -132,15 +138,16 @@ final class TableCopy {
     void fallBack(FallbackOverlay next) {
         match = Match.UNKNOWN;
         reads++;
-        calls.install(install().setFallback(next.messageFor(readsCohorts)), answer -> {
-            reads--;
-            if (answer.hasInstalled()) {
-                fallback = next;
-                match = reads == 0 ? Match.SAME : match;
-            } else {
-                read();
-            }
-        });
+        calls.install(
+                install().setFallback(next.messageFor(readsCohorts)).setDeadlineUs(limits.leaseEndUs()), answer -> {
+                    reads--;
+                    if (answer.hasInstalled()) {
+                        fallback = next;
+                        match = reads == 0 ? Match.SAME : match;
+                    } else {
+                        read();
+                    }
+                });
     }
 
     /** Another agent's install. */
@@ -164,6 +171,7 @@ final class TableCopy {
         if (applied.getRecordsCount() > 0) {
             fallback = null;
             unbroken = true;
+            fromDisk = false;
             mayLackFallback = false;
         }
         if (applied.hasFallback()) {
@@ -206,6 +214,7 @@ final class TableCopy {
     }
 
     private void take(Table theirs) {
+        fromDisk = theirs.getReloaded() && (fromDisk || theirs.getSnapshot().getVersion() != table.version());
         if (theirs.getSnapshot().getVersion() != table.version()) {
             table = Ledger.fromSnapshot(theirs.getSnapshot());
         }
@@ -225,7 +234,7 @@ final class TableCopy {
     private void refill(boolean lacking) {
         Install.Builder install = install().setWitnessed(isOwn()).setMayLackFallback(true);
         if (lacking) {
-            install.setSnapshot(table.snapshot()).setRestores(true);
+            calls.addNote(install.setSnapshot(table.snapshot()).setRestores(true));
             if (fallback != null) {
                 install.setFallback(fallback.messageFor(readsCohorts));
             }

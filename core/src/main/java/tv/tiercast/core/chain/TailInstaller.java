@@ -13,6 +13,9 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 
 /** Sends an owner's records to the forwarder once they are stored and still right, and says when the rest must be voided. */
 final class TailInstaller {
+    /** The rest of the promise's time is for the forwarder's write, and for drift between the clocks. */
+    private static final long FRESH_FOR_MS = Measurements.MAX_AGE_MS - 50;
+
     private final SiteParts parts;
     private final Appender appender;
     private final Chain chain;
@@ -68,6 +71,9 @@ final class TailInstaller {
 
     /** The tail is now the one record that voided it. An early cut goes to the forwarder at once. */
     void onVoided(long loadBeforeKbps) {
+        if (aged) {
+            parts.world().onExpired();
+        }
         agedVoids = agedVoids();
         aged = false;
         broken = false;
@@ -75,6 +81,7 @@ final class TailInstaller {
         lastVoid = chain.entries().get(0);
         if (lastVoid.step().getRecord().getEarly()) {
             send(chain.entries());
+            parts.world().onCutSent(chain.end());
         }
     }
 
@@ -98,6 +105,14 @@ final class TailInstaller {
         broken = aged;
         if (end > first) {
             send(tail.subList(first, end));
+        }
+    }
+
+    /** Has the forwarder save the agent's note, if that has changed. */
+    void installNote() {
+        Install.Builder install = Install.newBuilder().setEpoch(appender.owner().getEpoch());
+        if (parts.calls().addNote(install)) {
+            parts.calls().install(install, ForwarderCalls.IGNORED);
         }
     }
 
@@ -125,21 +140,27 @@ final class TailInstaller {
             install.addRecords(entry.cut() == null ? record : entry.cut().inRows(delivered));
             expiryMs = Math.min(expiryMs, expiryMs(record));
         }
-        if (expiryMs != Long.MAX_VALUE) {
+        boolean early = entries.get(0).step().getRecord().getEarly();
+        if (early) {
+            install.setDeadlineUs(parts.limits().leaseEndUs());
+        } else if (expiryMs != Long.MAX_VALUE) {
             install.setDeadlineUs(parts.world().forwarderUs(expiryMs));
         }
         long version = sentVersion;
         underWay++;
-        parts.calls().install(install, answer -> onAnswer(answer, version));
+        parts.calls().install(install, answer -> onAnswer(answer, version, early));
     }
 
-    private void onAnswer(ForwarderEvent answer, long version) {
+    private void onAnswer(ForwarderEvent answer, long version, boolean early) {
         underWay--;
         if (answer.hasInstalled()) {
             List<SiteRecord> records =
                     chain.advanceTo(version).stream().map(ChainStep::getRecord).toList();
             agedVoids = records.stream().anyMatch(SiteRecord::hasOldestMeasurementMs) ? 0 : agedVoids;
             appender.onDelivered(version);
+            if (early) {
+                appender.onCutDelivered(records.get(0));
+            }
             parts.world().onDelivered(records);
             return;
         }
@@ -150,14 +171,12 @@ final class TailInstaller {
         if (cause != Rejected.Cause.EXPIRED && cause != Rejected.Cause.BUSY && !consequent) {
             outcome = outcome == Outcome.REPLACED ? outcome : Outcome.after(answer);
         }
-        aged |= cause == Rejected.Cause.EXPIRED;
+        aged |= cause == Rejected.Cause.EXPIRED && !early;
         broken = true;
         sentVersion = chain.base().version();
     }
 
     private static long expiryMs(SiteRecord record) {
-        return record.hasOldestMeasurementMs()
-                ? record.getOldestMeasurementMs() + Measurements.MAX_AGE_MS
-                : Long.MAX_VALUE;
+        return record.hasOldestMeasurementMs() ? record.getOldestMeasurementMs() + FRESH_FOR_MS : Long.MAX_VALUE;
     }
 }

@@ -40,6 +40,13 @@ public final class MonitorReadings {
                         .build();
     }
 
+    /** Whether the budget has this monitor's reading, or as good as, beside its lowest. */
+    public static boolean keepsAsHigher(Budget budget, String monitor, long kbps) {
+        MonitorReading reading =
+                MonitorReading.newBuilder().setMonitor(monitor).setKbps(kbps).build();
+        return budget.getHigherReadingsList().stream().anyMatch(kept -> standsFor(kept, reading));
+    }
+
     private static boolean standsFor(MonitorReading kept, MonitorReading next) {
         long riseKbps = next.getKbps() - kept.getKbps();
         return kept.getMonitor().equals(next.getMonitor())

@@ -1,5 +1,6 @@
 package tv.tiercast.core.chain;
 
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -262,7 +263,34 @@ final class ModelAgent implements SiteWorld {
     }
 
     @Override
-    public Budget withOwnFacts(Budget budget, boolean confirmedOnly) {
+    public Budget withOwnFacts(Budget budget) {
+        return budget;
+    }
+
+    @Override
+    public ByteString note() {
+        return ByteString.copyFromUtf8(name + " after " + surveys / 8);
+    }
+
+    @Override
+    public long claimEveryMs(boolean tableRead) {
+        return tableRead ? patienceMs(0) : Long.MAX_VALUE;
+    }
+
+    @Override
+    public void onGranted(Owner owner) {}
+
+    @Override
+    public void onCutSent(Ledger cut) {}
+
+    @Override
+    public void onExpired() {}
+
+    @Override
+    public void onOpening(Budget logged, Ledger table, boolean restsOnDisk) {}
+
+    @Override
+    public Budget withReading(Budget budget, boolean confirmedOnly) {
         return knowsReading ? Budgets.withLinkShare(Budgets.withLink(budget, reading), site.readingShare) : budget;
     }
 
@@ -307,7 +335,7 @@ final class ModelAgent implements SiteWorld {
     }
 
     @Override
-    public void send(SiteAppend append) {
+    public void send(SiteAppend append, boolean repeat) {
         site.judge.onWritten(append);
         if (sendsToControllers) {
             site.overWan(() -> site.shard.onAppend(this, append));

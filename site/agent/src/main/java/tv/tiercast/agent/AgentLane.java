@@ -19,6 +19,7 @@ import tv.tiercast.agent.link.SiteClock;
 import tv.tiercast.agent.site.AgentSite;
 import tv.tiercast.agent.site.GuardedSite;
 import tv.tiercast.agent.site.LaneServices;
+import tv.tiercast.agent.site.PlanningTurns;
 import tv.tiercast.agent.viewer.Allowance;
 import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.viewer.Ladders;
@@ -133,6 +134,7 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
         GuardedSite guarded = sites.get(message.getSite());
         if (guarded != null) {
             guarded.run(site -> site.onControllerMessage(from, message));
+            noteCut(guarded);
         }
     }
 
@@ -166,9 +168,13 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
         GuardedSite guarded = sites.get(event.getSite());
         if (guarded != null) {
             guarded.onForwarderEvent(event);
-            if (guarded.site().isFallingBack()) {
-                cutSites.add(guarded);
-            }
+            noteCut(guarded);
+        }
+    }
+
+    private void noteCut(GuardedSite guarded) {
+        if (guarded.site().isCutting()) {
+            cutSites.add(guarded);
         }
     }
 
@@ -191,7 +197,9 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
                 new Allowance(VIEWERS_TAKEN_OVER_PER_S, 0),
                 new Allowance(FALLBACKS_FOR_OTHERS_PER_S, 100),
                 new SiteLogLines(LoggerFactory.getLogger(AgentSite.class), loop),
-                this::wake);
+                this::wake,
+                agent.planning(),
+                new PlanningTurns(loop, site -> sites.get(site).advance(clock.nowMs()), () -> flush(clock.nowMs())));
         double count = settings.sites().size();
         settings.sites().stream()
                 .forEach(site -> sites.put(site, new GuardedSite(site, sites.size() / count, services)));
@@ -229,7 +237,7 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     }
 
     private boolean hasCutUnderWay() {
-        cutSites.removeIf(guarded -> !guarded.site().isFallingBack());
+        cutSites.removeIf(guarded -> !guarded.site().isCutting());
         return !cutSites.isEmpty();
     }
 

@@ -171,7 +171,8 @@ final class SiteReadings {
         }
         sources.removeIf(source -> source.link == null
                 && !source.name.equals(TABLE)
-                && !Budgets.link(table).equals(OptionalLong.of(tvKbps(source.reading))));
+                && !Budgets.link(table).equals(OptionalLong.of(tvKbps(source.reading)))
+                && !MonitorReadings.keepsAsHigher(table, source.name, source.reading.getKbps()));
     }
 
     void onReading(Link monitor, LinkCapacity reading, long wallMs) {

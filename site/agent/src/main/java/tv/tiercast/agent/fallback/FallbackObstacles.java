@@ -1,14 +1,11 @@
 package tv.tiercast.agent.fallback;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.EnumSet;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.agent.gate.ForwarderFitness;
 import tv.tiercast.agent.gate.InstallBacklog;
 import tv.tiercast.agent.gate.TableTrust;
+import tv.tiercast.agent.link.ForwarderFitness;
 import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
@@ -22,8 +19,7 @@ final class FallbackObstacles {
 
     private final InstallBacklog backlog;
     private final ForwarderFitness forwarder;
-    private final Set<FallbackObstacle> counted = EnumSet.noneOf(FallbackObstacle.class);
-    private final IntArrayList counts = new IntArrayList(0);
+    private final ObstacleCounts counted = new ObstacleCounts();
     private @Nullable Lineup unplannable;
 
     FallbackObstacles(InstallBacklog backlog, ForwarderFitness forwarder) {
@@ -39,16 +35,13 @@ final class FallbackObstacles {
     /** Whether the site may fall back now. If not, the reason is counted. */
     boolean areClear(ShardRoute shard, @Nullable Lineup lineup, long nowMs) {
         FallbackObstacle obstacle = first(shard, lineup, nowMs);
-        if (obstacle != FallbackObstacle.NO_OBSTACLE && counted.add(obstacle)) {
-            counts.size(Math.max(counts.size(), obstacle.getNumber() + 1));
-            counts.set(obstacle.getNumber(), counts.getInt(obstacle.getNumber()) + 1);
-        }
+        counted.add(obstacle);
         return obstacle == FallbackObstacle.NO_OBSTACLE;
     }
 
     /** The site is no longer overloaded. */
     void onFitted() {
-        counted.clear();
+        counted.onFitted();
         unplannable = null;
     }
 
@@ -59,7 +52,7 @@ final class FallbackObstacles {
 
     /** By the obstacles' numbers. */
     IntList counts() {
-        return counts;
+        return counted.byNumber();
     }
 
     private FallbackObstacle first(ShardRoute shard, @Nullable Lineup lineup, long nowMs) {

@@ -127,7 +127,7 @@ public final class SiteFallback {
     public void prepareToTell() {
         FallbackOverlay saving = installer.awaitedFallback();
         if (saving != null) {
-            audience.prepareToTell(saving.delivered());
+            audience.prepareToTell(saving.delivered(), saving.delivered());
         }
     }
 
@@ -135,7 +135,10 @@ public final class SiteFallback {
     public void onInstalled(long nowMs) {
         FallbackOverlay fallback = backlog.fallback();
         if (fallback != null) {
-            standing = noticeOf(fallback, standing == null ? nowMs : standing.getSinceMs());
+            standing = FallbackNotices.of(
+                    fallback.delivered(),
+                    fallback.message().getTableVersion(),
+                    standing == null ? nowMs : standing.getSinceMs());
             // The uplink was over its link until a moment ago, which may have been too short for the site to see.
             audience.loss().onOverfull(nowMs);
         } else if (standing != null) {
@@ -205,21 +208,5 @@ public final class SiteFallback {
             audience.tellInOwnersPlace(fallback.delivered(), knownNumber, nowMs);
             toldNumber = fallback.number();
         }
-    }
-
-    private static FallbackNotice noticeOf(FallbackOverlay fallback, long sinceMs) {
-        Ledger delivered = fallback.delivered();
-        int fallen = 0;
-        for (int slot = 0; slot < delivered.size(); slot++) {
-            fallen += fallback.isFallen(slot) ? 1 : 0;
-        }
-        return FallbackNotice.newBuilder()
-                .setNumber(fallback.number())
-                .setBudgetKbps(delivered.budgetKbps())
-                .setLoadKbps(delivered.loadKbps())
-                .setViewers(fallen)
-                .setParked(delivered.parked())
-                .setSinceMs(sinceMs)
-                .build();
     }
 }

@@ -21,6 +21,7 @@ final class ControllerEchoes {
     private long stampMs;
     private long provedMs;
     private long readMs;
+    private long framesSinceMs;
     private long roundTripMs;
     private long probedMs;
     private long answeredProbeMs;
@@ -39,7 +40,9 @@ final class ControllerEchoes {
         readMs = Math.max(readMs, echo.getAgentMs());
         roundTripMs = echo.getAgentMs() == 0 ? 0 : Math.max(0, clock.nowMs() - echo.getAgentMs() - echo.getHeldMs());
         // The hold is on the controller's clock, which may run a little fast.
-        prove(echo.getAgentMs(), Math.min(LONGEST_HOLD_MS, echo.getHeldMs()) * 7 / 8);
+        long heldMs = Math.min(LONGEST_HOLD_MS, echo.getHeldMs()) * 7 / 8;
+        framesSinceMs = Math.min(echo.getAgentMs() + heldMs, clock.nowMs());
+        prove(echo.getAgentMs(), heldMs);
     }
 
     /** Takes any datagram, which may be another controller's. */
@@ -62,6 +65,10 @@ final class ControllerEchoes {
     /** The controller spoke no earlier than this; 0 if nothing proves that it has since the machine last slept. */
     long provedMs() {
         return clock.hasSleptSince(stampMs) ? 0 : provedMs;
+    }
+
+    long framesSinceMs() {
+        return clock.hasSleptSince(readMs) ? 0 : framesSinceMs;
     }
 
     /** Whether the controller has said that it has what the link carried at this time. */

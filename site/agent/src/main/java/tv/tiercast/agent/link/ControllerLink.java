@@ -65,6 +65,11 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         return sentMs >= openedMs && !echoes.hasRead(sentMs) && echoes.lagMs() > BEHIND_MS;
     }
 
+    /** What the link brings now was sent no earlier than this. A probe's echo cannot show that, since it overtakes frames. */
+    public long framesSinceMs() {
+        return echoes.framesSinceMs();
+    }
+
     void handBack(SealedCatalog catalog) {
         requireNonNull(link())
                 .send(AgentFrame.newBuilder()

@@ -146,10 +146,18 @@ public final class ShardRoute {
      */
     public long surveyAheadMs(boolean tooLate) {
         long commitMs = route == null ? 0 : route.link().presence(number).getCommitMs();
-        long neededMs = commitMs + (route == null ? 0 : route.link().echoes.roundTripMs()) - SPARE_MS;
+        long neededMs = storingMs() - SPARE_MS;
         // A record that the gate holds for a link's refit must outlast that commit too.
         long wantedMs = tooLate ? HARMLESS_AHEAD_MS : Math.min(HARMLESS_AHEAD_MS, neededMs + commitMs);
         return Math.max(0, Math.max(wantedMs, neededMs));
+    }
+
+    /** How long a record may take to be stored, there and back. */
+    public long storingMs() {
+        return route == null
+                ? 0
+                : route.link().presence(number).getCommitMs()
+                        + route.link().echoes.roundTripMs();
     }
 
     public void answeredAfter(long waitMs) {

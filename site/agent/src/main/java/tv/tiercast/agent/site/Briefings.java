@@ -1,6 +1,7 @@
 package tv.tiercast.agent.site;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.gate.InstallBacklog;
 import tv.tiercast.agent.link.ForwarderLink;
 import tv.tiercast.agent.viewer.ViewerBriefs;
@@ -22,8 +23,9 @@ final class Briefings {
 
     private final int site;
     private final ViewerBriefs viewers;
-    private final InstallBacklog backlog;
+
     private final ForwarderLink forwarder;
+    private @Nullable InstallBacklog backlog;
     private long listeners;
     private long dueMs;
     private long ownerClockId;
@@ -32,10 +34,10 @@ final class Briefings {
     private long roundEndedFor;
     private long roundHeardMs = Long.MAX_VALUE;
 
-    Briefings(int site, ViewerBriefs viewers, InstallBacklog backlog, ForwarderLink forwarder) {
+    Briefings(int site, ViewerBriefs viewers, ForwarderLink forwarder) {
         this.site = site;
         this.viewers = viewers;
-        this.backlog = backlog;
+
         this.forwarder = forwarder;
     }
 
@@ -67,6 +69,10 @@ final class Briefings {
                             .setMore(viewers.isInRound()))
                     .build());
         }
+    }
+
+    void dateRecordsIn(InstallBacklog waiting) {
+        backlog = waiting;
     }
 
     long nextDueMs() {
@@ -110,6 +116,8 @@ final class Briefings {
         ownerClockId = briefing.getClockId();
         ownerMs = briefing.getNowMs();
         aheadOfOwnerMs = aheadMs;
-        backlog.notePredecessor(ownerClockId, ownerMs, ownerMs + aheadMs);
+        if (backlog != null) {
+            backlog.notePredecessor(ownerClockId, ownerMs, ownerMs + aheadMs);
+        }
     }
 }

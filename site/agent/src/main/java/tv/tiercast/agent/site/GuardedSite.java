@@ -2,6 +2,7 @@ package tv.tiercast.agent.site;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 
 /**
@@ -25,12 +26,12 @@ public final class GuardedSite {
     /** The forwarder sends it only when it changes. */
     private @Nullable ForwarderEvent roster;
 
-    /** The phase, from 0 to 1, is where in each period its digests fall, so that the sites of a lane take turns. */
+    /** The phase, from 0 to 1, is where in each period it is surveyed, so that the sites of a lane take turns. */
     public GuardedSite(int id, double phase, LaneServices lane) {
         this.id = id;
         this.phase = phase;
         this.lane = lane;
-        site = new AgentSite(id, phase, lane, failure);
+        site = newSite();
     }
 
     /** Do not keep it. */
@@ -68,6 +69,12 @@ public final class GuardedSite {
         run(running -> running.onForwarderEvent(event));
     }
 
+    private AgentSite newSite() {
+        return lane.planning() == Planning.AT_SITES
+                ? new PlanningSite(id, phase, lane, failure)
+                : new FollowingSite(id, phase, lane, failure);
+    }
+
     private void resume(AgentSite fresh) {
         fresh.onForwarderLink(forwarderUp);
         if (roster != null) {
@@ -82,7 +89,7 @@ public final class GuardedSite {
         pauseMs = again ? Math.min(LONGEST_PAUSE_MS, 2 * pauseMs) : FIRST_PAUSE_MS;
         resumeAtMs = nowMs + pauseMs;
         failure = failure.andThen(error, nowMs);
-        site = new AgentSite(id, phase, lane, failure);
+        site = newSite();
         site.stepBack();
     }
 }

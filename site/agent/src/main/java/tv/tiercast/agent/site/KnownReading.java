@@ -3,6 +3,7 @@ package tv.tiercast.agent.site;
 import com.google.common.collect.Streams;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
@@ -10,6 +11,7 @@ import tv.tiercast.core.ledger.MonitorReadings;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.MonitorReading;
+import tv.tiercast.protocol.ledger.TableReading;
 import tv.tiercast.protocol.site.Digest;
 
 /**
@@ -91,6 +93,31 @@ final class KnownReading {
         return Stream.concat(standing, lost())
                 .filter(other -> !other.getMonitor().equals(lowest))
                 .toList();
+    }
+
+    /** A budget with this reading. One from a disk counts only if the budget still has the one that it followed. */
+    Budget into(Budget budget, long countedKbps) {
+        if (isAssumed() && !(reading.hasReplaces() && reading.getReplaces().equals(readingOf(budget)))) {
+            return budget;
+        }
+        long kbps = isAssumed() && reading.hasKbps() ? reading.getKbps() : countedKbps;
+        if (kbps == Long.MAX_VALUE) {
+            return Budgets.withLink(budget, OptionalLong.empty());
+        }
+        MonitorReading lost = lowestIfLost();
+        String monitor = lost != null ? lost.getMonitor() : reading.getMonitor();
+        Budget read = Budgets.withLinkMonitor(Budgets.withLink(budget, OptionalLong.of(kbps)), monitor);
+        if (reading.getUplinkKbps() > 0 && lost == null) {
+            read = Budgets.withLinkShare(read, (double) reading.getKbps() / reading.getUplinkKbps());
+        }
+        boolean alone = reading.getAll().getMonitorCount() <= 1 && !unseen.hasLinkKbps();
+        return isAssumed() ? read : MonitorReadings.withHigher(read, alone ? List.of() : readingsBeside(monitor));
+    }
+
+    private static TableReading readingOf(Budget budget) {
+        TableReading.Builder held = TableReading.newBuilder();
+        Budgets.link(budget).ifPresent(held::setKbps);
+        return held.build();
     }
 
     /** @param countedKbps what the site makes of the measured readings */

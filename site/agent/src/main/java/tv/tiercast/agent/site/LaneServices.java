@@ -7,6 +7,7 @@ import tv.tiercast.agent.link.ForwarderLink;
 import tv.tiercast.agent.link.SiteClock;
 import tv.tiercast.agent.viewer.Allowance;
 import tv.tiercast.agent.viewer.ViewerLane;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SiteLogLines;
 
@@ -30,4 +31,6 @@ public record LaneServices(
         Allowance takeovers,
         Allowance fallbacks,
         SiteLogLines log,
-        Consumer<AgentSite> wake) {}
+        Consumer<AgentSite> wake,
+        Planning planning,
+        PlanningTurns turns) {}

@@ -126,6 +126,7 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
                         || !attendance.getFollowed().equals(followed))) {
             attendance = introduction(nowMs)
                     .setEpoch(ownership.epoch())
+                    .setFirstEpoch(ownership.earlierEpoch())
                     .setInTouch(hearing.inTouch())
                     .setFollowed(followed)
                     .setFreshStarts(failure.count())
@@ -309,6 +310,14 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
     @Override
     public @Nullable Redirect toOwner() {
         return toOwner;
+    }
+
+    @Override
+    public long ownersClockEpoch() {
+        Attendance owner = colleagues == null ? null : colleagues.owner();
+        return owner != null && owner.getFirstEpoch() != 0
+                ? owner.getFirstEpoch()
+                : toOwner == null ? 0 : toOwner.getEpoch();
     }
 
     @Override

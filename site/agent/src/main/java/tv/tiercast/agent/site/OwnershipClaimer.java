@@ -9,7 +9,7 @@ import tv.tiercast.protocol.site.Attach;
 final class OwnershipClaimer {
     private static final long EAGER_EVERY_MS = 50;
     private static final long EAGER_FOR_MS = 200;
-    private static final long CLAIM_EVERY_MS = 200;
+    static final long CLAIM_EVERY_MS = 200;
     /** Such a claim is granted only if the controllers have not heard the owner for 3 s. */
     private static final long ASK_EVERY_MS = 2_000;
 

@@ -9,6 +9,8 @@ final class SiteOwnership {
     enum Turn {
         NONE,
         GAINED,
+        /** We have been granted a later epoch in our own place. Viewers notice nothing. */
+        KEPT,
         /** We do not own the site, and the clock id under which we claim it has changed. */
         LOST,
         NEW_OWNER
@@ -17,6 +19,7 @@ final class SiteOwnership {
     private final LongSupplier random;
     private long clockId;
     private long epoch;
+    private long firstEpoch;
     private long highestEpoch;
     private long epochAtNewClock;
     private Owner other = Owner.getDefaultInstance();
@@ -33,6 +36,16 @@ final class SiteOwnership {
     /** 0 unless we own the site. */
     long epoch() {
         return epoch;
+    }
+
+    /** That under which we gained the site, if we have been granted a later one since; or else 0. */
+    long earlierEpoch() {
+        return owned() && firstEpoch < epoch ? firstEpoch : 0;
+    }
+
+    /** Takes this clock id for ours, ahead of the grant that bears it. */
+    void claimUnder(long granted) {
+        clockId = granted;
     }
 
     boolean owned() {
@@ -53,9 +66,10 @@ final class SiteOwnership {
         boolean ours = owner.getClockId() == clockId;
         boolean newer = owner.getEpoch() > highestEpoch;
         highestEpoch = Math.max(highestEpoch, owner.getEpoch());
-        if (ours && newer && !owned()) {
+        if (ours && newer) {
+            firstEpoch = owned() ? firstEpoch : owner.getEpoch();
             epoch = owner.getEpoch();
-            return Turn.GAINED;
+            return epoch == firstEpoch ? Turn.GAINED : Turn.KEPT;
         }
         // The second case is a grant that is ours but of no use: it skipped another owner, or the forwarder is past it.
         // In the third, an epoch that we never saw may have been ours, and a clock is granted a site only once.

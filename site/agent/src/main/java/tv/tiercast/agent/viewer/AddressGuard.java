@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.lineup.InventedAddresses;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.forwarder.Table;
+import tv.tiercast.protocol.ledger.Budget;
 
 /** Keeps the viewers of a site that steers real video off invented addresses, where they would see nothing. */
 public final class AddressGuard {
@@ -19,6 +20,14 @@ public final class AddressGuard {
 
     public void onTable(Table table) {
         steersVideo = table.getSteersVideo();
+    }
+
+    /** A budget under which the site is planned without the tiers that it cannot show. */
+    public Budget into(Budget budget) {
+        boolean only = !lacking().isEmpty();
+        return only == budget.getRealAddressesOnly()
+                ? budget
+                : budget.toBuilder().setRealAddressesOnly(only).build();
     }
 
     /** For each channel that has one, a tier that lacks its address. */

@@ -14,6 +14,9 @@ public interface AgentAddresses {
     @Nullable
     Redirect toOwner();
 
+    /** The epoch that the clock of that owner's viewers bears. It keeps that clock when it opens the site again. */
+    long ownersClockEpoch();
+
     /** The other agents that are in line, if there are any. */
     @Nullable
     Standby standby();

@@ -150,10 +150,28 @@ final class AgentRequestQueue {
             if (ask.settled) {
                 continue; // its repeat has taken its place
             }
-            ask.session.requests.underWay = null;
-            ask.session.onRequest(false);
-            settle(ask, outcome(ask, ledger, refusals.get(ask.session.viewer)), nowMs);
+            finish(ask, ledger, refusals.get(ask.session.viewer), nowMs);
         }
+    }
+
+    /** An opening counts requests from 0 again. Those that it does not show have had no effect, and are planned anew. */
+    void onOpened(Ledger opened, long nowMs) {
+        List<PendingRequest> earlier = List.copyOf(underWay);
+        underWay.clear();
+        lastSeq = 0;
+        for (PendingRequest ask : earlier) {
+            if (isCarriedOut(ask, opened) || opened.refusals().of(ask.session.viewer, ask.key()) != null) {
+                finish(ask, opened, null, nowMs);
+            } else {
+                start(ask, nowMs);
+            }
+        }
+    }
+
+    private void finish(PendingRequest ask, Ledger ledger, @Nullable Refusal refusal, long nowMs) {
+        ask.session.requests.underWay = null;
+        ask.session.onRequest(false);
+        settle(ask, outcome(ask, ledger, refusal), nowMs);
     }
 
     void settle(PendingRequest ask, Answer.Builder outcome, long nowMs) {
@@ -201,14 +219,15 @@ final class AgentRequestQueue {
     /** Returns whether the request has stopped waiting. A leave is never refused: its viewer may not ask twice. */
     private boolean dispose(PendingRequest ask, boolean open, @Nullable Reason obstacle, long nowMs) {
         RequestHistory history = ask.session.requests;
+        boolean ready = open && history.underWay == null && underWay.size() < MAX_UNDER_WAY;
         if (open && !ask.isOurs() && addresses.refuses(ask.channel)) {
             settle(ask, ask.refused(Reason.NO_ADDRESS), nowMs);
         } else if (open && !ask.isOurs() && !ask.isLeave() && ports.refuses(ask.session)) {
             settle(ask, ask.refused(Reason.NO_PORT), nowMs);
-        } else if (open && history.underWay == null && underWay.size() < MAX_UNDER_WAY) {
+        } else if (ready && lastSeq < site.lastSeqAllowed()) {
             history.waiting = null;
             start(ask, nowMs);
-        } else if (ask.isOurs()) {
+        } else if (ask.isOurs() && !ready) {
             settle(ask, ask.pending(), nowMs); // it is made again later, if it is still called for
         } else if (!ask.isLeave() && (obstacle != null || nowMs - ask.arrivedMs > MAX_WAIT_MS)) {
             settle(ask, ask.refused(obstacle != null ? obstacle : Reason.OVERLOAD), nowMs);
@@ -228,12 +247,16 @@ final class AgentRequestQueue {
 
     /** A refusal that reached us only inside a snapshot may have lost its reason. */
     private static Answer.Builder outcome(PendingRequest ask, Ledger ledger, @Nullable Refusal refusal) {
-        int slot = ledger.slotOf(ask.session.viewer);
-        if (ask.isLeave() ? slot == Ledger.NONE : slot != Ledger.NONE && ledger.requestKey(slot) == ask.key()) {
+        if (isCarriedOut(ask, ledger)) {
             return ask.admitted();
         }
         return refused(
                 ask, refusal != null ? refusal : ledger.refusals().of(ask.session.viewer, ask.key()), Reason.OVERLOAD);
+    }
+
+    private static boolean isCarriedOut(PendingRequest ask, Ledger ledger) {
+        int slot = ledger.slotOf(ask.session.viewer);
+        return ask.isLeave() ? slot == Ledger.NONE : slot != Ledger.NONE && ledger.requestKey(slot) == ask.key();
     }
 
     private static Answer.Builder refused(PendingRequest ask, @Nullable Refusal refusal, Reason ifUnknown) {

@@ -1,8 +1,8 @@
 package tv.tiercast.agent.viewer;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.ToViewer;
@@ -156,14 +156,15 @@ final class AssignmentAnnouncer {
     }
 
     /** Lists the members that have confirmed none of several tellings. */
-    void listUntold(Digest.Builder digest) {
+    void listUntold(LongList untold) {
         for (Reminder reminder : reminders) {
             Session session = reminder.session;
             if (session.reminderOrder == reminder.order
                     && session.tellings > TELLINGS_IN_AN_ANSWER
                     && isOwed(session)
-                    && digest.getUntoldCount() < MOST_UNTOLD) {
-                digest.addUntold(session.viewer);
+                    && session.heldNumber() < session.movedNumber
+                    && untold.size() < MOST_UNTOLD) {
+                untold.add(session.viewer);
             }
         }
     }

@@ -2,6 +2,8 @@ package tv.tiercast.agent.viewer;
 
 import static tv.tiercast.agent.viewer.AssignmentAnnouncer.MOST_UNTOLD;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.core.ledger.Ledger;
@@ -94,9 +96,19 @@ public final class Audience {
         announcer.tell(nowMs);
     }
 
-    /** Makes the datagrams that {@link #onInstalled} will send if it is given this very ledger. */
-    public void prepareToTell(Ledger fallen) {
-        fallback.prepare(fallen);
+    /** Makes the datagrams that {@link #onInstalled} will send if it is given {@code delivered}, at the version of the cut. */
+    public void prepareToTell(Ledger cut, Ledger delivered) {
+        fallback.prepare(cut, delivered);
+    }
+
+    /** As a standby: tells those whom the owner may have had no time to tell. */
+    public void tellLastMoves(long nowMs) {
+        standbyAnnouncer.tellLastMoves(nowMs);
+    }
+
+    /** Call it after {@link #onInstalled}, if that ledger is this agent's opening. */
+    public void onOpened(Ledger opened, long nowMs) {
+        queue.onOpened(opened, nowMs);
     }
 
     /** As a standby: tells the viewers above this number once. They confirm to the owner, so repeats are left to it or to its successor. */
@@ -144,18 +156,21 @@ public final class Audience {
         standbyAnnouncer.onGained(nowMs);
     }
 
-    public void listUntold(Digest.Builder digest) {
-        announcer.listUntold(digest);
-        for (int slot = 0; slot < sessions.table.size() && digest.getUntoldCount() < MOST_UNTOLD; slot++) {
+    /** Some of the members that may not know their place. */
+    public LongList untold() {
+        LongList untold = new LongArrayList(0);
+        announcer.listUntold(untold);
+        for (int slot = 0; slot < sessions.table.size() && untold.size() < MOST_UNTOLD; slot++) {
             SessionRow row = sessions.table.row(slot);
-            // A new agent has no address for a viewer that has not spoken to it, and so never tries to tell it.
-            if (row.isMember()
-                    && row.number() > gainedAtVersion
-                    && reception.hasNewsFor(row)
-                    && sessions.all().get(slot).endpoint() == null) {
-                digest.addUntold(row.viewer());
+            if (row.isMember() && reception.hasNewsFor(row)) {
+                // A new agent has no address for a viewer that has not spoken to it, and so never tries to tell it.
+                Session session = sessions.all().get(slot);
+                if (session.movedNumber > gainedAtVersion && session.endpoint() == null) {
+                    untold.add(row.viewer());
+                }
             }
         }
+        return untold;
     }
 
     public LocalRefusals localRefusals() {

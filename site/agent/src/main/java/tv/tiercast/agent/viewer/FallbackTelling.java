@@ -19,10 +19,10 @@ final class FallbackTelling {
         this.sender = sender;
     }
 
-    /** Gets ready for the forwarder to deliver this very ledger. */
-    void prepare(Ledger fallen) {
+    /** See {@link SealedMoves#SealedMoves}. */
+    void prepare(Ledger fallen, Ledger delivered) {
         if (unsaved == null || !unsaved.areFor(fallen)) {
-            unsaved = new SealedMoves(fallen, sessions);
+            unsaved = new SealedMoves(fallen, delivered, sessions);
         }
     }
 

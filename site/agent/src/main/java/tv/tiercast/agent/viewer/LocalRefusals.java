@@ -5,10 +5,9 @@ import java.util.ArrayDeque;
 import java.util.List;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
-import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.LocalRefusal;
 
-/** The newest requests that the agent refused by itself. No record holds them, so digests take them to {@code why}. */
+/** The newest requests that the agent refused by itself. No record holds them, so they are reported for {@code why}. */
 public final class LocalRefusals {
     private static final int KEPT = 1024;
 
@@ -41,15 +40,16 @@ public final class LocalRefusals {
                 .toList();
     }
 
-    /** Lists those that no digest has listed yet. */
-    public void listNew(Digest.Builder digest) {
-        if (listed < newest) {
-            kept.stream().filter(refusal -> refusal.getNumber() > listed).forEach(digest::addLocalRefusals);
-            listed = newest;
-        }
+    /** Those since the last call. */
+    public List<LocalRefusal> takeNew() {
+        long before = listed;
+        listed = newest;
+        return before == newest
+                ? List.of()
+                : kept.stream().filter(refusal -> refusal.getNumber() > before).toList();
     }
 
-    public void listAll(Digest.Builder digest) {
-        digest.clearLocalRefusals().addAllLocalRefusals(kept);
+    public List<LocalRefusal> all() {
+        return List.copyOf(kept);
     }
 }

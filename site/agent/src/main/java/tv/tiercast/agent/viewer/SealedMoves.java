@@ -24,7 +24,7 @@ final class SealedMoves implements Runnable {
 
     private record Move(Session session, ViewerEndpoint to, Datagram datagram) {}
 
-    private final Ledger ledger;
+    private final Ledger delivered;
     private final Sessions sessions;
     private final long number;
     private final int site;
@@ -34,27 +34,31 @@ final class SealedMoves implements Runnable {
     private int nextSlot;
     private int sealed;
 
-    /** For the viewers that this ledger's newest record has moved. */
-    SealedMoves(Ledger ledger, Sessions sessions) {
-        this.ledger = ledger;
+    /**
+     * For the viewers that this ledger's newest record has moved.
+     *
+     * @param delivered is that ledger, or will equal it once the forwarder has confirmed the record
+     */
+    SealedMoves(Ledger ledger, Ledger delivered, Sessions sessions) {
+        this.delivered = delivered;
         this.sessions = sessions;
         number = ledger.version();
         site = ledger.site();
-        firstBurst = sealBurst();
+        firstBurst = sealBurst(ledger);
     }
 
-    private List<Datagram> sealBurst() {
+    private List<Datagram> sealBurst(Ledger ledger) {
         List<Datagram> burst = new ArrayList<>();
         for (; nextSlot < ledger.size() && burst.size() < MOVES_PER_BURST; nextSlot++) {
             if (ledger.number(nextSlot) == number) {
-                seal(nextSlot, burst);
+                seal(ledger, nextSlot, burst);
             }
         }
         sealed += burst.size();
         return burst;
     }
 
-    private void seal(int slot, List<Datagram> burst) {
+    private void seal(Ledger ledger, int slot, List<Datagram> burst) {
         Session session = sessions.find(ledger.viewer(slot));
         ViewerEndpoint to = session == null ? null : session.endpoint();
         if (session == null || to == null || sessions.silentMs(session) > AssignmentAnnouncer.MAYBE_DARK_MS) {
@@ -76,13 +80,13 @@ final class SealedMoves implements Runnable {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    boolean areFor(Ledger delivered) {
-        return delivered == ledger;
+    boolean areFor(Ledger ledger) {
+        return ledger == delivered && ledger.version() == number;
     }
 
     void send(BurstSender sender) {
         List<Datagram> burst = firstBurst;
-        for (; nextSlot < ledger.size(); burst = sealBurst()) {
+        for (; nextSlot < delivered.size(); burst = sealBurst(delivered)) {
             burstsUnsent.incrementAndGet();
             sender.send(burst, this);
         }

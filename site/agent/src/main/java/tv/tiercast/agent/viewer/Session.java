@@ -38,6 +38,9 @@ public final class Session extends SessionRow {
     int source;
     Reason reason = Reason.REASON_UNSPECIFIED;
     long raisedMs;
+
+    /** The number that last changed its place. An opening gives it a later one. */
+    long movedNumber;
     /** The key of the request that gave it its place. */
     long requestKey;
     // The term of its ticket in the ledger.
@@ -127,10 +130,9 @@ public final class Session extends SessionRow {
         ticketExpiresS = recorded.getExpiresS();
     }
 
-    /** Whether a slot keeps it, for the budget's sake, in the group that it has. */
+    /** Whether a slot keeps it in the group that it has. */
     boolean keepsPlace(Ledger ledger, int slot) {
-        return ledger.reason(slot) == Reason.BUDGET
-                && channel() == ledger.channel(slot)
+        return channel() == ledger.channel(slot)
                 && kbps() == ledger.kbps(slot)
                 && address == ledger.address(slot)
                 && source == ledger.source(slot);

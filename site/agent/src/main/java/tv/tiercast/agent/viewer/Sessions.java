@@ -257,7 +257,7 @@ final class Sessions {
         for (SiteRecord record : records) {
             for (int slot = 0; record.hasCohorts() && slot < ledger.size(); slot++) {
                 if (ledger.number(slot) == record.getVersion()) {
-                    place(ledger, slot, fromDisk, nowMs);
+                    place(ledger, slot, false, fromDisk, nowMs);
                 }
             }
             for (Renewal renewal : record.getRenewalsList()) {
@@ -266,7 +266,7 @@ final class Sessions {
             for (Change change : record.getChangesList()) {
                 int slot = ledger.slotOf(change.getViewer());
                 if (slot != Ledger.NONE) {
-                    place(ledger, slot, fromDisk, nowMs);
+                    place(ledger, slot, false, fromDisk, nowMs);
                     noteTicket(ledger, change.getPriorityValue() != 0 ? slot : Ledger.NONE);
                 } else if (change.getGone() && !record.getWithdrawnList().contains(change.getViewer())) {
                     // It may have heard a fallback's number, which is above this record's.
@@ -276,7 +276,7 @@ final class Sessions {
         }
         if (whole) {
             for (int slot = 0; slot < ledger.size(); slot++) {
-                place(ledger, slot, fromDisk, nowMs);
+                place(ledger, slot, true, fromDisk, nowMs);
                 noteTicket(ledger, slot);
             }
             for (Session session : all()) {
@@ -294,7 +294,7 @@ final class Sessions {
         }
     }
 
-    private void place(Ledger ledger, int slot, boolean fromDisk, long nowMs) {
+    private void place(Ledger ledger, int slot, boolean whole, boolean fromDisk, long nowMs) {
         Session session = findOrAdd(ledger.viewer(slot));
         session.setRank(ledger.rank(slot));
         session.device = ledger.device(slot);
@@ -307,10 +307,10 @@ final class Sessions {
             expired.onJoined(session.viewer);
             doubtPriority(session);
         }
-        if (session.keepsPlace(ledger, slot)) {
-            // The controllers have taken a fallback in. Only the number is new, so its next report may fetch it.
+        if ((whole || ledger.reason(slot) == Reason.BUDGET) && session.keepsPlace(ledger, slot)) {
+            // Only the number is new, as after an opening, so its next report may fetch it.
             boolean confirmed = session.heldNumber() >= session.number();
-            session.reason = Reason.BUDGET;
+            session.reason = ledger.reason(slot);
             session.setNumber(Math.max(session.number(), ledger.number(slot)));
             if (confirmed) {
                 announcer.oweLater(session, nowMs);
@@ -330,6 +330,7 @@ final class Sessions {
         session.source = ledger.source(slot);
         session.setNumber(ledger.number(slot));
         session.reason = ledger.reason(slot);
+        session.movedNumber = session.number();
         onMove.accept(session, nowMs);
         announcer.owe(session);
     }
@@ -342,6 +343,7 @@ final class Sessions {
         session.address = 0;
         session.source = 0;
         session.setNumber(number);
+        session.movedNumber = number;
         session.reason = reason;
         doubtPriority(session);
         if (reason == Reason.EXPIRED) {

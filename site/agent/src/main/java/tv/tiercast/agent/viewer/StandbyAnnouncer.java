@@ -74,6 +74,16 @@ final class StandbyAnnouncer {
         begin(nowMs + AFTER_TAKEOVER_MS);
     }
 
+    /** In place of an owner that stands still: tells once those that were moved just now. They confirm to the owner. */
+    void tellLastMoves(long nowMs) {
+        for (Move move : lastMoves) {
+            ViewerEndpoint to = move.session.endpoint();
+            if (move.atMs >= nowMs - UNTOLD_MS && to != null && move.session.tellings == 0 && !to.isCongested()) {
+                announcer.send(move.session, to, ToViewer.newBuilder(), nowMs);
+            }
+        }
+    }
+
     private void onMove(Session session, long nowMs) {
         if (agents.toUs() == null) {
             ViewerEndpoint to = session.endpoint();
@@ -151,7 +161,9 @@ final class StandbyAnnouncer {
     /** For a viewer that is still with a replaced agent. The owner cannot call it if they have never met. */
     private @Nullable Redirect redirectFrom(long clockId) {
         Redirect toOwner = agents.toOwner();
-        return toOwner != null && clockId != 0 && ViewerClock.predates(clockId, toOwner.getEpoch()) ? toOwner : null;
+        return toOwner != null && clockId != 0 && ViewerClock.predates(clockId, agents.ownersClockEpoch())
+                ? toOwner
+                : null;
     }
 
     long nextDueMs() {

@@ -28,6 +28,11 @@ public interface Standing {
     /** Whether a request sent now would be planned from what viewers hold, and could be installed. */
     boolean flowing();
 
+    /** The highest sequence number that a request may have now. The others wait in the order of their priorities. */
+    default long lastSeqAllowed() {
+        return Long.MAX_VALUE;
+    }
+
     /** There is work for the site to do once the present task ends. */
     void wake();
 }

@@ -25,7 +25,8 @@ class SealedMovesTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, SealedMoves.MOVES_PER_BURST, 2 * SealedMoves.MOVES_PER_BURST + 1})
     void everyMoveIsSentOnceAndEachBurstLeavesBeforeTheNextIsSealed(int viewers) {
-        SealedMoves moves = new SealedMoves(ledgerOf(viewers), sessions);
+        Ledger ledger = ledgerOf(viewers);
+        SealedMoves moves = new SealedMoves(ledger, ledger, sessions);
         List<Long> told = new ArrayList<>();
         List<Runnable> underWay = new ArrayList<>();
 
@@ -51,7 +52,7 @@ class SealedMovesTest {
         sessions.heard(sessions.findOrAdd(2));
         List<Long> told = new ArrayList<>();
 
-        new SealedMoves(ledger, sessions)
+        new SealedMoves(ledger, ledger, sessions)
                 .send((burst, whenSent) -> burst.forEach(datagram -> told.add(Longs.fromByteArray(datagram.bytes()))));
 
         assertThat(told).containsExactly(2L);

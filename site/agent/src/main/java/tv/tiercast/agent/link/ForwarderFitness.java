@@ -1,4 +1,4 @@
-package tv.tiercast.agent.gate;
+package tv.tiercast.agent.link;
 
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.protocol.forwarder.Table;
@@ -27,8 +27,6 @@ public final class ForwarderFitness {
     private long slowUntilMs = Long.MIN_VALUE;
     private long refusedUntilMs = Long.MIN_VALUE;
 
-    ForwarderFitness() {}
-
     public FallbackObstacle obstacle(long nowMs) {
         if (!known) {
             return FallbackObstacle.FORWARDER_AWAY;
@@ -44,30 +42,30 @@ public final class ForwarderFitness {
         return maxRecords;
     }
 
-    boolean readsCohorts() {
+    public boolean readsCohorts() {
         return readsCohorts;
     }
 
-    void onLink() {
+    public void onLink() {
         known = false;
         awaitedSinceMs = NEVER;
     }
 
-    void onTable(Table table) {
+    public void onTable(Table table) {
         known = true;
         readsCohorts = table.getReadsCohorts();
         maxRecords = FallbackOverlay.maxRecordsBeside(table.getTakesFallbacks(), table.getMaxFallbackRecords());
     }
 
     /** One install at a time is timed. */
-    void onSent(long version, long nowMs) {
+    public void onSent(long version, long nowMs) {
         if (awaitedSinceMs == NEVER) {
             awaitedVersion = version;
             awaitedSinceMs = nowMs;
         }
     }
 
-    void advance(long installedVersion, long nowMs) {
+    public void advance(long installedVersion, long nowMs) {
         awaitedSinceMs = nowMs - lookedMs > LONGEST_STEP_MS ? NEVER : awaitedSinceMs;
         lookedMs = nowMs;
         if (awaitedSinceMs != NEVER && installedVersion >= awaitedVersion) {
@@ -77,7 +75,7 @@ public final class ForwarderFitness {
     }
 
     /** It has refused a fallback that was rightly planned. */
-    void onRefused(long nowMs) {
+    public void onRefused(long nowMs) {
         refusedUntilMs = nowMs + REFUSAL_LASTS_MS;
     }
 }

@@ -1,0 +1,59 @@
+package tv.tiercast.agent.site;
+
+import com.google.common.collect.Range;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.site.SiteEntry;
+
+/** The newest catalog for which a site also has its entry, and the catalogs that its ledger may still be planned under. */
+final class KnownSettings {
+    private static final int MOST_EARLIER = 8;
+
+    private SiteTerms.@Nullable Wanted wanted;
+    private List<NetworkConfig> earlier = List.of();
+
+    /** The same object until something changes; null until an entry has come. */
+    SiteTerms.@Nullable Wanted wanted() {
+        return wanted;
+    }
+
+    long version() {
+        return wanted == null ? 0 : wanted.catalog().version();
+    }
+
+    /** An entry for another catalog is from a replica that is behind. The one that sent the lane's catalog sends its own too. */
+    void take(SiteEntry entry, @Nullable Lineup catalog, List<NetworkConfig> sent) {
+        remember(sent);
+        if (catalog != null && entry.getConfigVersion() == catalog.version() && catalog.version() >= version()) {
+            if (wanted != null && catalog.version() > version()) {
+                remember(List.of(wanted.catalog().config()));
+            }
+            set(new SiteTerms.Wanted(
+                    catalog,
+                    entry.hasConfig() ? entry.getConfig() : null,
+                    entry.getParkingAllowedIn(),
+                    earlier,
+                    Range.closedOpen(entry.getTakenBackFrom(), entry.getTakenBackBefore())));
+        } else if (wanted != null) {
+            set(new SiteTerms.Wanted(
+                    wanted.catalog(), wanted.entry(), wanted.parkingAllowedIn(), earlier, wanted.takenBack()));
+        }
+    }
+
+    private void set(SiteTerms.Wanted next) {
+        wanted = next.equals(wanted) ? wanted : next;
+    }
+
+    private void remember(List<NetworkConfig> catalogs) {
+        if (!catalogs.isEmpty()) {
+            earlier = Stream.concat(catalogs.stream(), earlier.stream())
+                    .distinct()
+                    .limit(MOST_EARLIER)
+                    .toList();
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package tv.tiercast.agent.site;
+
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.agent.fallback.FallbackNotices;
+import tv.tiercast.agent.fallback.ObstacleCounts;
+import tv.tiercast.agent.link.ForwarderFitness;
+import tv.tiercast.agent.viewer.Audience;
+import tv.tiercast.core.chain.SiteSteward;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.site.FallbackObstacle;
+import tv.tiercast.protocol.site.SiteSummary;
+import tv.tiercast.runtime.CutStage;
+
+/** Follows the cuts that a site makes before the controllers have them, for its viewers' sake and for the operator's. */
+final class OwnCuts {
+    private final SiteSteward steward;
+    private final Audience audience;
+    private final ForwarderFitness fitness;
+    private final ObstacleCounts missed = new ObstacleCounts();
+
+    /** A cut that the forwarder is saving, until its datagrams are made. */
+    private @Nullable Ledger unprepared;
+
+    /** Its version, until it is delivered; or 0. */
+    private long awaitedVersion;
+
+    private long deliveredVersion;
+    private long deliveredLoadKbps;
+    private long deliveredRevision;
+    private boolean unstored;
+    private long unstoredSinceMs;
+
+    OwnCuts(SiteSteward steward, Audience audience, ForwarderFitness fitness) {
+        this.steward = steward;
+        this.audience = audience;
+        this.fitness = fitness;
+    }
+
+    boolean isUnderWay() {
+        return awaitedVersion != 0;
+    }
+
+    void onSent(Ledger cut) {
+        CutStage.PLANNED.reachedBy(cut.site());
+        unprepared = cut;
+        awaitedVersion = cut.version();
+    }
+
+    /** The forwarder has rejected a call, or its link has closed. */
+    void onFailed() {
+        unprepared = null;
+        awaitedVersion = 0;
+    }
+
+    /** Call it a turn after the cut is sent, so that the lane's other sites have sent theirs, and before it is confirmed. */
+    void prepareToTell() {
+        if (unprepared != null && unprepared.version() == awaitedVersion) {
+            audience.prepareToTell(unprepared, steward.chain() == null ? unprepared : steward.delivered());
+        }
+        unprepared = null;
+    }
+
+    /** Returns whether a cut or a revision has been delivered since the last call. */
+    boolean noticeDelivery(long nowMs) {
+        Ledger delivered = steward.delivered();
+        unstoredSinceMs = unstored ? unstoredSinceMs : nowMs;
+        unstored = steward.versionBeforeUnstoredCut().isPresent();
+        if (delivered.version() == deliveredVersion) {
+            return false;
+        }
+        if (isUnderWay() && delivered.version() >= awaitedVersion) {
+            awaitedVersion = 0;
+            CutStage.CONFIRMED.reachedBy(delivered.site());
+        }
+        boolean cut = delivered.budgetKbps() < deliveredLoadKbps;
+        boolean revised = delivered.budget().getRevision() != deliveredRevision;
+        deliveredVersion = delivered.version();
+        deliveredLoadKbps = delivered.loadKbps();
+        deliveredRevision = delivered.budget().getRevision();
+        if (cut) {
+            // The uplink was over its link until a moment ago, which may have been too short for the site to see.
+            audience.loss().onOverfull(nowMs);
+        }
+        return cut || revised;
+    }
+
+    /** @param onDuty this agent is the one that should cut */
+    void countObstacles(boolean overloaded, boolean onDuty, long nowMs) {
+        if (!overloaded) {
+            missed.onFitted();
+        } else if (onDuty && !isUnderWay()) {
+            FallbackObstacle obstacle = steward.obstacleToCut();
+            missed.add(obstacle == FallbackObstacle.SLOW_DISK ? fitness.obstacle(nowMs) : obstacle);
+        }
+    }
+
+    void describeIn(SiteSummary.Builder summary) {
+        summary.addAllMissedCuts(missed.byNumber());
+        steward.versionBeforeUnstoredCut()
+                .ifPresent(version ->
+                        summary.setUnstoredCut(FallbackNotices.of(steward.delivered(), version, unstoredSinceMs)));
+    }
+}

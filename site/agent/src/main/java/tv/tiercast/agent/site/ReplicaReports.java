@@ -1,0 +1,111 @@
+package tv.tiercast.agent.site;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import tv.tiercast.agent.link.ControllerLink;
+import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.SiteHello;
+import tv.tiercast.protocol.site.SiteSummary;
+
+/** What a site that plans sends to every replica: its agent's hellos, and its owner's summaries. */
+final class ReplicaReports {
+    /** What one replica has had on its present connection. */
+    private static final class Told {
+        final long connection;
+        long helloMs = Long.MIN_VALUE / 2;
+        boolean owesAnswer;
+        boolean inStep;
+
+        Told(long connection) {
+            this.connection = connection;
+        }
+    }
+
+    private final AgentSite site;
+    private final Map<ControllerLink, Told> told = new LinkedHashMap<>(4);
+    private int summaries;
+
+    ReplicaReports(AgentSite site) {
+        this.site = site;
+    }
+
+    FromSite.Builder header(long clockId) {
+        return FromSite.newBuilder()
+                .setSite(site.id)
+                .setClockId(clockId)
+                .setNowMs(site.lane.clock().nowMs())
+                .setKeysVersion(site.keyring.version());
+    }
+
+    FromSite.Builder header() {
+        return header(site.ownership.clockId());
+    }
+
+    void tellAll(FromSite.Builder message) {
+        FromSite built = message.build();
+        site.shard().replicas().forEach(replica -> replica.send(built));
+    }
+
+    void sayHelloIfDue(long nowMs) {
+        for (ControllerLink replica : site.shard().replicas()) {
+            Told had = toldTo(replica);
+            if (nowMs - had.helloMs >= site.keysEveryMs() && replica.takesDigests()) {
+                had.helloMs = nowMs;
+                had.owesAnswer = true;
+                replica.send(header().setHello(SiteHello.newBuilder().addAllRevokedTokens(site.keyring.revokedTokens()))
+                        .setKeptKeys(site.keyring.kept())
+                        .build());
+            }
+        }
+    }
+
+    /** A replica has named the owner. Returns whether that answers a hello, and so refuses no claim. */
+    boolean takeAnswerToHello(ControllerLink replica) {
+        Told had = toldTo(replica);
+        boolean owed = had.owesAnswer;
+        had.owesAnswer = false;
+        return owed;
+    }
+
+    /** The replicas know nothing yet of a new epoch's owner. */
+    void restart() {
+        told.values().forEach(had -> had.inStep = false);
+    }
+
+    /** Adds what the site's viewers and nodes have to say, and sends it. A replica that has missed one gets all of that. */
+    void send(SiteSummary.Builder summary) {
+        summary.setSentBytes(site.vitals.sentBytes())
+                .setSentKbps(summary.getForwarderDown() ? 0 : site.vitals.sentKbps())
+                .addAllLocalRefusals(site.audience.localRefusals().takeNew())
+                .addAllUntold(site.audience.untold());
+        if (++summaries % SiteVitals.ONE_IN == 0) {
+            summary.addAllVitals(site.vitals.list());
+        }
+        FromSite news = header().setSummary(summary).build();
+        for (ControllerLink replica : site.shard().replicas()) {
+            Told had = toldTo(replica);
+            if (replica.takesDigests()) {
+                replica.send(had.inStep ? news : whole(summary));
+            }
+            had.inStep = replica.takesDigests();
+        }
+    }
+
+    private FromSite whole(SiteSummary.Builder summary) {
+        summary.clearVitals()
+                .addAllVitals(site.vitals.list())
+                .clearLocalRefusals()
+                .addAllLocalRefusals(site.audience.localRefusals().all());
+        return header().setSummary(summary).build();
+    }
+
+    private Told toldTo(ControllerLink replica) {
+        Told had = told.get(replica);
+        if (had == null || had.connection != replica.connection()) {
+            told.keySet().retainAll(site.shard().replicas());
+            had = new Told(replica.connection());
+            told.put(replica, had);
+        }
+        return had;
+    }
+}

@@ -1,0 +1,55 @@
+package tv.tiercast.agent.site;
+
+import java.util.function.Supplier;
+import tv.tiercast.core.chain.SiteWorld;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.ledger.Budget;
+
+/** What a site takes its uplink to carry: the best reading that it knows, with flaps damped. */
+final class SiteLink {
+    private final KnownReading known = new KnownReading();
+    private final SteadyCapacity capacity;
+
+    SiteLink(Supplier<Ledger> delivered) {
+        capacity = new SteadyCapacity(
+                kbps -> delivered.get().parked() > 0 && delivered.get().loadKbps() <= kbps);
+    }
+
+    /** {@link Long#MAX_VALUE} unless a monitor has measured a limit. */
+    long kbps() {
+        return capacity.kbps();
+    }
+
+    KnownReading known() {
+        return known;
+    }
+
+    void onCapacity(LinkCapacity reading) {
+        known.take(reading);
+        capacity.onReading(known.measuredKbps());
+    }
+
+    void onPeriod() {
+        capacity.onPeriod();
+    }
+
+    /** Takes the readings that the controllers' log has, and that a table from an old disk may have lost. */
+    void follow(Budget logged, Ledger table, boolean restsOnDisk) {
+        boolean unseen = restsOnDisk && !Budgets.link(logged).equals(Budgets.link(table.budget()));
+        Budget lost = unseen ? logged : Budget.getDefaultInstance();
+        // A forwarder that has kept its disk lacks a higher reading only because that was withdrawn.
+        if (lost.getHigherReadingsCount() > 0 && table.version() > 0) {
+            lost = lost.toBuilder().clearHigherReadings().build();
+        }
+        if (known.takeUnseen(lost)) {
+            capacity.onReading(known.measuredKbps());
+        }
+    }
+
+    /** See {@link SiteWorld#withReading}. */
+    Budget into(Budget budget, boolean confirmedOnly) {
+        return confirmedOnly && known.isAssumed() ? budget : known.into(budget, kbps());
+    }
+}

@@ -1,0 +1,78 @@
+package tv.tiercast.agent.site;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.Concerns;
+import tv.tiercast.protocol.forwarder.Counters;
+import tv.tiercast.protocol.standby.Attendance;
+import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.runtime.Release;
+
+/** What an owner tells the controllers of the site's nodes, and of the bytes that its forwarder sends. */
+final class SiteVitals {
+    /** They go in one of so many reports. */
+    static final int ONE_IN = 4;
+
+    private final NodeVitals.Builder own =
+            NodeVitals.newBuilder().setRole("agent").setVersion(Release.VERSION);
+    private Counters counters = Counters.getDefaultInstance();
+    private @Nullable Attendance standby;
+    private long standbyReadyMs;
+    private long sentKbps;
+    private boolean lostStandby;
+
+    void onCounters(Counters newest) {
+        long bytes = newest.getSentBytes() - counters.getSentBytes();
+        long elapsedUs = newest.getAtUs() - counters.getAtUs();
+        boolean sameLife = counters.getAtUs() > 0 && bytes >= 0 && elapsedUs > 0;
+        sentKbps = sameLife ? Math.round(bytes * 8_000.0 / elapsedUs) : newest.getLoadKbps();
+        counters = newest;
+    }
+
+    void onPeriod(@Nullable Attendance ready, List<Concern> concerns) {
+        boolean same = standby != null && ready != null && standby.getLaneId() == ready.getLaneId();
+        standbyReadyMs = same ? standbyReadyMs + AgentSite.PERIOD_MS : 0;
+        standby = ready;
+        own.setStandby(ready == null ? "" : ready.getViewerAddress())
+                .clearConcerns()
+                .addAllConcerns(concerns);
+        for (Concern concern : concerns) {
+            lostStandby |= concern.getName().equals(Concerns.NO_STANDBY) && !concern.getAdvice();
+        }
+    }
+
+    /** For a new owner. */
+    void restart() {
+        standby = null;
+    }
+
+    /** Whether this agent has ever raised the alarm for a standby that has gone. */
+    boolean hasLostStandby() {
+        return lostStandby;
+    }
+
+    long sentBytes() {
+        return counters.getSentBytes();
+    }
+
+    long sentKbps() {
+        return sentKbps;
+    }
+
+    List<NodeVitals> list() {
+        List<NodeVitals> all = new ArrayList<>(List.of(own.build()));
+        if (counters.hasVitals()) {
+            all.add(counters.getVitals());
+        }
+        if (standby != null) {
+            all.add(NodeVitals.newBuilder()
+                    .setRole("standby")
+                    .setVersion(standby.getVersion())
+                    .setReadyS(standbyReadyMs / 1_000)
+                    .build());
+        }
+        return all;
+    }
+}

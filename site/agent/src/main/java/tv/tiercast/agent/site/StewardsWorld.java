@@ -1,0 +1,176 @@
+package tv.tiercast.agent.site;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.agent.link.ShardRoute;
+import tv.tiercast.core.chain.SiteWorld;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.chain.SiteAppend;
+import tv.tiercast.protocol.chain.SiteClaim;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.Attach;
+import tv.tiercast.protocol.site.FallbackObstacle;
+import tv.tiercast.protocol.site.SiteRequest;
+
+/** The agent as its {@link SiteSteward} sees it. */
+final class StewardsWorld implements SiteWorld {
+    private final PlanningSite site;
+    private final LaneServices lane;
+
+    StewardsWorld(PlanningSite site) {
+        this.site = site;
+        this.lane = site.lane;
+    }
+
+    @Override
+    public long nowMs() {
+        return lane.clock().nowMs();
+    }
+
+    @Override
+    public long wallMs() {
+        return lane.clock().wallMs();
+    }
+
+    @Override
+    public Surroundings surroundings() {
+        long nowMs = nowMs();
+        ShardRoute shard = site.shard();
+        return new Surroundings(
+                shard.takesRequests(nowMs) ? 0 : Long.MAX_VALUE,
+                nowMs - shard.leaseRenewedMs(),
+                shard.cutOff(nowMs),
+                site.fitness.obstacle(nowMs) != FallbackObstacle.NO_OBSTACLE,
+                site.actsForOwner(),
+                site.hasHadStandby());
+    }
+
+    @Override
+    public SiteTerms.@Nullable Wanted settings() {
+        return site.settings.wanted();
+    }
+
+    @Override
+    public Budget withReading(Budget budget, boolean confirmedOnly) {
+        return site.link.into(budget, confirmedOnly);
+    }
+
+    @Override
+    public Budget withOwnFacts(Budget budget) {
+        Budget known = site.audience.addresses().into(budget);
+        // It is noted so that its alarm outlasts the owner.
+        return site.vitals.hasLostStandby() && !known.getLostStandby()
+                ? known.toBuilder().setLostStandby(true).build()
+                : known;
+    }
+
+    @Override
+    public ByteString note() {
+        return site.keyring.note();
+    }
+
+    @Override
+    public Measurements measurements() {
+        return site.inputs.usable(nowMs());
+    }
+
+    @Override
+    public List<SiteRequest> requestsAfter(long seq) {
+        return site.inputs.requestsAfter(seq, nowMs());
+    }
+
+    @Override
+    public boolean hasTimeToPlan() {
+        return site.isInTurn() && lane.turns().take(site.id);
+    }
+
+    @Override
+    public Owner newOwner() {
+        return Owner.newBuilder()
+                .setClockId(lane.platform().randomLong() | 1) // 0 means no owner
+                .setViewerAddress(lane.viewerAddress())
+                .build();
+    }
+
+    @Override
+    public long claimEveryMs(boolean tableRead) {
+        if (site.ownership.owned()) {
+            return tableRead ? OwnershipClaimer.CLAIM_EVERY_MS : Long.MAX_VALUE;
+        }
+        return tableRead || site.lacksForwarder(nowMs()) ? site.claimEveryMs(nowMs()) : Long.MAX_VALUE;
+    }
+
+    @Override
+    public long patienceMs(int bytes) {
+        return site.courier.patienceMs(bytes);
+    }
+
+    @Override
+    public long forwarderUs(long siteMs) {
+        return lane.forwarder().deadlineUs(siteMs);
+    }
+
+    @Override
+    public void send(SiteClaim claim) {
+        Attach.Builder attach = site.claimer.attach(site.hasSeenTable(), site.keyring.revokedTokens()).toBuilder();
+        if (site.ownership.owned()) {
+            attach.setFailedEpoch(site.ownership.epoch());
+        }
+        site.courier.sendClaim(site.reports
+                .header(claim.getOwner().getClockId())
+                .setClaim(claim)
+                .setAttach(attach)
+                .setKeptKeys(site.keyring.kept()));
+    }
+
+    @Override
+    public void send(SiteAppend append, boolean repeat) {
+        site.courier.sendAppend(site.reports.header(append.getClockId()).setAppend(append), repeat, nowMs());
+    }
+
+    @Override
+    public void send(ForwarderCall call) {
+        lane.forwarder().send(call);
+        if (call.getInstall().getRecordsCount() > 0) {
+            site.fitness.onSent(
+                    Iterables.getLast(call.getInstall().getRecordsList()).getVersion(), nowMs());
+        }
+    }
+
+    @Override
+    public void onGranted(Owner owner) {
+        site.onGranted(owner);
+    }
+
+    @Override
+    public void onOpening(Budget logged, Ledger table, boolean restsOnDisk) {
+        site.link.follow(logged, table, restsOnDisk);
+    }
+
+    @Override
+    public void onCutSent(Ledger cut) {
+        site.onCutSent(cut);
+    }
+
+    @Override
+    public void onExpired() {
+        site.inputs.onExpired(nowMs());
+    }
+
+    @Override
+    public void onOpened(Ledger opened) {
+        site.onOpened(opened);
+    }
+
+    @Override
+    public void onDelivered(List<SiteRecord> records) {
+        site.onDelivered(records);
+    }
+}
