@@ -10,8 +10,10 @@ import java.util.stream.IntStream;
 import tv.tiercast.agent.AgentNode;
 import tv.tiercast.agent.AgentSettings;
 import tv.tiercast.agent.LaneSettings;
+import tv.tiercast.agent.StartingRole;
 import tv.tiercast.forwarder.ForwarderNode;
 import tv.tiercast.forwarder.ForwarderSettings;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
@@ -59,37 +61,47 @@ public final class ShadowSite implements LinkHandler {
 
     private static final int OPERATOR_CUTS = 3;
 
+    /** A planner that runs a few times a second would stay uncompiled for hours. */
+    private static final int REQUESTS_PER_CUT = 4;
+
     private final CompletableFuture<Integer> finished = new CompletableFuture<>();
     private final Loop loop;
     private final ShadowController controller;
     private final ShadowViewers viewers;
     private final Redialer monitor;
     private final int cuts;
+    private final int requestsPerCut;
     private int cutsMade;
     private int operatorCutsMade;
     private int depth;
     private long steppedMs;
     private long readingKbps = ShadowController.BUDGET_KBPS;
 
-    private ShadowSite(Function<Identity.Role, Platform> parts, int cuts) {
+    private ShadowSite(Function<Identity.Role, Platform> parts, int cuts, Planning planning) {
+        this.requestsPerCut = planning == Planning.AT_SITES ? REQUESTS_PER_CUT : 0;
         this.cuts = cuts;
         Platform outside = parts.apply(Identity.Role.CONTROLLER);
         TicketKey master = MasterKeys.generate(1, outside::randomLong);
         SiteSet sites = SiteSet.of(IntStream.of(SITE));
         loop = outside.newLoop("outside");
-        controller = new ShadowController(master, loop, outside::wallMs);
+        controller = planning == Planning.AT_SITES
+                ? new ShadowKeeper(master, loop, outside::wallMs)
+                : new ShadowPlanner(master, loop, outside::wallMs);
         outside.network().listen(CONTROLLER, () -> loop, controller);
         new ForwarderNode(parts.apply(Identity.Role.FORWARDER), new ForwarderSettings(FORWARDER, Path.of(""), sites));
         AgentNode agent = new AgentNode(
                 parts.apply(Identity.Role.AGENT),
                 new AgentSettings(
-                        List.of(CONTROLLER), List.of(new LaneSettings(sites, Address.loopback(0), FORWARDER))));
+                        List.of(CONTROLLER),
+                        List.of(new LaneSettings(sites, Address.loopback(0), FORWARDER)),
+                        StartingRole.ANY,
+                        planning));
         viewers = new ShadowViewers(
                 outside,
                 loop,
                 SiteKey.derive(master, SITE),
                 agent.viewerAddresses().get(0),
-                controller.ledger());
+                controller::ledger);
         monitor = new Redialer(parts.apply(Identity.Role.MONITOR).network(), FORWARDER, loop, SILENCE_MS, this);
         steppedMs = loop.nowMs();
     }
@@ -97,14 +109,18 @@ public final class ShadowSite implements LinkHandler {
     /**
      * Makes a site, cuts its link so many times, cuts it as an operator would, and takes it down again.
      *
-     * @return how often a viewer heard of a fallback
+     * @return how often a viewer heard of a cut
      * @throws OperationFailedException if the site fails or stands still
      */
     public static int play(Credentials credentials, int cuts) {
+        return play(credentials, cuts, Planning.usual());
+    }
+
+    static int play(Credentials credentials, int cuts, Planning planning) {
         try (Backstage unused = Backstage.enter();
                 RealPlatform real = RealPlatform.start(credentials)) {
             PrivateNetwork network = new PrivateNetwork(real, credentials.identity());
-            ShadowSite site = new ShadowSite(role -> new ShadowPlatform(real, network.viewOf(role)), cuts);
+            ShadowSite site = new ShadowSite(role -> new ShadowPlatform(real, network.viewOf(role)), cuts, planning);
             site.loop.every(STEP_MS, MILLISECONDS, site::step);
             Object outcome = CompletableFuture.anyOf(site.finished, real.failure())
                     .exceptionally(Throwable::getCause)
@@ -121,20 +137,21 @@ public final class ShadowSite implements LinkHandler {
         if (nowMs - steppedMs > PATIENCE_MS) {
             finished.completeExceptionally(new OperationFailedException("it stood still after " + cutsMade + " cuts"));
         }
-        if (depth == 0 || depth >= CUTS_PER_ROUND) {
+        boolean inRound = depth > 0 && depth < CUTS_PER_ROUND;
+        if (!inRound) {
             controller.answerIfAsked();
         }
         if (!controller.isInStep() || monitor.link() == null) {
             return;
         }
         viewers.joinMore();
-        if (controller.ledger().budgetKbps() < ShadowController.BUDGET_KBPS) {
+        if (!inRound && controller.ledger().budgetKbps() < ShadowController.BUDGET_KBPS) {
             if (viewers.allKnowTheirPlaces()) {
                 read(ShadowController.BUDGET_KBPS);
                 controller.liftCut();
                 depth = 0;
             }
-        } else if (depth > 0 && depth < CUTS_PER_ROUND) {
+        } else if (inRound) {
             cutLink(readingKbps);
         } else if (depth == 0 && viewers.allKnowTheirPlaces()) {
             beginRound(nowMs);
@@ -144,11 +161,11 @@ public final class ShadowSite implements LinkHandler {
     private void beginRound(long nowMs) {
         steppedMs = nowMs;
         if (operatorCutsMade == OPERATOR_CUTS) {
-            finished.complete(viewers.fallbacksHeard());
+            finished.complete(viewers.cutsHeard());
         } else if (cutsMade < cuts) {
             cutLink(controller.ledger().loadKbps());
         } else if (nowMs - controller.servingSinceMs() > OPERATOR_AFTER_MS) {
-            controller.passOnCut((long) (controller.ledger().loadKbps() * PARKING_SHARE));
+            controller.declareCut((long) (controller.ledger().loadKbps() * PARKING_SHARE));
             depth = CUTS_PER_ROUND;
             call(ForwarderCall.newBuilder().setWatch(Watch.newBuilder().setDecisions(true)));
             operatorCutsMade++;
@@ -157,6 +174,7 @@ public final class ShadowSite implements LinkHandler {
 
     private void cutLink(long fromKbps) {
         read((long) (fromKbps * SHARE_PER_CUT));
+        viewers.askAgain(requestsPerCut);
         depth++;
         cutsMade++;
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import tv.tiercast.client.Measurement;
 import tv.tiercast.client.SessionHost;
 import tv.tiercast.client.ViewerSession;
@@ -31,12 +32,13 @@ final class ShadowViewers {
     private final Loop loop;
     private final SiteKey key;
     private final InetSocketAddress agent;
-    private final Ledger committed;
+    private final Supplier<Ledger> committed;
     private final DatagramPort port;
     private long nonces;
-    private int fallbacksHeard;
+    private int asked;
+    private int cutsHeard;
 
-    ShadowViewers(Platform platform, Loop loop, SiteKey key, Address agent, Ledger committed) {
+    ShadowViewers(Platform platform, Loop loop, SiteKey key, Address agent, Supplier<Ledger> committed) {
         this.loop = loop;
         this.key = key;
         this.agent = agent.resolve();
@@ -45,18 +47,25 @@ final class ShadowViewers {
     }
 
     void joinMore() {
-        while (extras.size() < Math.min(COUNT, committed.size() + JOINING_AT_ONCE)) {
+        while (extras.size() < Math.min(COUNT, committed.get().size() + JOINING_AT_ONCE)) {
             extras.add(new Extra(extras.size() + 1));
         }
     }
 
     boolean allKnowTheirPlaces() {
-        return committed.size() == COUNT && extras.stream().allMatch(Extra::knowsItsPlace);
+        return committed.get().size() == COUNT && extras.stream().allMatch(Extra::knowsItsPlace);
     }
 
-    /** How often a viewer has been given a place that was not committed yet. */
-    int fallbacksHeard() {
-        return fallbacksHeard;
+    /** Has the next viewers in turn report, and ask for their channels again. */
+    void askAgain(int count) {
+        for (int i = 0; i < count; i++) {
+            extras.get(asked++ % COUNT).ask();
+        }
+    }
+
+    /** How often a viewer has been lowered. */
+    int cutsHeard() {
+        return cutsHeard;
     }
 
     private void onDatagram(byte[] data, int length) {
@@ -85,12 +94,17 @@ final class ShadowViewers {
                     .getDevices(id % ShadowController.CATALOG.getDevicesCount())
                     .getName();
             session = new ViewerSession(key.issue(id, priority, 0), device, this);
+            ask();
+        }
+
+        void ask() {
             session.measured(nowUs(), BANDWIDTH_KBPS, Measurement.UNKNOWN, 0, 0);
             session.request(channel, nowUs());
         }
 
         boolean knowsItsPlace() {
-            return kbps == committed.kbps(committed.slotOf(id));
+            return !session.busy()
+                    && kbps == committed.get().kbps(committed.get().slotOf(id));
         }
 
         @Override
@@ -115,8 +129,8 @@ final class ShadowViewers {
 
         @Override
         public void onAssignment(Assignment assignment) {
+            cutsHeard += assignment.getKbps() < kbps ? 1 : 0;
             kbps = assignment.getKbps();
-            fallbacksHeard += assignment.getNumber() > committed.version() ? 1 : 0;
         }
 
         @Override

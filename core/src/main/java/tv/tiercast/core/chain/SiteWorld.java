@@ -67,7 +67,7 @@ public interface SiteWorld {
 
     void send(SiteClaim claim);
 
-    /** @param repeat an earlier one has gone unanswered */
+    /** It is a repeat if an earlier one has gone unanswered. */
     void send(SiteAppend append, boolean repeat);
 
     /** On the link that the steward was last told of, and on no later one. */

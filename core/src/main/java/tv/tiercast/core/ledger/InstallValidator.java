@@ -52,6 +52,13 @@ public final class InstallValidator {
         this.note = note;
     }
 
+    /** Whether it is a cut that the site makes before the controllers have it, and that viewers are waiting for. */
+    public static boolean isEarlyCut(Install install) {
+        int records = install.getRecordsCount();
+        return install.hasFallback()
+                || (records > 0 && install.getRecords(records - 1).getEarly());
+    }
+
     public Outcome offer(Install install, long nowUs, long wallMs) {
         if (install.getEpoch() < epoch) {
             return refuse(Rejected.Cause.OLD_EPOCH, "another agent has taken the site");

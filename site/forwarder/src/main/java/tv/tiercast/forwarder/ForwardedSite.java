@@ -131,7 +131,7 @@ final class ForwardedSite {
                                 .setVersion(version)
                                 .setFallbackNumber(delivered.fallbackNumber())));
         colleagues.onSaved(from, sent, version, delivered.fallback());
-        if (sent.hasFallback()) {
+        if (InstallValidator.isEarlyCut(sent)) {
             colleagues.sendNowToOthers(from); // so that a second copy is on its way before any viewer hears of it
             outbox.sendNow(from); // viewers are waiting to be told
         }
@@ -166,7 +166,7 @@ final class ForwardedSite {
     }
 
     void mark(CutStage stage, Install install) {
-        if (install.hasFallback()) {
+        if (InstallValidator.isEarlyCut(install)) {
             stage.reachedBy(id);
         }
     }

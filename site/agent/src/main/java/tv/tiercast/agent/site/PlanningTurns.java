@@ -25,7 +25,7 @@ public final class PlanningTurns {
     private long beganNanos;
     private int records;
 
-    /** @param advance has a site do what is due */
+    /** A site does what is due when it is given to {@code advance}. */
     public PlanningTurns(Loop loop, IntConsumer advance, Runnable flush) {
         this.loop = loop;
         this.advance = advance;
