@@ -7,7 +7,7 @@ import tv.tiercast.protocol.site.FallbackNotice;
 public final class FallbackNotices {
     private FallbackNotices() {}
 
-    /** @param uncutVersion the cut has moved the viewers with higher numbers */
+    /** The cut has moved the viewers whose numbers are above {@code uncutVersion}. */
     public static FallbackNotice of(Ledger delivered, long uncutVersion, long sinceMs) {
         int fallen = 0;
         for (int slot = 0; slot < delivered.size(); slot++) {

@@ -138,9 +138,10 @@ final class StewardsWorld implements SiteWorld {
     @Override
     public void send(ForwarderCall call) {
         lane.forwarder().send(call);
-        if (call.getInstall().getRecordsCount() > 0) {
+        List<SiteRecord> records = call.getInstall().getRecordsList();
+if (!records.isEmpty()) {
             site.fitness.onSent(
-                    Iterables.getLast(call.getInstall().getRecordsList()).getVersion(), nowMs());
+                    records.get(records.size() - 1).getVersion(), nowMs());
         }
     }
 

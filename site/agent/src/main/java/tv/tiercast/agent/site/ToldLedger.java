@@ -47,7 +47,7 @@ final class ToldLedger {
         if (news) {
             boolean whole = tellable != ledger
                     || untold.isEmpty()
-                    || Iterables.getLast(untold).getVersion() != tellable.version();
+                    || untold.get(untold.size() - 1).getVersion() != tellable.version();
             audience.onInstalled(tellable, untold, whole, fromDisk, nowMs);
             ledger = tellable;
             version = tellable.version();
