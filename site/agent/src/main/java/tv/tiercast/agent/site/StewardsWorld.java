@@ -1,6 +1,5 @@
 package tv.tiercast.agent.site;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -139,9 +138,8 @@ final class StewardsWorld implements SiteWorld {
     public void send(ForwarderCall call) {
         lane.forwarder().send(call);
         List<SiteRecord> records = call.getInstall().getRecordsList();
-if (!records.isEmpty()) {
-            site.fitness.onSent(
-                    records.get(records.size() - 1).getVersion(), nowMs());
+        if (!records.isEmpty()) {
+            site.fitness.onSent(records.get(records.size() - 1).getVersion(), nowMs());
         }
     }
 

@@ -1,6 +1,5 @@
 package tv.tiercast.agent.site;
 
-import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
