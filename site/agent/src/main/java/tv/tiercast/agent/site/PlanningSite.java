@@ -99,9 +99,11 @@ final class PlanningSite extends AgentSite {
             take(message.getReceipt(), from, nowMs);
         }
         if (message.getWantLinkStates() != 0 && ownership.owned()) {
-            from.send(reports.header()
-                    .setLinkStates(inputs.linkStates(message.getWantLinkStates()))
-                    .build());
+            reports.sendTo(
+                    from,
+                    reports.header()
+                            .setLinkStates(inputs.linkStates(message.getWantLinkStates()))
+                            .build());
         }
         if (steward.knownRevision() > revision) {
             cutIfOverloaded();

@@ -3,6 +3,7 @@ package tv.tiercast.agent.site;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import tv.tiercast.agent.link.ControllerLink;
+import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SiteHello;
 import tv.tiercast.protocol.site.SiteSummary;
@@ -85,10 +86,17 @@ final class ReplicaReports {
         for (ControllerLink replica : site.shard().replicas()) {
             Told had = toldTo(replica);
             if (replica.takesDigests()) {
-                replica.send(had.inStep ? news : whole(summary));
+                sendTo(replica, had.inStep ? news : whole(summary));
             }
             had.inStep = replica.takesDigests();
         }
+    }
+
+    /** If the leader can be reached only through this replica, it gets the message too. */
+    void sendTo(ControllerLink replica, FromSite message) {
+        ShardRoute.Route way = site.shard().route();
+        boolean relay = way != null && way.relay() && way.link().equals(replica);
+        replica.send(relay ? message.toBuilder().setRelay(true).build() : message);
     }
 
     private FromSite whole(SiteSummary.Builder summary) {
