@@ -22,8 +22,11 @@ import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.rehearsal.Drills;
 import tv.tiercast.controller.restore.LostSettings;
+import tv.tiercast.controller.shard.KeepingShard;
+import tv.tiercast.controller.shard.PlanningShard;
 import tv.tiercast.controller.shard.ShardStateMachine;
 import tv.tiercast.controller.wire.PeerMessage;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.ClusterHandler;
 import tv.tiercast.replication.Directory;
@@ -46,7 +49,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
     private final LostSettings lostSettings;
     private final SitePort port;
     private final LinkGuard guard;
-    private final Map<Integer, ShardStateMachine> shards = new ConcurrentSkipListMap<>();
+    private final Map<Integer, ShardStateMachine<?, ?>> shards = new ConcurrentSkipListMap<>();
     private final CompletableFuture<Member> listing = new CompletableFuture<>();
     private volatile @Nullable ClusterView fleet;
     private volatile @Nullable Drills drills;
@@ -87,6 +90,9 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
 
     @SuppressWarnings("FutureReturnValueIgnored") // it cannot fail
     void startDrills(Loop loop, int cores) {
+        if (settings.planning() == Planning.AT_SITES) {
+            return;
+        }
         Drills started = new Drills(loop, shards, node.counters(), cores);
         drills = started;
         listing.thenRun(started::start);
@@ -104,7 +110,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         guard.revoke(next.settings().getRevocationsList());
         fleet = next;
         if (previous != null && !next.hasSameKeysAs(previous)) {
-            shards.values().forEach(ShardStateMachine::onKeysChanged);
+            shards.values().forEach(ShardStateMachine::onSettingsChanged);
         }
         if (previous == null) {
             operator.start(new Vitals(node, cluster, shards, port::linkCount));
@@ -127,7 +133,9 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
 
     @Override
     public ShardMachine openShard(Replica replica) {
-        ShardStateMachine shard = new ShardStateMachine(replica, node, settings.queries(), this);
+        ShardStateMachine<?, ?> shard = settings.planning() == Planning.AT_SITES
+                ? new KeepingShard(replica, node, settings.queries(), this)
+                : new PlanningShard(replica, node, settings.queries(), this);
         shards.put(replica.shard(), shard);
         return shard;
     }
@@ -182,7 +190,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         } else if (shard == Cluster.NO_SHARD) {
             operator.onAnswer(from, message);
         } else {
-            ShardStateMachine held = shards.get(shard);
+            ShardStateMachine<?, ?> held = shards.get(shard);
             if (held != null) {
                 held.onPeerMessage(from, message);
             }

@@ -91,7 +91,7 @@ final class TestAgent implements LinkHandler {
         loop.every(250, MILLISECONDS, this::beat);
     }
 
-    private static Machine machineIn(World world, SiteSet certified) {
+    static Machine machineIn(World world, SiteSet certified) {
         String name = "agent-" + world.machines().size();
         return world.machine(name, new Identity(Identity.Role.AGENT, name, certified));
     }
@@ -192,12 +192,7 @@ final class TestAgent implements LinkHandler {
 
     @Override
     public void onFrame(Link link, byte[] bytes) {
-        ControllerFrame frame;
-        try {
-            frame = ControllerFrame.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
-            throw new AssertionError(e);
-        }
+        ControllerFrame frame = parse(bytes);
         topologiesHeard += frame.hasTopology() ? 1 : 0;
         if (frame.hasPresence()) {
             links.put(frame.getPresence().getController(), link);
@@ -215,6 +210,14 @@ final class TestAgent implements LinkHandler {
     @Override
     public void onClose(Link link) {
         links.values().remove(link);
+    }
+
+    static ControllerFrame parse(byte[] bytes) {
+        try {
+            return ControllerFrame.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError(e);
+        }
     }
 
     private void onMessage(ToSite message) {

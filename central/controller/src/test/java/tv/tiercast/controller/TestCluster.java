@@ -31,6 +31,7 @@ import tv.tiercast.controller.query.Reply;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -58,6 +59,7 @@ final class TestCluster {
     final List<Machine> controllers = new ArrayList<>();
 
     private final List<Member> members;
+    private final Planning planning;
     private final Map<Integer, LinkGuard> guards = new HashMap<>();
     private BiFunction<ShardView, SiteView, byte[]> reading = (shard, site) -> new byte[0];
 
@@ -66,6 +68,11 @@ final class TestCluster {
     }
 
     TestCluster(int founders) {
+        this(founders, Planning.AT_CONTROLLERS);
+    }
+
+    TestCluster(int founders, Planning planning) {
+        this.planning = planning;
         members = IntStream.range(0, founders).mapToObj(TestCluster::member).toList();
         members.forEach(member -> addMachine(member.id()));
         found(firstSettings());
@@ -127,7 +134,7 @@ final class TestCluster {
         ClusterSettings cluster = new ClusterSettings(id, FOLDER, null, peers, Map.of());
         controllers.get(id).start(platform -> {
             guards.put(id, platform.network().guard());
-            return new ControllerNode(platform, new ControllerSettings(cluster, null, this::answer));
+            return new ControllerNode(platform, new ControllerSettings(cluster, null, this::answer, null, planning));
         });
     }
 

@@ -17,6 +17,11 @@ public interface ShardMachine {
      */
     List<Supplier<ByteString>> capture();
 
+    /** Among those that {@link #capture} returns, a supplier that is called until it has no more chunks. */
+    interface ChunkSeries extends Supplier<ByteString> {
+        boolean hasMore();
+    }
+
     /**
      * Begins to replace the whole state with that of a snapshot, whose chunks come in the order captured, and must be
      * quick. The steps that it returns finish the work. They run in order, one a turn, and until the last has run nothing

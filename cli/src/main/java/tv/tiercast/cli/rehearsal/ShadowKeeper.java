@@ -75,7 +75,7 @@ final class ShadowKeeper extends ShadowController {
             send(answer);
         }
         if (message.hasAppend()) {
-            send(ToSite.newBuilder().setReceipt(keeper.append(message.getAppend(), delivered -> {})));
+            send(ToSite.newBuilder().setReceipt(keeper.append(message.getAppend(), (step, rows, before) -> {})));
             if (uncut == null && ledger().size() == ShadowViewers.COUNT) {
                 uncut = ledger().snapshot();
             }

@@ -92,14 +92,18 @@ public final class Chain {
 
     /** Makes this version the base if it is in the tail, and returns the steps up to it. */
     List<ChainStep> advanceTo(long version) {
-        List<Entry> passed = tail.subList(0, countThrough(version));
-        List<ChainStep> steps = new ArrayList<>(passed.size());
-        for (Entry entry : passed) {
-            base = follow(base, entry.step);
-            steps.add(entry.step);
+        List<ChainStep> steps = new ArrayList<>();
+        for (int left = countThrough(version); left > 0; left--) {
+            steps.add(advance());
         }
-        passed.clear();
         return steps;
+    }
+
+    /** Makes the first step of the tail the base. */
+    ChainStep advance() {
+        ChainStep step = tail.remove(0).step;
+        base = follow(base, step);
+        return step;
     }
 
     /** A copy of the base, on which the record of this version can be planned. */
@@ -141,7 +145,7 @@ public final class Chain {
     }
 
     /** How many steps of the tail lead to this version; 0 if it is not in the tail. */
-    private int countThrough(long version) {
+    int countThrough(long version) {
         int count = tail.size();
         while (count > 0 && tail.get(count - 1).version() != version) {
             count--;

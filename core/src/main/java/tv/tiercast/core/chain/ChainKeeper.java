@@ -1,9 +1,9 @@
 package tv.tiercast.core.chain;
 
-import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.CountLimit;
+import tv.tiercast.core.ledger.CutRecord;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.ChainStep;
@@ -13,12 +13,20 @@ import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.chain.SiteGrant;
 import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
  * What a replica keeps of one site. It grants epochs, checks and stores the owner's steps, and never writes one. Every
  * replica makes the same calls in the order of the shard's log, and gets the same answers.
  */
 public final class ChainKeeper {
+    /** Hears of each step as it becomes part of the base, from which no void can take it back. */
+    @FunctionalInterface
+    public interface Delivery {
+        /** {@code inRows} is the step's record, with a change for each viewer that its rules for cohorts move */
+        void accept(ChainStep step, SiteRecord inRows, Ledger before);
+    }
+
     private final Chain chain;
     private Owner granted;
     private long firstVersion;
@@ -102,18 +110,14 @@ public final class ChainKeeper {
                 .build();
     }
 
-    /**
-     * Stores the steps up to the first that breaks a rule. It throws nothing, whatever the append holds.
-     *
-     * @param onDelivered is given the steps that have become part of the base, which no void can take back
-     */
-    public SiteReceipt append(SiteAppend append, Consumer<List<ChainStep>> onDelivered) {
+    /** Stores the steps up to the first that breaks a rule. It throws nothing, whatever the append holds. */
+    public SiteReceipt append(SiteAppend append, Delivery onDelivered) {
         SiteReceipt.Builder receipt = SiteReceipt.newBuilder().setAsker(append.getClockId());
-        boolean owns = append.getEpoch() == granted.getEpoch() && isGranted(append.getClockId());
-        if (!owns && append.getEpoch() <= granted.getEpoch()) {
+
+        if (isFromFormerOwner(append)) {
             return receipt.setBroken(BrokenRule.NOT_THE_OWNER).setOwner(granted).build();
         }
-        if (!owns
+        if (append.getEpoch() != granted.getEpoch()
                 || append.getStoredVersion() > chain.end().version()
                 || append.getKnownRevision() > declared.revision()) {
             return receipt.setBroken(BrokenRule.HISTORY_LOST).build();
@@ -136,7 +140,23 @@ public final class ChainKeeper {
                 .build();
     }
 
-    private void store(ChainStep step, Consumer<List<ChainStep>> onDelivered) {
+    /** Such an append changes nothing, and gets the same answer ever after. So it needs no place in the log. */
+    public boolean isFromFormerOwner(SiteAppend append) {
+        return append.getEpoch() < granted.getEpoch()
+                || (append.getEpoch() == granted.getEpoch() && !isGranted(append.getClockId()));
+    }
+
+    /** Why this step can never be stored, as far as that shows without a ledger; null if it may be. */
+    public @Nullable String objectionTo(ChainStep step) {
+        try {
+            StepLimits.checkAlone(step, chain.base().site(), granted);
+            return null;
+        } catch (BrokenRuleException e) {
+            return e.getMessage();
+        }
+    }
+
+    private void store(ChainStep step, Delivery onDelivered) {
         long version = Steps.versionOf(step);
         if (version <= chain.end().version() || version < firstVersion) {
             return; // it is stored already, or was voided
@@ -152,21 +172,24 @@ public final class ChainKeeper {
         chain.add(step, declared);
     }
 
-    private void followDelivery(SiteAppend append, Consumer<List<ChainStep>> onDelivered) {
+    private void followDelivery(SiteAppend append, Delivery onDelivered) {
         advanceTo(append.getDeliveredVersion(), onDelivered);
         long baseRevision = chain.base().budget().getRevision();
         savedRevision = Math.max(savedRevision, Math.min(append.getSavedRevision(), baseRevision));
     }
 
-    private void advanceTo(long version, Consumer<List<ChainStep>> onDelivered) {
-        List<ChainStep> delivered = chain.advanceTo(version);
-        if (!delivered.isEmpty()) {
-            onDelivered.accept(delivered);
+    private void advanceTo(long version, Delivery onDelivered) {
+        for (int left = chain.countThrough(version); left > 0; left--) {
+            Chain.Entry next = chain.entries().get(0);
+            CutRecord cut = next.cut();
+            onDelivered.accept(
+                    next.step(), cut == null ? next.step().getRecord() : cut.inRows(chain.base()), chain.base());
+            chain.advance();
         }
     }
 
     /** An owner that 0.5.0 named has no first version, and was granted nothing. */
-    private boolean isGranted(long clockId) {
+    public boolean isGranted(long clockId) {
         return firstVersion > 0 && granted.getClockId() == clockId;
     }
 

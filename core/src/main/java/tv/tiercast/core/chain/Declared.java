@@ -1,6 +1,7 @@
 package tv.tiercast.core.chain;
 
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.chain.DeclaredBudget;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -23,18 +24,29 @@ public record Declared(DeclaredBudget message) {
         return message.getRevision();
     }
 
+    /** A budget that has nothing else. */
+    public Budget asBudget() {
+        return joinedWith(Budget.getDefaultInstance());
+    }
+
     /** See {@link Budgets#takeOrRefuse}. */
     public Declared declare(Declaration declaration) {
-        return revised(Budgets.takeOrRefuse(joinedWith(Budget.getDefaultInstance()), declaration));
+        return revised(Budgets.takeOrRefuse(asBudget(), declaration));
     }
 
     public Declared expire(long wallMs) {
-        return revised(Budgets.expire(joinedWith(Budget.getDefaultInstance()), wallMs));
+        return revised(Budgets.expire(asBudget(), wallMs));
     }
 
     /** What a budget would allow with these declarations in place of its own. No step but an early cut is stored above it. */
     public long limitKbps(Budget ledgers) {
         return Budgets.effectiveKbps(underShareOf(ledgers));
+    }
+
+    /** What a ledger's budget becomes once its site has taken these declarations and these terms. */
+    public Budget under(SiteTerms terms, Budget ledgers) {
+        return Budgets.withUplink(
+                Budgets.withTvShare(terms.applyTo(into(ledgers)), terms.tvShare()), terms.uplinkKbps());
     }
 
     /** The same declarations under a revision above the site's, which may be from a history that is lost. */

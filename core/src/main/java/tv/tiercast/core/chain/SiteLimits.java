@@ -57,9 +57,7 @@ final class SiteLimits {
                 || known.settings != settings) {
             known = new KnownTerms(ledger, ledger.planVersion(), settings, SiteTerms.of(ledger, settings));
         }
-        SiteTerms terms = known.terms;
-        Budget budget = Budgets.withTvShare(terms.applyTo(declared.into(ledger.budget())), terms.tvShare());
-        return withReading(world.withOwnFacts(Budgets.withUplink(budget, terms.uplinkKbps())), false);
+        return withReading(world.withOwnFacts(declared.under(known.terms, ledger.budget())), false);
     }
 
     /** A budget under the newest revision and reading. These bind at once, whereas settings wait their turn in the tail. */

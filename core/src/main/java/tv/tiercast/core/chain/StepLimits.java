@@ -9,19 +9,24 @@ import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /** What a replica demands of a step beyond a ledger's own check, so that a bad site can misplace only its own viewers. */
-final class StepLimits {
-    /** For an opening of the largest site. */
-    static final int MAX_STEP_BYTES = 12 << 20;
+public final class StepLimits {
+    /** For an opening of the largest site. A log entry must hold it. */
+    public static final int MAX_STEP_BYTES = 7 << 20;
 
-    static final int MAX_TAIL_BYTES = 64 << 20;
+    public static final int MAX_TAIL_STEPS = VersionSpans.ACCEPTED;
+    static final int MAX_TAIL_BYTES = 16 << 20;
 
     /** For a budget with all the sources that a site remembers, and a holdover. */
     static final int MAX_BUDGET_BYTES = 1 << 20;
+
+    /** For as many reservations as a ledger keeps. */
+    private static final int MAX_HOLDS_BYTES = 1 << 20;
 
     /** A refusal or a leave, which a ledger keeps, has no text but a device. */
     private static final int MAX_KEPT_BYTES = 512;
@@ -43,24 +48,50 @@ final class StepLimits {
      * @param revision the newest that was committed
      */
     static void check(ChainStep step, Chain chain, Owner owner, long revision) {
-        require(step.hasOpening() || step.hasRecord(), "it is of an unknown kind");
-        require(step.getSerializedSize() <= MAX_STEP_BYTES, "it has over " + MAX_STEP_BYTES + " bytes");
-        Budget budget = step.hasOpening()
-                ? step.getOpening().getBudget()
-                : step.getRecord().getBudget();
-        require(budget.getSerializedSize() <= MAX_BUDGET_BYTES, "its budget has over " + MAX_BUDGET_BYTES + " bytes");
+        checkAlone(step, chain.base().site(), owner);
         require(
-                Long.compareUnsigned(budget.getRevision(), revision) <= 0,
+                Long.compareUnsigned(budgetOf(step).getRevision(), revision) <= 0,
                 "its budget has a revision that was never committed");
-        if (step.hasOpening()) {
-            checkOpening(step.getOpening(), chain.base().site(), owner);
-        } else {
-            int tailBytes = chain.entries().stream()
-                    .mapToInt(entry -> entry.step().getSerializedSize())
-                    .sum();
-            require(tailBytes + step.getSerializedSize() <= MAX_TAIL_BYTES, "too many bytes are not delivered");
+        if (step.hasRecord()) {
+            int tailBytes = step.getSerializedSize();
+            for (Chain.Entry entry : chain.entries()) {
+                tailBytes += entry.step().getSerializedSize();
+            }
+            require(tailBytes <= MAX_TAIL_BYTES, "too many bytes are not delivered");
             checkRecord(step.getRecord(), chain, owner);
         }
+    }
+
+    /** The part of the check that needs no chain, so that a leader can make it before it proposes the step. */
+    static void checkAlone(ChainStep step, int site, Owner owner) {
+        require(step.hasOpening() || step.hasRecord(), "it is of an unknown kind");
+        require(step.getSerializedSize() <= MAX_STEP_BYTES, "it has over " + MAX_STEP_BYTES + " bytes");
+        require(
+                budgetOf(step).getSerializedSize() <= MAX_BUDGET_BYTES,
+                "its budget has over " + MAX_BUDGET_BYTES + " bytes");
+        Holds holds = step.hasOpening()
+                ? step.getOpening().getHolds()
+                : step.getRecord().getHolds();
+        require(holds.getSerializedSize() <= MAX_HOLDS_BYTES, "its holds have over " + MAX_HOLDS_BYTES + " bytes");
+        if (step.hasOpening()) {
+            checkOpening(step.getOpening(), site, owner);
+            return;
+        }
+        SiteRecord record = step.getRecord();
+        require(record.getSite() == site, "it is for another site");
+        int rows = record.getChangesCount()
+                + record.getRefusalsCount()
+                + record.getIdleLeavesCount()
+                + record.getRenewalsCount();
+        require(rows <= 2 * Ledger.MAX_VIEWERS, "it has too many rows");
+        record.getRefusalsList().forEach(StepLimits::checkKept);
+        record.getIdleLeavesList().forEach(StepLimits::checkKept);
+    }
+
+    private static Budget budgetOf(ChainStep step) {
+        return step.hasOpening()
+                ? step.getOpening().getBudget()
+                : step.getRecord().getBudget();
     }
 
     private static void checkOpening(SiteSnapshot opening, int site, Owner owner) {
@@ -78,7 +109,7 @@ final class StepLimits {
                 !record.hasCohorts() || (long) parent.groups().limit() * parent.deviceCount() <= MAX_COHORTS,
                 "the site has too many cohorts");
         require(parent.owner().equals(owner) && !record.hasOwner(), "only an opening changes the owner");
-        require(chain.entries().size() < VersionSpans.ACCEPTED, "too many steps are not delivered");
+        require(chain.entries().size() < MAX_TAIL_STEPS, "too many steps are not delivered");
         int viewers = parent.size();
         Set<String> newDevices = new HashSet<>();
         for (Change change : record.getChangesList()) {
@@ -89,8 +120,6 @@ final class StepLimits {
             }
         }
         requireRoom(viewers, parent.deviceCount() + newDevices.size());
-        record.getRefusalsList().forEach(StepLimits::checkKept);
-        record.getIdleLeavesList().forEach(StepLimits::checkKept);
     }
 
     private static boolean hasDevice(Ledger ledger, String name) {

@@ -1,5 +1,6 @@
 package tv.tiercast.core.chain;
 
+import java.util.List;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -20,6 +21,22 @@ public final class Steps {
         return step.hasOpening()
                 ? step.getOpening().getVersion()
                 : step.getRecord().getVersion();
+    }
+
+    /** Whether any is a record with a budget. */
+    public static boolean changeBudget(List<ChainStep> steps) {
+        for (int i = 0; i < steps.size(); i++) {
+            if (steps.get(i).getRecord().hasBudget()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether a chain may have to copy or build a whole ledger to take it. */
+    public static boolean needsCopy(ChainStep step) {
+        SiteRecord record = step.getRecord();
+        return record.hasBudget() || record.getVersion() != record.getParent() + 1;
     }
 
     /** What stands for a version that was voided. It changes nothing but a ledger's version. */

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Range;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
@@ -43,6 +44,13 @@ public record SiteTerms(
         /** At a cluster that has lost no history. */
         public Wanted(Lineup catalog, @Nullable SiteConfig entry, long parkingAllowedIn, List<NetworkConfig> earlier) {
             this(catalog, entry, parkingAllowedIn, earlier, Range.closedOpen(0L, 0L));
+        }
+
+        /** The earlier configuration that has the catalog of this version, if one has. */
+        public Optional<NetworkConfig> earlierFor(long version) {
+            return earlier.stream()
+                    .filter(config -> config.getVersion() >= version)
+                    .min(Comparator.comparingLong(NetworkConfig::getVersion));
         }
     }
 
@@ -102,9 +110,7 @@ public record SiteTerms(
         if (wanted.takenBack().contains(ledger.configVersion())) {
             return wanted.catalog().under(ledger.budget());
         }
-        return wanted.earlier().stream()
-                .filter(config -> config.getVersion() >= ledger.configVersion())
-                .min(Comparator.comparingLong(NetworkConfig::getVersion))
+        return wanted.earlierFor(ledger.configVersion())
                 .map(Lineup::of)
                 .orElse(wanted.catalog())
                 .under(ledger.budget());

@@ -49,11 +49,11 @@ class BadSiteFuzzTest {
     }
 
     private void offer(ChainKeeper keeper, SiteAppend append) {
-        BrokenRule broken = keeper.append(append, steps -> {}).getBroken();
+        BrokenRule broken = keeper.append(append, (step, rows, before) -> {}).getBroken();
         (broken == BrokenRule.NO_RULE_BROKEN ? stored : unfit).increment();
         keeper = new ChainKeeper(keeper.toMessage());
         long end = keeper.chain().end().version();
-        keeper.append(append.toBuilder().setDeliveredVersion(end).build(), steps -> {});
+        keeper.append(append.toBuilder().setDeliveredVersion(end).build(), (step, rows, before) -> {});
         KeptSite kept = keeper.toMessage();
         assertThat(new ChainKeeper(kept).chain().end().loadKbps())
                 .isEqualTo(keeper.chain().end().loadKbps())

@@ -234,7 +234,7 @@ class ChainKeeperTest extends ScriptedChain {
                         .setClockId(writer.getClockId())
                         .addSteps(step)
                         .build(),
-                shard.history::addAll);
+                (delivered, rows, before) -> shard.history.add(delivered));
     }
 
     private static UnknownFieldSet unknownField(int bytes) {

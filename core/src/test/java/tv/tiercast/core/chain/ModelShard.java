@@ -77,7 +77,7 @@ final class ModelShard {
         beforeAppend.accept(append);
         long beforeVersion = end().version();
         List<ChainStep> passed = new ArrayList<>();
-        SiteReceipt receipt = keeper.append(append, passed::addAll);
+        SiteReceipt receipt = keeper.append(append, (step, rows, before) -> passed.add(step));
         history.addAll(passed);
         if (receipt.getBroken() != BrokenRule.NO_RULE_BROKEN) {
             brokenRules.add(receipt.getBroken());

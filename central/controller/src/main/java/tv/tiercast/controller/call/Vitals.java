@@ -23,7 +23,7 @@ import tv.tiercast.storage.DiskWatch;
 
 /** A running controller's counters and health checks. Any thread may read them. */
 public record Vitals(
-        NodeContext node, Cluster cluster, Map<Integer, ShardStateMachine> shards, IntSupplier agentLinks) {
+        NodeContext node, Cluster cluster, Map<Integer, ShardStateMachine<?, ?>> shards, IntSupplier agentLinks) {
     public static final long MIN_FREE_DISK_BYTES = 1L << 30;
     private static final long MAX_CLOCK_OFFSET_MS = 5000;
 
@@ -65,7 +65,7 @@ public record Vitals(
         List<Integer> unserved = new ArrayList<>();
         List<Integer> shedding = new ArrayList<>();
         for (int shard = 0; shard < directory.shardCount(); shard++) {
-            ShardStateMachine held = shards.get(shard);
+            ShardStateMachine<?, ?> held = shards.get(shard);
             if (node.fleet().replicasOf(shard).contains(node.id()) && (held == null || isUnserved(shard))) {
                 unserved.add(shard);
             }
@@ -118,7 +118,7 @@ public record Vitals(
     }
 
     boolean isUnserved(int shard) {
-        ShardStateMachine held = shards.get(shard);
+        ShardStateMachine<?, ?> held = shards.get(shard);
         return held != null && !held.presence().getServed();
     }
 

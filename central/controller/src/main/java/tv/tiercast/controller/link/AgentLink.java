@@ -6,6 +6,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.Counters;
+import tv.tiercast.core.chain.Steps;
+import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
@@ -24,7 +26,9 @@ public final class AgentLink {
     private final Link link;
     private final Counters counters;
     private final Int2LongOpenHashMap capacityKbps = new Int2LongOpenHashMap();
+    private final Int2LongOpenHashMap savedRevisions = new Int2LongOpenHashMap();
     private volatile boolean open = true;
+    private volatile long configVersion;
     private byte @Nullable [] refusal;
 
     /** Ticks of the link's loop since the last frame. */
@@ -58,6 +62,16 @@ public final class AgentLink {
         }
     }
 
+    /** Of the newest configuration that has been sent on it; 0 if none has. */
+    public long configVersion() {
+        return configVersion;
+    }
+
+    void sendConfig(byte[] frame, long version) {
+        send(frame);
+        configVersion = version;
+    }
+
     boolean mayServe(int site) {
         return link.peer().is(Identity.Role.AGENT, site);
     }
@@ -78,6 +92,15 @@ public final class AgentLink {
 
     /** Whether a message is more than routine digests and requests. Call it once for each, on the link's loop. */
     boolean isUrgent(FromSite message) {
+        if (message.hasAppend()) {
+            SiteAppend append = message.getAppend();
+            return savedRevisions.put(message.getSite(), append.getSavedRevision()) != append.getSavedRevision()
+                    || message.getRelay()
+                    || Steps.changeBudget(append.getStepsList());
+        }
+        if (message.hasSummary()) {
+            return message.hasClaim() || message.hasHello() || message.hasLinkStates();
+        }
         Digest digest = message.getDigest();
         long kbps = digest.hasLinkCapacityKbps() ? digest.getLinkCapacityKbps() : -1;
         boolean newCapacity = message.hasDigest() && capacityKbps.put(message.getSite(), kbps) != kbps;

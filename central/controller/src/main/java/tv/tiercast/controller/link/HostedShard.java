@@ -7,4 +7,7 @@ public interface HostedShard {
     ShardInbox inbox();
 
     ShardPresence presence();
+
+    /** Passes new settings on to the sites, without waiting for the next tick. Any thread may call it. */
+    void onSettingsChanged();
 }

@@ -112,7 +112,7 @@ final class LinkLane implements LinkHandler {
         linkCount = links.size();
         guard.keepInformed(link, Announcements::revocations);
         if (announcedDirectory != 0) {
-            agent.send(announcements.wholeNetwork(node.fleet()));
+            sendConfig(agent, node.fleet());
         }
         agent.probeKey = probes.issueKey();
         agent.send(
@@ -160,7 +160,7 @@ final class LinkLane implements LinkHandler {
     /** An owner names its release in its first digest on a link. A standby sends only claims. */
     private static boolean isTooOld(FromSite message) {
         Digest digest = message.getDigest();
-        return (message.hasAttach() && !message.hasKeptKeys())
+        return (message.hasAttach() && !message.hasKeptKeys() && !message.hasClaim())
                 || (digest.getFull()
                         && digest.getVitalsList().stream()
                                 .anyMatch(
@@ -174,7 +174,7 @@ final class LinkLane implements LinkHandler {
         for (FromSite message : messages) {
             int site = message.getSite();
             if (agent.mayServe(site)) {
-                if (message.hasAttach() || message.hasAdopt()) {
+                if (message.hasAttach() || message.hasAdopt() || (message.hasHello() && message.hasKeptKeys())) {
                     takeKept(message, fleet);
                 }
                 if (message.hasAdopt() && lostSettings.delays(message, loop.nowMs())) {
@@ -203,12 +203,15 @@ final class LinkLane implements LinkHandler {
         SiteKeys kept = message.getKeptKeys();
         // The table that an agent has not read comes with the keys that an earlier one kept.
         boolean unheard = fleet.originOf(site).hasUnheard()
-                && (kept.hasSealed() || !message.getAttach().getTableUnread());
+                && (kept.hasSealed()
+                        || (message.hasAttach() ? !message.getAttach().getTableUnread() : message.hasAdopt()));
         if (unheard
                 || !kept.getSealed().getSettings().equals(fleet.settingsOf(site).toByteString())) {
             lostSettings.onSite(site, kept, unheard);
         }
-        List<Long> marks = message.getAttach().getRevokedTokensList();
+        List<Long> marks = message.hasHello()
+                ? message.getHello().getRevokedTokensList()
+                : message.getAttach().getRevokedTokensList();
         if (!marks.equals(fleet.settings().getRevokedTokensList())) {
             lostSettings.onRevokedTokens(marks);
         }
@@ -246,13 +249,19 @@ final class LinkLane implements LinkHandler {
         }
         ClusterView fleet = node.fleet();
         if (fleet.directory().version() != announcedDirectory) {
-            sendToAll(
-                    announcedDirectory == 0 || fleet.lineup().version() != announcedConfig
-                            ? announcements.wholeNetwork(fleet)
-                            : Announcements.topology(fleet));
+            if (announcedDirectory == 0 || fleet.lineup().version() != announcedConfig) {
+                List.copyOf(links.values()).forEach(agent -> sendConfig(agent, fleet));
+                shards.values().forEach(HostedShard::onSettingsChanged); // a site's entry follows its catalog
+            } else {
+                sendToAll(Announcements.topology(fleet));
+            }
             announcedDirectory = fleet.directory().version();
             announcedConfig = fleet.lineup().version();
         }
+    }
+
+    private void sendConfig(AgentLink agent, ClusterView fleet) {
+        agent.sendConfig(announcements.wholeNetwork(fleet), fleet.lineup().version());
     }
 
     private void sendToAll(byte[] frame) {

@@ -25,6 +25,11 @@ public final class ShardInbox {
     static final long SHED_REQUESTS_WEIGHT = 200_000;
     static final long SHED_ALL_WEIGHT = 300_000;
     private static final long TURN_WEIGHT = 2_000;
+    private static final int BYTES_PER_WEIGHT = 100;
+
+    /** One site's huge append must not have the other sites' messages shed. */
+    private static final int MAX_APPEND_WEIGHT = 20_000;
+
     private static final int STATES_PER_WEIGHT = 8;
 
     private static final int TABLE_BYTES_PER_VIEWER = 30;
@@ -124,7 +129,7 @@ public final class ShardInbox {
 
     private static boolean hasRequests(List<FromSite> messages) {
         for (FromSite message : messages) {
-            if (message.getRequestsCount() > 0) {
+            if (message.getRequestsCount() > 0 || message.getAppend().getStepsCount() > 0) {
                 return true;
             }
         }
@@ -157,7 +162,8 @@ public final class ShardInbox {
                                     + message.getMend().getViewerCount()
                                     + message.getMend().getTable().size() / TABLE_BYTES_PER_VIEWER)
                             / STATES_PER_WEIGHT
-                    + message.getAdopt().getViewerCount();
+                    + message.getAdopt().getViewerCount()
+                    + Math.min(MAX_APPEND_WEIGHT, message.getAppend().getSerializedSize() / BYTES_PER_WEIGHT);
         }
         return weight;
     }

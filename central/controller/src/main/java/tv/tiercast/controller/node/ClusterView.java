@@ -26,6 +26,7 @@ import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.site.SiteEntry;
 import tv.tiercast.protocol.site.SiteKeys;
 import tv.tiercast.protocol.site.SiteSettings;
 import tv.tiercast.protocol.site.ViewerOverrides;
@@ -122,13 +123,22 @@ public final class ClusterView {
     }
 
     public SiteTerms.Wanted wantedAt(int site) {
-        long generation = settings.getGeneration();
+        SiteEntry entry = entryOf(site);
         return new SiteTerms.Wanted(
                 lineup,
-                hasSite(site) ? sites.get(site) : null,
-                settings.getParkingAllowedIn(),
+                entry.hasConfig() ? entry.getConfig() : null,
+                entry.getParkingAllowedIn(),
                 settings.getEarlierConfigsList(),
-                Range.closedOpen(Math.min(SettingsEdits.catalogVersion(settings), generation), generation));
+                Range.closedOpen(entry.getTakenBackFrom(), entry.getTakenBackBefore()));
+    }
+
+    public SiteEntry entryOf(int site) {
+        SiteEntry.Builder entry = SiteEntry.newBuilder()
+                .setConfigVersion(lineup.version())
+                .setParkingAllowedIn(settings.getParkingAllowedIn())
+                .setTakenBackFrom(Math.min(SettingsEdits.catalogVersion(settings), settings.getGeneration()))
+                .setTakenBackBefore(settings.getGeneration());
+        return (hasSite(site) ? entry.setConfig(sites.get(site)) : entry).build();
     }
 
     public List<Declaration> restoredDeclarations(int site) {

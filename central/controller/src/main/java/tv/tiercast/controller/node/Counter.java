@@ -18,6 +18,11 @@ public enum Counter {
     MENDS_PLANNED,
     FALLBACKS_TAKEN_IN,
     SITES_ADOPTED,
+    SITES_OPENED,
+    /** A site's steps that no ledger would take. Any is a bug of that site's agent. */
+    STEPS_REJECTED,
+    /** Claims and appends that were dropped, since their site was past its limits. */
+    WRITES_THROTTLED,
     DIGESTS_RECEIVED,
     DIGESTS_SHED,
     REQUESTS_SHED,

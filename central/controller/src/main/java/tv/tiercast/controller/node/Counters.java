@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.FallbackObstacle;
 
 /** One controller's counts. Any thread may use them. */
@@ -29,6 +30,17 @@ public final class Counters {
 
     public void add(Counter counter, long amount) {
         Objects.requireNonNull(counts.get(counter)).add(amount);
+    }
+
+    public void countApplied(SiteRecord record) {
+        count(Counter.RECORDS_APPLIED);
+        add(Counter.CHANGES_APPLIED, record.getChangesCount());
+        if (record.getRefusalsCount() > 0) {
+            add(Counter.REFUSALS_APPLIED, record.getRefusalsCount());
+        }
+        if (record.getEarly()) {
+            count(Counter.FALLBACKS_TAKEN_IN);
+        }
     }
 
     /** {@code obstacle} is the number of a {@link FallbackObstacle}. */

@@ -1,5 +1,7 @@
 package tv.tiercast.controller.operator;
 
+import java.util.List;
+
 /** Answers serialised queries about one shard. */
 @FunctionalInterface
 public interface QueryHandler {
@@ -9,4 +11,9 @@ public interface QueryHandler {
      * RuntimeException fails the query with its message.
      */
     byte[] answer(ShardView shard, byte[] query);
+
+    /** The sites for which {@link SiteView#askOwner} comes before the answer. It throws nothing. */
+    default List<? extends SiteView> ownersToAsk(ShardView shard, byte[] query) {
+        return List.of();
+    }
 }

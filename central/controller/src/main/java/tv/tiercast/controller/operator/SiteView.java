@@ -6,7 +6,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** What a {@link QueryHandler} may read of one site. */
@@ -16,6 +18,26 @@ public interface SiteView {
     /** What its viewers hold: an earlier ledger while moves are known to be pending, and otherwise {@link #ledger}. */
     default Ledger appliedLedger() {
         return ledger();
+    }
+
+    /** What {@link #ledger} becomes if the site delivers all that is stored. It may void that instead. */
+    default Ledger unconfirmedLedger() {
+        return ledger();
+    }
+
+    /** The ledger's budget, with the declarations and settings that the site has yet to take. */
+    default Budget dueBudget() {
+        return ledger().budget();
+    }
+
+    /** The newest, which may not have opened the site yet. */
+    default Owner owner() {
+        return ledger().owner();
+    }
+
+    /** Runs the task once the owner has sent fresh {@link #measurements} and said what it has delivered, or after a second. */
+    default void askOwner(Runnable then) {
+        then.run();
     }
 
     /** Whether the agent keeps repeating this viewer's assignment, unconfirmed. */

@@ -182,7 +182,7 @@ public final class Queries implements QueryHandler {
     }
 
     private static void declarations(SiteView site, Reply.Builder reply) {
-        for (Declaration declaration : site.ledger().budget().getDeclarationsList()) {
+        for (Declaration declaration : site.dueBudget().getDeclarationsList()) {
             reply.addDeclarationsBuilder().setSite(site.ledger().site()).setDeclaration(declaration);
         }
     }
@@ -227,7 +227,7 @@ public final class Queries implements QueryHandler {
         Ledger ledger = site.ledger();
         SiteView.Contact contact = site.contact();
         SiteState.Builder state = SiteState.newBuilder();
-        ledger.budget().getDeclarationsList().stream()
+        site.dueBudget().getDeclarationsList().stream()
                 .filter(reading -> !reading.getWithdrawn() && reading.getOverdueWallMs() != 0)
                 .min(Comparator.comparingLong(Declaration::getOverdueWallMs))
                 .ifPresent(state::setReadingDueFirst);
@@ -240,14 +240,14 @@ public final class Queries implements QueryHandler {
                 .setRefused(shortage.refused())
                 .setDark(new Darkness(site.vitals()).count(site.appliedLedger()));
         return state.setSite(ledger.site())
-                .setOwner(ledger.owner())
+                .setOwner(site.owner())
                 .setVersion(ledger.version())
                 .setKeysVersion(site.keysVersion())
                 .setViewers(ledger.size())
                 .setGroups(ledger.groups().carried())
                 .setBudgetKbps(ledger.budgetKbps())
                 .setCommittedKbps(ledger.loadKbps())
-                .setAgent(ledger.owner().getViewerAddress())
+                .setAgent(site.owner().getViewerAddress())
                 .setSentKbps(contact.sentKbps())
                 .setSentBytes(contact.sentBytes())
                 .setConnected(contact.connected())

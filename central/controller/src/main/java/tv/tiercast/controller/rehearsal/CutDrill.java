@@ -12,6 +12,7 @@ import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.operator.SiteDeclaration;
+import tv.tiercast.controller.shard.PlanningShard;
 import tv.tiercast.controller.shard.ShardStateMachine;
 import tv.tiercast.controller.site.Formats;
 import tv.tiercast.controller.site.Specimen;
@@ -36,7 +37,7 @@ public final class CutDrill implements ShardStateMachine.Watcher {
     private final Counters counters = new Counters();
     private final LoneReplica replica;
     private final AgentLink link = new AgentLink(new Nowhere(), counters);
-    private final ShardStateMachine shard;
+    private final PlanningShard shard;
     private final DeclareCalls calls;
     private long digestSeq;
     private long requestSeq;
@@ -62,7 +63,7 @@ public final class CutDrill implements ShardStateMachine.Watcher {
                 replica::nowMs,
                 counters,
                 Chronicler.NONE);
-        this.shard = new ShardStateMachine(replica, node, (view, query) -> query, this);
+        this.shard = new PlanningShard(replica, node, (view, query) -> query, this);
         this.calls = new DeclareCalls(replica, node, controller -> true);
     }
 

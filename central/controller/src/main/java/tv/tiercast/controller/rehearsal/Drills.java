@@ -11,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.Counters;
+import tv.tiercast.controller.shard.PlanningShard;
 import tv.tiercast.controller.shard.ShardStateMachine;
 import tv.tiercast.controller.site.Specimen;
 import tv.tiercast.runtime.DrillPace;
@@ -26,14 +27,14 @@ public final class Drills {
     private static final long COMPILING_NANOS = MILLISECONDS.toNanos(10_000);
 
     private final Loop loop;
-    private final Map<Integer, ShardStateMachine> shards;
+    private final Map<Integer, ShardStateMachine<?, ?>> shards;
     private final Counters counters;
     private int attempts;
     private final DrillPace pace;
     private volatile long warmAtNanos;
 
     /** {@code loop} should do nothing else. */
-    public Drills(Loop loop, Map<Integer, ShardStateMachine> shards, Counters counters, int cores) {
+    public Drills(Loop loop, Map<Integer, ShardStateMachine<?, ?>> shards, Counters counters, int cores) {
         this.pace = new DrillPace(FIRST_ROUNDS, cores);
         this.loop = loop;
         this.shards = shards;
@@ -51,7 +52,8 @@ public final class Drills {
     }
 
     private void fetch() {
-        List<ShardStateMachine> held = List.copyOf(shards.values());
+        List<PlanningShard> held =
+                shards.values().stream().map(PlanningShard.class::cast).toList();
         if (held.isEmpty()) {
             fetchAfter(LEAST_LATER_PAUSE_NANOS);
             return;

@@ -1,5 +1,7 @@
 package tv.tiercast.controller.shard;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ final class ShardPost implements SiteHost {
 
     private final Replica replica;
     private final NodeContext node;
+    private final Runnable turnEnder;
     private final AgentOutbox outbox = new AgentOutbox();
     private final Map<Integer, DeclareAnswers.Builder> answers = new TreeMap<>();
     private final SiteLogLines siteLog;
@@ -29,7 +32,9 @@ final class ShardPost implements SiteHost {
     private boolean leading;
     private long quorumUntilMs = Long.MIN_VALUE;
 
-    ShardPost(Replica replica, NodeContext node) {
+    /** @param turnEnder ends a turn of the whole shard */
+    ShardPost(Replica replica, NodeContext node, Runnable turnEnder) {
+        this.turnEnder = turnEnder;
         this.replica = replica;
         this.node = node;
         this.siteLog = new SiteLogLines(LoggerFactory.getLogger(ShardStateMachine.class), replica.loop());
@@ -78,6 +83,11 @@ final class ShardPost implements SiteHost {
     }
 
     @Override
+    public boolean isServed() {
+        return replica.served();
+    }
+
+    @Override
     public SiteLogLines siteLog() {
         return siteLog;
     }
@@ -99,6 +109,15 @@ final class ShardPost implements SiteHost {
             node.counters().count(Counter.MESSAGES_PASSED_ON);
             tell(leader, message);
         }
+    }
+
+    @Override
+    public void after(long ms, Runnable task) {
+        replica.loop().schedule(ms, MILLISECONDS, () -> {
+            beginTurn();
+            task.run();
+            turnEnder.run();
+        });
     }
 
     @Override

@@ -2,11 +2,13 @@ package tv.tiercast.controller.shard;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,13 +18,11 @@ import tv.tiercast.controller.link.ShardInbox;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.operator.QueryHandler;
-import tv.tiercast.controller.site.Formats;
-import tv.tiercast.controller.site.LogStep;
-import tv.tiercast.controller.site.ReplicatedSite;
-import tv.tiercast.controller.site.Specimen;
+import tv.tiercast.controller.site.HostedSite;
+import tv.tiercast.controller.site.MessageOrigin;
+import tv.tiercast.controller.site.SiteHost;
 import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.controller.wire.PeerMessage;
-import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.protocol.site.ToSite;
@@ -30,8 +30,15 @@ import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.ShardMachine;
 import tv.tiercast.runtime.Loop;
 
-/** This controller's replica of one shard. It hands each event to the site that it concerns, on the shard's loop. */
-public final class ShardStateMachine implements ShardMachine, HostedShard {
+/**
+ * This controller's replica of one shard. It hands each event to the site that it concerns, on the shard's loop. What the log
+ * holds depends on who plans, and is left to {@link KeepingShard} and {@link PlanningShard}.
+ *
+ * @param <S> a site
+ * @param <L> a term of leading
+ */
+public abstract class ShardStateMachine<S extends HostedSite, L extends ShardLeader<S, ?>>
+        implements ShardMachine, HostedShard {
     private static final Logger LOG = LoggerFactory.getLogger(ShardStateMachine.class);
     private static final long TICK_MS = 250;
 
@@ -44,33 +51,42 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         boolean isWarmingUp();
     }
 
-    private final Replica replica;
-    private final NodeContext node;
+    final Replica replica;
+    final NodeContext node;
+    final ShardPost post;
+    final ShardSites<S> sites;
+
+    @Nullable
+    L leadership;
+
     private final Watcher watcher;
-    private final ShardPost post;
-    private final ShardSites sites;
     private final QueryDesk queries;
     private final ShardInbox inbox;
-    private final PutOffEntries putOff;
     private final Loop.Timer ticker;
-    private @Nullable ShardScheduler leadership;
     private volatile ShardPresence presence;
     private volatile ShardGauges gauges = ShardGauges.EMPTY;
     private boolean removed;
 
-    public ShardStateMachine(Replica replica, NodeContext node, QueryHandler handler, Watcher watcher) {
+    ShardStateMachine(
+            Replica replica,
+            NodeContext node,
+            QueryHandler handler,
+            Watcher watcher,
+            BiFunction<Integer, SiteHost, S> newSite) {
         this.replica = replica;
         this.node = node;
         this.watcher = watcher;
-        this.post = new ShardPost(replica, node);
-        this.sites = new ShardSites(replica.shard(), post);
-        this.queries = new QueryDesk(handler, sites, post);
+        this.post = new ShardPost(replica, node, this::endTurn);
+        this.sites = new ShardSites<>(replica.shard(), post, id -> newSite.apply(id, post));
+        this.queries = new QueryDesk(handler, sites, post, () -> leadership);
         this.inbox = new ShardInbox(replica.loop(), this::onAgentMessages, node.counters());
-        this.putOff = new PutOffEntries(replica.loop(), this::applyAsFollower);
+
         this.presence = ShardPresence.newBuilder().setShard(replica.shard()).build();
         // A tick visits every site. With unequal periods, those of shards that share a thread seldom fall together.
         this.ticker = replica.loop().every(TICK_MS - replica.shard() % 12, MILLISECONDS, this::tick);
     }
+
+    abstract L newLeadership();
 
     @Override
     public ShardInbox inbox() {
@@ -87,45 +103,35 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         return gauges;
     }
 
-    /** Copies one of the sites that have viewers, if there is any. Any thread may call it. */
-    public void copySite(int number, Consumer<Optional<Specimen>> receiver) {
-        replica.loop().execute(() -> receiver.accept(sites.withViewers(number).map(Specimen::of)));
-    }
-
-    /** Passes new ticket keys and overrides on, without waiting for the next tick. Any thread may call it. */
-    public void onKeysChanged() {
+    @Override
+    public void onSettingsChanged() {
         replica.loop().execute(() -> {
             if (!removed) {
                 post.beginTurn();
-                sites.all().forEach(ReplicatedSite::push);
+                sites.all().forEach(HostedSite::push);
                 endTurn();
             }
         });
     }
 
-    @Override
-    public void apply(long index, ByteString entry) {
-        if (leadership != null && isCurrent(leadership)) {
-            applySteps(index, leadership.nextToApply());
-            leadership.onApplied();
-            endTurn();
-        } else {
-            putOff.add(index, entry);
-        }
-    }
-
-    @Override
-    public List<Supplier<ByteString>> capture() {
-        putOff.applyAll();
-        return sites.capture();
-    }
-
-    @Override
-    public List<Runnable> restore(List<ByteString> chunks) {
+    /**
+     * Each step decodes a chunk, and the last puts all the sites in place.
+     *
+     * @param decoder gives a site's replicated part, or null for a chunk that completes none
+     */
+    <T> List<Runnable> restore(
+            List<ByteString> chunks, Function<ByteString, @Nullable T> decoder, BiFunction<T, SiteHost, S> toSite) {
         post.beginTurn();
         stopLeading();
-        putOff.clear();
-        return sites.restore(chunks, post::beginTurn);
+        List<T> logs = new ArrayList<>();
+        List<Runnable> steps = new ArrayList<>();
+        chunks.forEach(chunk ->
+                steps.add(() -> Optional.ofNullable(decoder.apply(chunk)).ifPresent(logs::add)));
+        steps.add(() -> {
+            post.beginTurn();
+            sites.replaceAll(Lists.transform(logs, log -> toSite.apply(log, post)));
+        });
+        return steps;
     }
 
     @Override
@@ -139,11 +145,9 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         if (leadership != null && !isCurrent(leadership)) {
             stopLeading();
         }
-        // The last leader may not have sent these records, and its successor must not plan on an old ledger.
-        putOff.hurry();
+
         if (leadership == null && replica.ready()) {
-            putOff.applyAll();
-            leadership = new ShardScheduler(replica, node, post, inbox);
+            leadership = newLeadership();
             post.setLeading(true);
             node.counters().count(Counter.LEADERSHIPS_GAINED);
             tick();
@@ -164,7 +168,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     public void onRemoved() {
         removed = true;
         ticker.cancel();
-        putOff.clear();
+
         stopLeading();
         watcher.onRemoved(replica.shard());
     }
@@ -173,10 +177,10 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         post.beginTurn();
         switch (message.getKindCase()) {
             case DECLARE -> onDeclare(from, message.getDeclare());
-            case QUERY -> queries.onQuery(from, message.getQuery(), leadership);
-            case PASSED_ON -> onSiteMessage(new ReplicatedSite.Origin(null, from), message.getPassedOn(), true);
+            case QUERY -> queries.onQuery(from, message.getQuery());
+            case PASSED_ON -> onSiteMessage(new MessageOrigin(null, from), message.getPassedOn(), true);
             case PASS_BACK -> {
-                ReplicatedSite site = sites.find(message.getPassBack().getSite());
+                S site = sites.find(message.getPassBack().getSite());
                 if (site != null) {
                     site.onPassBack(message.getPassBack());
                 }
@@ -186,33 +190,12 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         endTurn();
     }
 
-    private void applyAsFollower(ByteString entry, long index) {
-        applySteps(index, Formats.steps(entry));
-        endTurn();
-    }
-
-    private void applySteps(long index, List<LogStep> steps) {
-        post.beginTurn();
-        for (LogStep step : steps) {
-            ReplicatedSite site = sites.findOrCreate(step.encoded().getSite());
-            try {
-                site.apply(index, step);
-            } catch (RejectedRecordException e) {
-                LOG.error("A committed record was rejected, as it is on every replica: {}", e.getMessage());
-                node.counters().count(Counter.RECORDS_REJECTED);
-                if (leadership != null) {
-                    leadership.onRejected(site);
-                }
-            }
-        }
-    }
-
     private void onAgentMessages(AgentLink link, List<FromSite> messages, boolean withStates) {
         if (removed) {
             return;
         }
         post.beginTurn();
-        ReplicatedSite.Origin origin = new ReplicatedSite.Origin(link, Replica.NOBODY);
+        MessageOrigin origin = new MessageOrigin(link, Replica.NOBODY);
         for (FromSite message : messages) {
             if (!onSiteMessage(origin, message, withStates)) {
                 String error = "site " + message.getSite() + " is not in the cluster's configuration";
@@ -225,8 +208,8 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         endTurn();
     }
 
-    private boolean onSiteMessage(ReplicatedSite.Origin origin, FromSite message, boolean withStates) {
-        ReplicatedSite site = sites.find(message.getSite());
+    private boolean onSiteMessage(MessageOrigin origin, FromSite message, boolean withStates) {
+        S site = sites.find(message.getSite());
         if (site != null) {
             site.onMessage(origin, message, withStates);
             consider(site);
@@ -243,7 +226,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         }
         for (Declare.Item item : declare.getItemsList()) {
             // The caller has checked the site, so if it is unknown here a repeat will find it.
-            ReplicatedSite site = sites.find(item.getDeclaration().getSite());
+            S site = sites.find(item.getDeclaration().getSite());
             if (site != null) {
                 site.onDeclaration(caller, declare.getCall(), item);
                 consider(site);
@@ -259,7 +242,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         presence = presence.toBuilder()
                 .setCommitMs(leadership == null ? 0 : leadership.commitMs())
                 .build();
-        for (ReplicatedSite site : sites.all()) {
+        for (S site : sites.all()) {
             site.tick();
             consider(site);
         }
@@ -268,7 +251,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         endTurn();
     }
 
-    private void consider(ReplicatedSite site) {
+    private void consider(S site) {
         if (leadership != null) {
             leadership.consider(site);
         } else if (site.awaitsCut()) {
@@ -276,7 +259,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         }
     }
 
-    private void endTurn() {
+    void endTurn() {
         post.endTurn();
         List<Runnable> unproven = post.takeAwaitingProof();
         if (leadership != null) {
@@ -291,11 +274,11 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         }
     }
 
-    private boolean isCurrent(ShardScheduler held) {
+    boolean isCurrent(L held) {
         return replica.ready() && replica.term() == held.term();
     }
 
-    private void stopLeading() {
+    void stopLeading() {
         if (leadership != null) {
             leadership.end();
             leadership = null;

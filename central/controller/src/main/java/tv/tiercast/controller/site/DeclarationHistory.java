@@ -37,7 +37,7 @@ public final class DeclarationHistory {
         return declaration.getWithdrawn() && declaration.getExpiresWallMs() != 0;
     }
 
-    void add(Budget before, Budget after, long wallMs) {
+    public void add(Budget before, Budget after, long wallMs) {
         for (Declaration declaration : after.getDeclarationsList()) {
             Declaration earlier = Budgets.find(before, declaration.getSource());
             boolean isNew = Budgets.isNewer(declaration, earlier);
@@ -65,7 +65,7 @@ public final class DeclarationHistory {
      * A snapshot of 0.1.0 has no history, only each source's newest declaration. Those are recovered, and a marker says
      * that earlier ones may be missing.
      */
-    void load(SiteImage image, long wallMs) {
+    public void load(SiteImage image, long wallMs) {
         image.getDeclaredList().forEach(this::keep);
         Budget budget = image.getLedger().getBudget();
         if (!image.getListsDeclared() && !budget.getDeclarationsList().stream().allMatch(Declaration::getLinkReading)) {
@@ -78,7 +78,7 @@ public final class DeclarationHistory {
     }
 
     /** Nothing is forgotten for its age alone: only once the trail in the settings has it. */
-    void forgetCopied(long copiedWallMs) {
+    public void forgetCopied(long copiedWallMs) {
         while (declared.size() > ALWAYS_KEPT
                 && declared.getFirst().getMadeWallMs() < copiedWallMs - COMMITTED_WITHIN_MS) {
             declared.removeFirst();
@@ -94,12 +94,12 @@ public final class DeclarationHistory {
 
     /** What the source's live declaration took the place of. Snapshots leave it out. */
     @Nullable
-    Declaration replacedBy(String source) {
+    public Declaration replacedBy(String source) {
         return replaced.get(source);
     }
 
     /** Oldest first. */
-    Collection<Declaration> all() {
+    public Collection<Declaration> all() {
         return Collections.unmodifiableCollection(declared);
     }
 }

@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import tv.tiercast.controller.wire.ShardEntry;
 import tv.tiercast.controller.wire.SiteImage;
+import tv.tiercast.controller.wire.SiteImageOrBuilder;
 import tv.tiercast.controller.wire.SiteStep;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.OperationFailedException;
 
 /** Encodes and decodes what a shard stores. Anything unreadable stops the node, with the cause. */
@@ -19,6 +21,11 @@ public final class Formats {
     private static final int SEVERAL_STEPS = 2;
 
     static final int VERSION = 1;
+
+    /** The formats of entries and of snapshots where the sites plan. */
+    public static final int WRITES = 3;
+
+    public static final int KEPT = 2;
 
     private Formats() {}
 
@@ -35,8 +42,16 @@ public final class Formats {
     }
 
     public static List<LogStep> steps(ByteString bytes) {
+        return steps(entry(bytes, SEVERAL_STEPS));
+    }
+
+    public static ShardEntry entry(ByteString bytes, int newestFormat) {
         ShardEntry entry = parse(ShardEntry.parser(), bytes, "log entry");
-        requireKnown(entry.getFormat(), SEVERAL_STEPS, "log entry");
+        requireKnown(entry.getFormat(), newestFormat, "log entry");
+        return entry;
+    }
+
+    public static List<LogStep> steps(ShardEntry entry) {
         List<LogStep> steps = new ArrayList<>(entry.getStepsCount());
         for (SiteStep step : entry.getStepsList()) {
             steps.add(new LogStep(step, parse(SiteRecord.parser(), step.getRecord(), "record")));
@@ -45,9 +60,18 @@ public final class Formats {
     }
 
     public static SiteImage image(ByteString bytes) {
+        return image(bytes, VERSION);
+    }
+
+    public static SiteImage image(ByteString bytes, int newestFormat) {
         SiteImage image = parse(SiteImage.parser(), bytes, "snapshot");
-        requireKnown(image.getFormat(), VERSION, "snapshot");
+        requireKnown(image.getFormat(), newestFormat, "snapshot");
         return image;
+    }
+
+    /** The ledger that the image's history leads to. */
+    static SiteSnapshot ledgerOf(SiteImageOrBuilder image) {
+        return image.hasKept() ? image.getKept().getChain().getBase() : image.getLedger();
     }
 
     private static <T> T parse(Parser<T> parser, ByteString bytes, String what) {

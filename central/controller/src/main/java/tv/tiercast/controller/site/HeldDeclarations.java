@@ -2,6 +2,7 @@ package tv.tiercast.controller.site;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -11,7 +12,6 @@ import tv.tiercast.controller.operator.DeclarationOutcome.State;
 import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.controller.wire.DeclareAnswers;
 import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.SourceQuota;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -21,13 +21,34 @@ import tv.tiercast.protocol.ledger.Declaration;
  * first turn. Answers rest on the committed ledger and the site's own word. Any replica may confirm the very copy that
  * it sees committed. So it may with a refusal, which is committed too. A repeat may rest on a ledger that is out of date, and takes a leader that has proved itself.
  */
-final class HeldDeclarations {
+public final class HeldDeclarations {
     /** How long a committed declaration waits for a connected site before it is called pending. */
-    static final long CONFIRM_MS = 1000;
+    public static final long CONFIRM_MS = 1000;
 
     private static final long HOLD_MS = 3000;
     private static final long CLOCK_SLACK_MS = 1000;
     private static final int MAX_HELD = Budgets.MAX_REFUSALS;
+
+    /** What the answers rest on. A mark names a committed state of the site's declarations, and rises with each change. */
+    public interface Standing {
+        /** Only its declarations and refusals count. */
+        Budget committed();
+
+        long mark();
+
+        /** Whether the site has delivered and saved that state or a later one. */
+        boolean isInForce(long mark);
+
+        /** False if there is no use in waiting for the site. */
+        boolean canConfirm();
+
+        boolean isUnreported();
+
+        DeclarationHistory history();
+
+        /** Sets the site, the version and the figures. The mark is 0 for a declaration that never stood. */
+        void describe(DeclarationOutcome.Builder outcome, long mark);
+    }
 
     private static final class Held {
         final long call;
@@ -40,7 +61,7 @@ final class HeldDeclarations {
         boolean proven;
         long heardAtMs;
         long committedAtMs;
-        long version;
+        long mark;
 
         Held(long call, Declare.Item item, Declaration declaration) {
             this.call = call;
@@ -61,11 +82,11 @@ final class HeldDeclarations {
     private final List<Held> held = new ArrayList<>();
     private final Runnable settleAgain;
 
-    HeldDeclarations(Runnable settleAgain) {
+    public HeldDeclarations(Runnable settleAgain) {
         this.settleAgain = settleAgain;
     }
 
-    void hold(int caller, long call, Declare.Item item, SiteHost host) {
+    public void hold(int caller, long call, Declare.Item item, SiteHost host) {
         long nowMs = host.nowMs();
         for (Held other : held) {
             if (other.call == call && other.position == item.getPosition()) {
@@ -93,8 +114,12 @@ final class HeldDeclarations {
         return (asked.getOverdueWallMs() == 0 ? later.setExpiresWallMs(endMs) : later.setOverdueWallMs(endMs)).build();
     }
 
+    public List<Declaration> all() {
+        return held.isEmpty() ? List.of() : Lists.transform(held, one -> one.declaration);
+    }
+
     /** The very same budget if it already has them all. */
-    Budget addTo(Budget budget) {
+    public Budget addTo(Budget budget) {
         Budget next = budget;
         for (int i = 0; i < held.size(); i++) {
             next = Budgets.takeOrRefuse(next, held.get(i).declaration);
@@ -110,32 +135,29 @@ final class HeldDeclarations {
 
     /** The site's own ledger has replaced ours, so the versions that were noted belong to another history. */
     void onAdopted() {
-        held.forEach(one -> one.version = 0);
+        held.forEach(one -> one.mark = 0);
     }
 
     /** Answers those whose outcome is now known, and forgets those that nobody waits for any more. */
-    void settle(SiteLog log, SiteContact contact, SiteHost host) {
+    public void settle(Standing site, SiteHost host) {
         if (held.isEmpty()) {
             return;
         }
         held.removeIf(one -> {
-            DeclarationOutcome.Builder outcome = judge(one, log, contact, host);
+            DeclarationOutcome.Builder outcome = judge(one, site, host);
             if (outcome == null) {
                 return host.nowMs() - one.heardAtMs > HOLD_MS;
             }
-            Declaration replaced = log.declared.replacedBy(one.declaration.getSource());
-            if (replaced != null && one.version != 0) {
+            Declaration replaced = site.history().replacedBy(one.declaration.getSource());
+            if (replaced != null && one.mark != 0) {
                 outcome.setReplaced(replaced);
             }
-            Ledger ledger = log.ledger();
-            Declaration newest = Budgets.find(ledger.budget(), one.declaration.getSource());
+
+            Declaration newest = Budgets.find(site.committed(), one.declaration.getSource());
             if (one.unnumbered && newest != null) {
-                outcome.setNewest(newest).setTookEffect(one.version != 0 || isSameCall(newest, one.declaration));
+                outcome.setNewest(newest).setTookEffect(one.mark != 0 || isSameCall(newest, one.declaration));
             }
-            outcome.setSite(ledger.site())
-                    .setVersion(one.version != 0 ? one.version : log.budgetVersion())
-                    .setBudgetKbps(ledger.budgetKbps())
-                    .setCommittedKbps(ledger.loadKbps());
+            site.describe(outcome, one.mark);
             DeclareAnswers.Item.Builder answer = DeclareAnswers.Item.newBuilder()
                     .setCall(one.call)
                     .setPosition(one.position)
@@ -146,8 +168,8 @@ final class HeldDeclarations {
         });
     }
 
-    private DeclarationOutcome.@Nullable Builder judge(Held one, SiteLog log, SiteContact contact, SiteHost host) {
-        Budget budget = log.ledger().budget();
+    private DeclarationOutcome.@Nullable Builder judge(Held one, Standing site, SiteHost host) {
+        Budget budget = site.committed();
         Declaration committed = Budgets.find(budget, one.declaration.getSource());
         if (Budgets.isFencedOff(budget, one.declaration)) {
             return outcome(State.SUPERSEDED);
@@ -166,23 +188,20 @@ final class HeldDeclarations {
             // An overtaken withdrawal may still have an older reading to end.
             return Budgets.take(budget, one.declaration).equals(budget) ? outcome(State.SUPERSEDED) : null;
         }
-        if (one.version == 0) {
-            one.version = log.budgetVersion();
+        if (one.mark == 0) {
+            one.mark = site.mark();
             one.committedAtMs = host.nowMs();
         }
         if (!isSameCall(committed, one.declaration) && !isProven(one, host)) {
             return null;
         }
-        if (contact.savedVersion() >= one.version && log.lineage.agreesWith(contact.haveVersion(), contact.stamp())) {
+        if (site.isInForce(one.mark)) {
             return outcome(State.IN_FORCE).setNothingToWithdraw(committed.getFoundNothing());
         }
         // Only the leader gives up, since a follower may be the one that is cut off from the site.
-        boolean hopeless = !contact.isConnected(host.nowMs())
-                || contact.forwarderDown()
-                || host.nowMs() - one.committedAtMs >= CONFIRM_MS;
+        boolean hopeless = !site.canConfirm() || host.nowMs() - one.committedAtMs >= CONFIRM_MS;
         // A site that has not reported may hold something to withdraw that our ledger lacks.
-        boolean foundNothing =
-                committed.getFoundNothing() && !log.isUnreported(host.node().fleet());
+        boolean foundNothing = committed.getFoundNothing() && !site.isUnreported();
         return host.isLeading() && hopeless ? outcome(State.PENDING).setNothingToWithdraw(foundNothing) : null;
     }
 

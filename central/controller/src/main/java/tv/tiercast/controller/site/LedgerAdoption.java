@@ -30,7 +30,7 @@ final class LedgerAdoption {
         this.host = host;
     }
 
-    void onMessage(ReplicatedSite.Origin origin, FromSite message, boolean ownerIsHeard) {
+    void onMessage(MessageOrigin origin, FromSite message, boolean ownerIsHeard) {
         if (!host.isLeading() || !isWanted(message.getHaveVersion(), message.getStamp())) {
             return;
         }
@@ -88,7 +88,7 @@ final class LedgerAdoption {
                 && log.lineage.stampAt(snapshot.getVersion()) != Lineage.UNKNOWN;
     }
 
-    private void onOffer(ReplicatedSite.Origin origin, FromSite offer, boolean speaksForSite) {
+    private void onOffer(MessageOrigin origin, FromSite offer, boolean speaksForSite) {
         SiteSnapshot snapshot = offer.getAdopt();
         long epoch = log.ledger().owner().getEpoch();
         if (!isPossible(snapshot.getOwner().getEpoch(), epoch)
@@ -117,7 +117,7 @@ final class LedgerAdoption {
         return CountLimit.allows(number, known, host.node().wallMs().getAsLong());
     }
 
-    private void reply(ReplicatedSite.Origin origin, ToSite.Builder message) {
+    private void reply(MessageOrigin origin, ToSite.Builder message) {
         AgentLink link = origin.link();
         if (link != null) {
             host.outbox().add(link, message.setSite(log.ledger().site()));

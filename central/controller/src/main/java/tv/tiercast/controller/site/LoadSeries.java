@@ -7,35 +7,43 @@ import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.core.ledger.Ledger;
 
 /** The budget and load that a site has applied over the last few minutes: a sample every two seconds, and at each new budget. */
-final class LoadSeries {
-    static final long PERIOD_MS = 2000;
+public final class LoadSeries {
+    private static final long PERIOD_MS = 2000;
     private static final int SAMPLES = 300;
     private static final long NONE = -1;
 
     private final RowRing rows = new RowRing();
     private long rates = NONE;
     private long viewers;
+    private long period = Long.MIN_VALUE;
 
-    void sample(long wallMs, Ledger ledger, long sentKbps) {
+    /** True once in each period, at a moment that differs between sites. */
+    public boolean isDue(int site, long nowMs) {
+        long last = period;
+        period = Math.floorDiv(nowMs + site * 37L, PERIOD_MS);
+        return period != last;
+    }
+
+    public void sample(long wallMs, Ledger ledger, long sentKbps) {
         rates = RowRing.pair(ledger.budgetKbps(), ledger.loadKbps());
         viewers = RowRing.pair(ledger.size(), ledger.parked());
         rows.add(SAMPLES, wallMs, rates, sentKbps, viewers);
     }
 
-    void sample(long wallMs, StandingFallback fallback, int members, long sentKbps) {
+    public void sample(long wallMs, StandingFallback fallback, int members, long sentKbps) {
         rates = RowRing.pair(fallback.getBudgetKbps(), fallback.getLoadKbps());
         viewers = RowRing.pair(members, fallback.getParked());
         rows.add(SAMPLES, wallMs, rates, sentKbps, viewers);
     }
 
     /** The site has applied nothing new since the last sample, if there is one. */
-    void repeat(long wallMs, long sentKbps) {
+    public void repeat(long wallMs, long sentKbps) {
         if (rates != NONE) {
             rows.add(SAMPLES, wallMs, rates, sentKbps, viewers);
         }
     }
 
-    List<LoadSample> samples() {
+    public List<LoadSample> samples() {
         List<LoadSample> samples = new ArrayList<>();
         rows.forNewest(
                 SAMPLES,

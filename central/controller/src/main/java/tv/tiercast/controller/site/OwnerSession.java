@@ -4,7 +4,6 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.node.Counter;
-import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.site.FromSite;
@@ -23,7 +22,7 @@ final class OwnerSession {
     private final SiteLog log;
     private final SiteHost host;
     private final long startedAtMs;
-    private final int[] missedFallbacks = new int[Counters.FALLBACK_OBSTACLES];
+    private final MissedCuts missedCuts = new MissedCuts();
     private @Nullable Mend mend;
 
     OwnerSession(SiteLog log, SiteHost host) {
@@ -35,7 +34,7 @@ final class OwnerSession {
         this.firstVersion = log.ledger().version();
     }
 
-    void onMessage(ReplicatedSite.Origin origin, FromSite message, boolean withStates) {
+    void onMessage(MessageOrigin origin, FromSite message, boolean withStates) {
         contact.onMessage(message, host.nowMs(), host.node().wallMs().getAsLong());
         log.forgetRecordsThrough(contact.installedVersion());
         AgentLink link = origin.link();
@@ -46,7 +45,7 @@ final class OwnerSession {
         }
         boolean newCapacity = message.hasDigest() && takeDigest(message, withStates, link != null);
         requests.addAll(message.getRequestsList(), host.nowMs());
-        countMissedFallbacks(message);
+        missedCuts.count(message.getMissedFallbacksList(), host.node().counters());
         if (message.hasMend() && (mend == null || message.getMend().getId() > mend.getId())) {
             mend = message.getMend();
         }
@@ -92,15 +91,6 @@ final class OwnerSession {
         boolean news = contact.onDigest(message.getDigest(), log.capacityKbps());
         OptionalLong capacityKbps = contact.capacityKbps();
         return news && capacityKbps != null && !capacityKbps.equals(log.capacityKbps());
-    }
-
-    private void countMissedFallbacks(FromSite message) {
-        for (int i = 0; i < Math.min(missedFallbacks.length, message.getMissedFallbacksCount()); i++) {
-            if (message.getMissedFallbacks(i) > missedFallbacks[i]) {
-                host.node().counters().addMissedFallbacks(i, message.getMissedFallbacks(i) - missedFallbacks[i]);
-                missedFallbacks[i] = message.getMissedFallbacks(i);
-            }
-        }
     }
 
     private void reply(FromSite message) {

@@ -5,10 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.controller.link.AgentLink;
-import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.operator.LoadSample;
-import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.wire.Declare;
@@ -19,7 +16,6 @@ import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.AppliedBudget;
-import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.KeyNote;
 import tv.tiercast.protocol.site.ToSite;
@@ -29,7 +25,7 @@ import tv.tiercast.protocol.vitals.NodeVitals;
  * One site on one replica. Leader and followers keep the same things, the work that waits included, so
  * that any of them can take over at once. Only the leader makes records: see {@link SiteLead}.
  */
-public final class ReplicatedSite implements SiteView {
+public final class ReplicatedSite implements HostedSite {
     final SiteLog log;
     final SiteHost host;
     final HeldDeclarations declarations = new HeldDeclarations(this::settleDeclarations);
@@ -41,12 +37,13 @@ public final class ReplicatedSite implements SiteView {
     /** Replaced when the site gets a new owner. */
     OwnerSession session;
 
+    private final HeldDeclarations.Standing declaring = new PlannedStanding(this);
     private final LoadSeries series = new LoadSeries();
     private final SiteReports reports = new SiteReports();
     private final KeyNotes keyNotes = new KeyNotes();
     private DeliveryTimes deliveries = new DeliveryTimes();
     private UnappliedMoves unapplied = new UnappliedMoves();
-    private long nextSampleMs;
+
     private long sampledBudgetVersion;
     /** The last budget that an owner was heard to have installed. A later one may be pending. */
     private @Nullable AppliedBudget appliedBudget;
@@ -57,9 +54,9 @@ public final class ReplicatedSite implements SiteView {
         this.adoption = new LedgerAdoption(log, host);
         this.claims = new OwnershipClaims(log, host, adoption);
         this.session = new OwnerSession(log, host);
-        this.nextSampleMs = host.nowMs() + log.ledger().site() * 37L % LoadSeries.PERIOD_MS;
     }
 
+    @Override
     public int id() {
         return log.ledger().site();
     }
@@ -68,8 +65,8 @@ public final class ReplicatedSite implements SiteView {
         return log;
     }
 
-    /** Takes a message from an agent, which may or may not be the owner. */
-    public void onMessage(Origin origin, FromSite message, boolean withStates) {
+    @Override
+    public void onMessage(MessageOrigin origin, FromSite message, boolean withStates) {
         adoption.onMessage(origin, message, isConnected());
         if (log.isOwner(message.getClockId())) {
             // Its versions would mean other records here.
@@ -93,11 +90,12 @@ public final class ReplicatedSite implements SiteView {
         }
     }
 
-    /** Takes a question that the leader has for the owner. */
+    @Override
     public void onPassBack(ToSite message) {
         session.feed.send(message);
     }
 
+    @Override
     public void onDeclaration(int caller, long call, Declare.Item item) {
         declarations.hold(caller, call, item, host);
         Declaration declaration = item.getDeclaration().getDeclaration();
@@ -122,7 +120,7 @@ public final class ReplicatedSite implements SiteView {
             return;
         }
         SiteRecord record = step.record();
-        count(record);
+        host.node().counters().countApplied(record);
         chronicle(step);
         noteDelivery(record);
         if (step.endsSession()) {
@@ -151,19 +149,19 @@ public final class ReplicatedSite implements SiteView {
         }
     }
 
-    /** Called several times a second, and when this replica starts to lead. */
+    @Override
     public void tick() {
         unapplied.onInstalled(session.contact.installedVersion());
         settleDeclarations();
         push();
-        if (host.nowMs() >= nextSampleMs) {
-            nextSampleMs += ((host.nowMs() - nextSampleMs) / LoadSeries.PERIOD_MS + 1) * LoadSeries.PERIOD_MS;
+        if (series.isDue(id(), host.nowMs())) {
             sample();
             log.declared.forgetCopied(host.node().fleet().settings().getAuditCopiedWallMs());
         }
     }
 
     /** Sends the owner what it lacks, if it looks to this replica for that. */
+    @Override
     public void push() {
         if (session.feed.isSource()) {
             session.feed.push();
@@ -171,6 +169,7 @@ public final class ReplicatedSite implements SiteView {
     }
 
     /** Whether the site carries more than a declaration or a link reading that is not in its ledger yet allows. */
+    @Override
     public boolean awaitsCut() {
         Budget declared = declarations.addTo(ledger().budget());
         OptionalLong capacity = session.contact.capacityKbps();
@@ -184,10 +183,12 @@ public final class ReplicatedSite implements SiteView {
         return session.feed.isRelayed();
     }
 
+    @Override
     public int waitingRequests() {
         return session.requests.size();
     }
 
+    @Override
     public boolean isConnected() {
         return session.contact.isConnected(host.nowMs());
     }
@@ -206,17 +207,7 @@ public final class ReplicatedSite implements SiteView {
 
     @Override
     public @Nullable StandingFallback fallback() {
-        FallbackNotice notice = session.contact.fallback();
-        if (notice == null || notice.getNumber() == 0) {
-            return null;
-        }
-        return StandingFallback.newBuilder()
-                .setBudgetKbps(notice.getBudgetKbps())
-                .setLoadKbps(notice.getLoadKbps())
-                .setMoved(notice.getViewers())
-                .setParked(notice.getParked())
-                .setLastedMs(Math.max(0, siteNowMs() - notice.getSinceMs()))
-                .build();
+        return SiteReports.standing(session.contact.fallback(), siteNowMs());
     }
 
     @Override
@@ -234,14 +225,11 @@ public final class ReplicatedSite implements SiteView {
         return isConnected() && reports.isUntold(viewer);
     }
 
-    /** A first owner is sent the keys with its grant. A version above ours is a lost cluster's. */
     @Override
     public long keysVersion() {
-        if (isUnreported()) {
-            return 0;
-        }
-        long newest = host.node().fleet().keysVersion(id());
-        return !log.isOwned() ? newest : reports.keysVersion() > newest ? 0 : reports.keysVersion();
+        return isUnreported()
+                ? 0
+                : reports.keysVersion(owner(), host.node().fleet().keysVersion(id()));
     }
 
     @Override
@@ -293,7 +281,7 @@ public final class ReplicatedSite implements SiteView {
     }
 
     private void settleDeclarations() {
-        declarations.settle(log, session.contact, host);
+        declarations.settle(declaring, host);
     }
 
     private boolean hasAppliedBudget() {
@@ -374,15 +362,4 @@ public final class ReplicatedSite implements SiteView {
         boolean pending = session.contact.isHeard() && (!isConnected() || session.contact.forwarderDown());
         host.node().chronicler().onRecord(record, record.getWallMs(), pending);
     }
-
-    private void count(SiteRecord record) {
-        host.node().counters().count(Counter.RECORDS_APPLIED);
-        host.node().counters().add(Counter.CHANGES_APPLIED, record.getChangesCount());
-        if (record.getRefusalsCount() > 0) {
-            host.node().counters().add(Counter.REFUSALS_APPLIED, record.getRefusalsCount());
-        }
-    }
-
-    /** Where an agent's message came from: its own link, or else the replica that passed it on. */
-    public record Origin(@Nullable AgentLink link, int passedOnBy) {}
 }

@@ -13,9 +13,6 @@ import tv.tiercast.protocol.site.FromSite;
 final class SiteContact {
     private static final int MAX_NAME_CHARS = 255;
 
-    /** A site that has been silent for longer counts as cut off. */
-    static final long SILENCE_MS = 1500;
-
     /** A clock that stays further behind for this long has slept, and what was measured before has expired since. */
     private static final long SLEPT_AFTER_MS = 5000;
     /** What waited while we slept is read within this time. If the site still seems behind, our wall clock was set. */
@@ -166,7 +163,7 @@ final class SiteContact {
     }
 
     boolean isConnected(long nowMs) {
-        return silentMs(nowMs) <= SILENCE_MS;
+        return silentMs(nowMs) <= OwnerPolicy.SILENCE_MS;
     }
 
     long haveVersion() {

@@ -19,6 +19,9 @@ public interface SiteHost {
     /** Whether the shard is served, or was until a moment ago, as it is during a change of leader. */
     boolean hasQuorum();
 
+    /** Whether this replica has caught up, and leads with a quorum or is in touch with a leader that does. */
+    boolean isServed();
+
     SiteLogLines siteLog();
 
     /** Flushed at the end of the turn. */
@@ -29,6 +32,9 @@ public interface SiteHost {
 
     /** Does nothing if this replica leads, or knows of no leader. */
     void tellLeader(PeerMessage.Builder message);
+
+    /** Runs the task in a turn of its own. */
+    void after(long ms, Runnable task);
 
     /** Only for a leader. Runs the task once it has shown that it still led after this call, or never. */
     void afterProof(Runnable task);

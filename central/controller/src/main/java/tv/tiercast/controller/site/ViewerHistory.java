@@ -1,5 +1,6 @@
 package tv.tiercast.controller.site;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -18,7 +19,7 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
  * holds: the viewer; version, flags, reason and channel; wall time and loss; rate, notes and ceiling, or for a refusal the
  * uplink needed and free.
  */
-final class ViewerHistory {
+public final class ViewerHistory {
     private static final int ROWS_PER_VIEWER = 4;
     private static final int MIN_ROWS = 1024;
     private static final int SAVED_ROWS = 256;
@@ -63,7 +64,7 @@ final class ViewerHistory {
     private Placings placings = new Placings();
 
     /** What the rows of a record's changes will note of the ledger before it, so call it before the record is applied. */
-    static int[] notesOn(SiteRecord record, Ledger before) {
+    public static int[] notesOn(SiteRecord record, Ledger before) {
         int[] notes = new int[record.getChangesCount()];
         for (int i = 0; i < notes.length; i++) {
             Change change = record.getChanges(i);
@@ -101,7 +102,7 @@ final class ViewerHistory {
         return change.getReason() == Reason.REQUESTED && change.getPriorityValue() == 0;
     }
 
-    void add(SiteRecord record, int[] earlierNotes, int viewers) {
+    public void add(SiteRecord record, int[] earlierNotes, int viewers) {
         int kept = Math.max(MIN_ROWS, ROWS_PER_VIEWER * viewers);
         long when = record.getWallMs() << WALL_SHIFT;
         for (int i = 0; i < record.getChangesCount(); i++) {
@@ -140,7 +141,7 @@ final class ViewerHistory {
     }
 
     /** Takes a ledger whose records were not seen here. It says why each viewer is where it is, but not since when. */
-    void adopt(SiteSnapshot ledger) {
+    public void adopt(SiteSnapshot ledger) {
         Placings known = placings;
         placings = new Placings();
         for (int i = 0; i < ledger.getViewerCount(); i++) {
@@ -156,7 +157,7 @@ final class ViewerHistory {
         }
     }
 
-    List<ViewerEvent> story(long viewer) {
+    public List<ViewerEvent> story(long viewer) {
         List<ViewerEvent> story = new ArrayList<>();
         rows.forNewest(Integer.MAX_VALUE, (who, what, when, rates) -> {
             if (who == viewer) {
@@ -177,15 +178,31 @@ final class ViewerHistory {
         return story;
     }
 
+    /** What these records, which follow the ledger, would add to a viewer's story. */
+    public static List<ViewerEvent> storyIn(List<SiteRecord> records, long viewer, Ledger before) {
+        ViewerHistory history = new ViewerHistory();
+        for (SiteRecord record : records) {
+            SiteRecord own = SiteRecord.newBuilder()
+                    .setVersion(record.getVersion())
+                    .setWallMs(record.getWallMs())
+                    .addAllChanges(Iterables.filter(record.getChangesList(), change -> change.getViewer() == viewer))
+                    .addAllRefusals(
+                            Iterables.filter(record.getRefusalsList(), refusal -> refusal.getViewer() == viewer))
+                    .build();
+            history.add(own, notesOn(own, before), 1);
+        }
+        return history.story(viewer);
+    }
+
     /**
      * Only the newest rows go into snapshots, which would otherwise be mostly history. A placing is saved as its
      * difference from the image's ledger, and from the placing before it, so that its numbers are small.
      */
-    void save(SiteImage.Builder image) {
+    public void save(SiteImage.Builder image) {
         rows.forNewest(
                 SAVED_ROWS,
                 (a, b, c, d) -> image.addHistory(a).addHistory(b).addHistory(c).addHistory(d));
-        SiteSnapshot ledger = image.getLedger();
+        SiteSnapshot ledger = Formats.ledgerOf(image);
         long wallMs = 0;
         for (int i = 0; i < ledger.getViewerCount(); i++) {
             int at = placings.find(ledger.getViewer(i));
@@ -198,8 +215,8 @@ final class ViewerHistory {
         }
     }
 
-    void load(SiteImage image) {
-        SiteSnapshot ledger = image.getLedger();
+    public void load(SiteImage image) {
+        SiteSnapshot ledger = Formats.ledgerOf(image);
         if (image.getPlacingsCount() == SAVED_PER_PLACING * ledger.getViewerCount()) {
             long wallMs = 0;
             for (int i = 0; i < ledger.getViewerCount(); i++) {

@@ -40,7 +40,7 @@ final class LoneShard implements ShardStateMachine.Watcher {
     private final Queue<ByteString> open = new ArrayDeque<>();
     final List<SiteRecord> proposed = new ArrayList<>();
     final List<ByteString> committed = new ArrayList<>();
-    final ShardStateMachine shard;
+    final PlanningShard shard;
 
     /** What each look at the time of day costs on the shard's clock. Planning a record takes at least one. */
     long clockReadNanos;
@@ -62,7 +62,7 @@ final class LoneShard implements ShardStateMachine.Watcher {
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
         NodeContext node = new NodeContext(
                 0, () -> fleet, (to, number, message) -> {}, clock, this::wallMs, counters, Chronicler.NONE);
-        shard = new ShardStateMachine(replica, node, (view, query) -> query, this);
+        shard = new PlanningShard(replica, node, (view, query) -> query, this);
     }
 
     /** Leads, and gives every site an owner. */

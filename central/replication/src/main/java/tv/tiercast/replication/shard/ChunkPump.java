@@ -48,7 +48,10 @@ final class ChunkPump {
         if (running && hasRoom.getAsBoolean()) {
             List<ByteString> chunks = new ArrayList<>();
             for (int bytes = 0; bytes < STEP_BYTES && !left.isEmpty(); ) {
-                ByteString chunk = left.remove().get();
+                ByteString chunk = left.element().get();
+                if (!(left.element() instanceof ShardMachine.ChunkSeries series && series.hasMore())) {
+                    left.remove();
+                }
                 chunks.add(chunk);
                 bytes += chunk.size();
             }

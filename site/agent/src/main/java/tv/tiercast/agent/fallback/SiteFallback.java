@@ -8,7 +8,6 @@ import tv.tiercast.agent.gate.InstallBacklog;
 import tv.tiercast.agent.gate.Installer;
 import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.agent.link.SiteClock;
-import tv.tiercast.agent.viewer.Allowance;
 import tv.tiercast.agent.viewer.Audience;
 import tv.tiercast.agent.viewer.Ladders;
 import tv.tiercast.core.ledger.Budgets;
@@ -20,6 +19,7 @@ import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.FallbackNotice;
+import tv.tiercast.runtime.Allowance;
 import tv.tiercast.runtime.CutStage;
 
 /** Takes one site through the {@link FallbackState states} of a fallback. */

@@ -5,9 +5,9 @@ import tv.tiercast.agent.StartingRole;
 import tv.tiercast.agent.link.Controllers;
 import tv.tiercast.agent.link.ForwarderLink;
 import tv.tiercast.agent.link.SiteClock;
-import tv.tiercast.agent.viewer.Allowance;
 import tv.tiercast.agent.viewer.ViewerLane;
 import tv.tiercast.protocol.Planning;
+import tv.tiercast.runtime.Allowance;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SiteLogLines;
 

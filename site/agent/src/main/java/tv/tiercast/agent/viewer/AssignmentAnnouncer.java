@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.runtime.Allowance;
 
 /** Tells viewers of their assignments, and again at growing intervals until they confirm. */
 final class AssignmentAnnouncer {

@@ -5,6 +5,7 @@ import static tv.tiercast.runtime.DatagramBatch.fingerprint;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.net.InetSocketAddress;
 import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.runtime.Allowance;
 
 /**
  * Which datagrams a lane spends its time on. The kernel drops at random from a socket that overflows, so a lane that

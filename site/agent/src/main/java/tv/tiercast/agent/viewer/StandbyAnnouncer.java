@@ -8,6 +8,7 @@ import tv.tiercast.protocol.viewer.CheckIn;
 import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.Standby;
 import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.runtime.Allowance;
 
 /**
  * Keeps viewers in touch with the right agents: it names the standby, takes check-ins, and after a takeover calls every

@@ -2,6 +2,7 @@ package tv.tiercast.agent.viewer;
 
 import java.net.InetSocketAddress;
 import java.util.function.LongSupplier;
+import tv.tiercast.runtime.Allowance;
 import tv.tiercast.runtime.BurstSender;
 
 /**

@@ -12,6 +12,7 @@ import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.runtime.Allowance;
 
 class AssignmentAnnouncerTest {
     private static final long WEB_PLAYER = 7;

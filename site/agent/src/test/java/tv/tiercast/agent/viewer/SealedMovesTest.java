@@ -16,6 +16,7 @@ import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.runtime.Allowance;
 import tv.tiercast.runtime.BurstSender.Datagram;
 
 class SealedMovesTest {

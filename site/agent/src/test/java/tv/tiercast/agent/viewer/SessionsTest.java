@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.runtime.Allowance;
 
 class SessionsTest {
     private final Sessions sessions = new Sessions(new AssignmentAnnouncer(() -> {}, new Allowance(1, 0)));

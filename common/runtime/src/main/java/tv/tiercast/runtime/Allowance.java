@@ -1,4 +1,4 @@
-package tv.tiercast.agent.viewer;
+package tv.tiercast.runtime;
 
 /** So much a second. It may run up to one burst ahead of its rate, and any one draw may be of any size. */
 public final class Allowance {
@@ -21,7 +21,7 @@ public final class Allowance {
     }
 
     /** Takes back so much of what was drawn. */
-    void refund(long amount) {
+    public void refund(long amount) {
         spentUntilUs -= amount * 1_000_000 / perSecond;
     }
 }

@@ -1,0 +1,141 @@
+package tv.tiercast.controller.chain;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.node.ClusterView;
+import tv.tiercast.controller.operator.DeclarationOutcome;
+import tv.tiercast.controller.site.DeclarationHistory;
+import tv.tiercast.controller.site.HeldDeclarations;
+import tv.tiercast.controller.site.SiteHost;
+import tv.tiercast.controller.wire.Declare;
+import tv.tiercast.controller.wire.SiteWrite;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Declaration;
+
+/** A site's declarations, from an operator's call to its answer. Here a mark is a revision of {@link Declared}. */
+final class SiteRevisions implements HeldDeclarations.Standing {
+    /** Working a budget out may look at every viewer. */
+    private record Due(long version, long revision, long configVersion, Budget budget) {}
+
+    private final KeptLog log;
+    private final SiteHost host;
+    private final BooleanSupplier ownerCanConfirm;
+    private final HeldDeclarations held = new HeldDeclarations(this::settle);
+    private Budget committed = Budget.getDefaultInstance();
+    private @Nullable Due due;
+
+    SiteRevisions(KeptLog log, SiteHost host, BooleanSupplier ownerCanConfirm) {
+        this.log = log;
+        this.host = host;
+        this.ownerCanConfirm = ownerCanConfirm;
+    }
+
+    void hold(int caller, long call, Declare.Item item) {
+        held.hold(caller, call, item, host);
+        settle();
+    }
+
+    void settle() {
+        held.settle(this, host);
+    }
+
+    /**
+     * Queues the declarations and expiries that would make a revision.
+     *
+     * @param wallMs a time of day that has surely come
+     */
+    void propose(WriteQueue queue, long wallMs) {
+        Budget next = committed();
+        if (log.base().configVersion() == 0) {
+            next = propose(queue, next, host.node().fleet().restoredDeclarations(log.site()));
+        }
+        long expiryMs = Budgets.nextExpiryWallMs(propose(queue, next, held.all()));
+        if (expiryMs <= wallMs) {
+            queue.addRevision(SiteWrite.newBuilder().setExpireWallMs(wallMs));
+        }
+    }
+
+    boolean holdsCut() {
+        return !held.all().isEmpty()
+                && Budgets.effectiveKbps(held.addTo(dueBudget()))
+                        < Math.min(log.base().loadKbps(), Budgets.effectiveKbps(dueBudget()));
+    }
+
+    Budget dueBudget() {
+        Ledger base = log.base();
+        ClusterView fleet = host.node().fleet();
+        long configVersion = fleet.lineup().version();
+        if (base.budget().getRevision() == mark() && base.configVersion() >= configVersion) {
+            return base.budget();
+        }
+        if (due == null
+                || due.version != base.version()
+                || due.revision != mark()
+                || due.configVersion != configVersion) {
+            due = new Due(
+                    base.version(),
+                    mark(),
+                    configVersion,
+                    log.declared().under(SiteTerms.of(base, fleet.wantedAt(log.site())), base.budget()));
+        }
+        return due.budget;
+    }
+
+    @Override
+    public Budget committed() {
+        if (committed.getRevision() != mark()) {
+            committed = log.declared().asBudget();
+        }
+        return committed;
+    }
+
+    @Override
+    public long mark() {
+        return log.declared().revision();
+    }
+
+    @Override
+    public boolean isInForce(long revision) {
+        return log.keeper().isInForce(revision) && !isUnreported();
+    }
+
+    @Override
+    public boolean canConfirm() {
+        return ownerCanConfirm.getAsBoolean();
+    }
+
+    @Override
+    public boolean isUnreported() {
+        return log.isUnreported(host.node().fleet());
+    }
+
+    @Override
+    public DeclarationHistory history() {
+        return log.audit;
+    }
+
+    /** A declaration that the site has not taken is in no version yet. */
+    @Override
+    public void describe(DeclarationOutcome.Builder outcome, long revision) {
+        outcome.setSite(log.site())
+                .setVersion(log.base().budget().getRevision() >= revision ? log.budgetVersion() : 0)
+                .setBudgetKbps(Budgets.effectiveKbps(dueBudget()))
+                .setCommittedKbps(log.base().loadKbps());
+    }
+
+    private static Budget propose(WriteQueue queue, Budget before, List<Declaration> declarations) {
+        Budget budget = before;
+        for (int i = 0; i < declarations.size(); i++) {
+            Budget next = Budgets.takeOrRefuse(budget, declarations.get(i));
+            if (!next.equals(budget)) {
+                queue.addRevision(SiteWrite.newBuilder().setDeclaration(declarations.get(i)));
+            }
+            budget = next;
+        }
+        return budget;
+    }
+}
