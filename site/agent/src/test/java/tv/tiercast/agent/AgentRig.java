@@ -18,6 +18,7 @@ import tv.tiercast.forwarder.ForwarderNode;
 import tv.tiercast.forwarder.ForwarderSettings;
 import tv.tiercast.forwarder.plane.ByteCounters;
 import tv.tiercast.forwarder.plane.DataPlane;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
@@ -52,6 +53,7 @@ final class AgentRig {
     static final SiteSet SITES = SiteSet.parse("" + SITE);
     static final Address FORWARDER = Address.loopback(7400);
 
+    final Planning planning;
     final World world;
     final TicketKey master;
     final Machine cluster;
@@ -77,6 +79,15 @@ final class AgentRig {
     }
 
     AgentRig(long seed, DataPlane.Factory planes) {
+        this(seed, planes, Planning.usual());
+    }
+
+    AgentRig(Planning planning) {
+        this(1, ByteCounters.FACTORY, planning);
+    }
+
+    AgentRig(long seed, DataPlane.Factory planes, Planning planning) {
+        this.planning = planning;
         world = new World(seed);
         master = MasterKeys.generate(1, world.random()::nextLong);
         cluster = machine("controllers", Role.CONTROLLER);
@@ -86,7 +97,9 @@ final class AgentRig {
         homeLoop = home.newLoop("viewers");
         List<Address> ports =
                 IntStream.range(7000, 7004).mapToObj(Address::loopback).toList();
-        controllers = cluster.start(platform -> new ScriptedControllers(platform, master, ports));
+        controllers = cluster.start(platform -> planning == Planning.AT_SITES
+                ? new KeepingControllers(platform, master, ports)
+                : new ScriptedControllers(platform, master, ports));
         forwarder.start(
                 platform -> new ForwarderNode(platform, new ForwarderSettings(FORWARDER, Path.of("f"), SITES), planes));
         agent = startAgent("agent", AGENT, StartingRole.ANY);
@@ -123,7 +136,7 @@ final class AgentRig {
     private Machine startAgent(String name, LaneSettings lane, StartingRole role) {
         Machine machine = machine(name, Role.AGENT);
         world.network().setRoundTrip(machine, cluster, Duration.ofMillis(10));
-        AgentSettings settings = new AgentSettings(controllers.addresses.subList(0, 3), List.of(lane), role);
+        AgentSettings settings = new AgentSettings(controllers.addresses.subList(0, 3), List.of(lane), role, planning);
         machine.start(platform -> new AgentNode(platform, settings));
         return machine;
     }

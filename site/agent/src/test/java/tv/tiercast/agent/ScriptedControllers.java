@@ -50,12 +50,12 @@ import tv.tiercast.runtime.Platform;
  * Three replicas of one site that share a ledger and plan next to nothing: every join gets one rate, and every other
  * move is the test's own. A mend puts viewers back where they are.
  */
-final class ScriptedControllers {
+class ScriptedControllers {
     static final int SITE = 7;
     static final int JOIN_KBPS = 2_500;
     static final long BUDGET_KBPS = 1_000_000;
 
-    final Ledger ledger = new Ledger(SITE);
+    Ledger ledger = new Ledger(SITE);
     final Measurements measurements = new Measurements();
     final List<SiteRecord> log = new ArrayList<>();
     final List<SiteRequest> settled = new ArrayList<>();
@@ -84,7 +84,7 @@ final class ScriptedControllers {
     boolean mendsAreStale;
     long staleAgeMs = 6_000;
     /** Without echoes the site has no lease, and never falls back. */
-    private boolean echoes;
+    boolean echoes;
 
     /** The last time that they heard of the agent's; 0 while they hear it. */
     long echoedMs;
@@ -107,9 +107,10 @@ final class ScriptedControllers {
 
     final Loop loop;
     final LongSupplier wallMs;
-    private final Map<Link, Integer> replicaOf = new LinkedHashMap<>();
+    final Map<Link, Integer> replicaOf = new LinkedHashMap<>();
     private final Map<Long, Link> linkOfClock = new HashMap<>();
-    private long ownerHeardMs;
+    long ownerHeardMs;
+    private final Map<Link, Long> agentMs = new HashMap<>();
     private long firstBidMs;
     private long bidMs;
     private long siteMinusOwnMs;
@@ -191,7 +192,7 @@ final class ScriptedControllers {
         replicaOf.keySet().forEach(link -> send(link, ControllerFrame.newBuilder()));
     }
 
-    private void onMessage(Link link, FromSite message) {
+    void onMessage(Link link, FromSite message) {
         mendCopies += message.hasMend() ? 1 : 0;
         if (message.hasAdopt()) {
             adopted = message.getAdopt();
@@ -234,20 +235,45 @@ final class ScriptedControllers {
         }
     }
 
-    private void attach(Link link, FromSite message, boolean owner) {
-        Attach attach = message.getAttach();
+    boolean mayReplace(Owner owner, Attach attach) {
         firstBidMs = firstBidMs <= ownerHeardMs || loop.nowMs() - bidMs > 2_500 ? loop.nowMs() : firstBidMs;
         bidMs = loop.nowMs();
         boolean bidBefore = bidMs - firstBidMs >= 1_000;
         boolean isWellElsewhere =
                 attach.getNeverMet() && !lastDigest.getForwarderDown() && loop.nowMs() - ownerHeardMs <= 1_500;
+        return grantsClaims
+                && (!attach.getStandby()
+                        || (attach.getFailedEpoch() >= owner.getEpoch() && !isWellElsewhere)
+                        || (loop.nowMs() - ownerHeardMs >= 3_000 && bidBefore));
+    }
+
+    Owner.Builder successorOf(Owner owner, FromSite claim) {
+        return Owner.newBuilder()
+                .setReplaced(replaced)
+                .setHadSecondAgent(hadSecondAgent)
+                .setFormerAddress(owner.getViewerAddress())
+                .setClockId(claim.getClockId())
+                .setViewerAddress(claim.getAttach().getViewerAddress());
+    }
+
+    void sendWithKeys(Link link, ToSite.Builder message, Owner owner) {
+        send(
+                link,
+                message.setKeys(MasterKeys.forSite(masters, masters.size(), SITE).toBuilder()
+                        .addAllKeys(lostKeys.stream()
+                                .map(id -> TicketKey.newBuilder().setId(id).build())
+                                .toList())
+                        .setOverrides(overrides)));
+        if (keyNote != null && keyNote.getEpoch() < owner.getEpoch()) {
+            send(link, ToSite.newBuilder().setKeyNote(keyNote));
+        }
+    }
+
+    private void attach(Link link, FromSite message, boolean owner) {
+        Attach attach = message.getAttach();
+        boolean allowed = mayReplace(ledger.owner(), attach);
         boolean spent = log.stream().anyMatch(record -> record.getOwner().getClockId() == message.getClockId());
-        if (!owner
-                && (spent
-                        || !grantsClaims
-                        || (attach.getStandby()
-                                && (attach.getFailedEpoch() < ledger.owner().getEpoch() || isWellElsewhere)
-                                && !(loop.nowMs() - ownerHeardMs >= 3_000 && bidBefore)))) {
+        if (!owner && (spent || !allowed)) {
             send(link, ToSite.newBuilder().setFencedBy(ledger.owner()).setAppliedBudget(appliedBudget));
             return;
         }
@@ -255,30 +281,11 @@ final class ScriptedControllers {
             ownerHeardMs = loop.nowMs();
             siteMinusOwnMs = message.getNowMs() - loop.nowMs();
             mends.clear();
+            long epoch = Math.max(attach.getForwarderEpoch(), ledger.owner().getEpoch()) + 1;
             commit(SiteRecord.newBuilder()
-                    .setOwner(Owner.newBuilder()
-                            .setEpoch(Math.max(
-                                            attach.getForwarderEpoch(),
-                                            ledger.owner().getEpoch())
-                                    + 1)
-                            .setReplaced(replaced)
-                            .setHadSecondAgent(hadSecondAgent)
-                            .setFormerAddress(ledger.owner().getViewerAddress())
-                            .setClockId(message.getClockId())
-                            .setViewerAddress(attach.getViewerAddress())));
+                    .setOwner(successorOf(ledger.owner(), message).setEpoch(epoch)));
         }
-        send(
-                link,
-                since(message.getHaveVersion())
-                        .setKeys(MasterKeys.forSite(masters, masters.size(), SITE).toBuilder()
-                                .addAllKeys(lostKeys.stream()
-                                        .map(id ->
-                                                TicketKey.newBuilder().setId(id).build())
-                                        .toList())
-                                .setOverrides(overrides)));
-        if (keyNote != null && keyNote.getEpoch() < ledger.owner().getEpoch()) {
-            send(link, ToSite.newBuilder().setKeyNote(keyNote));
-        }
+        sendWithKeys(link, since(message.getHaveVersion()), ledger.owner());
     }
 
     private void settle(SiteRequest request) {
@@ -347,6 +354,14 @@ final class ScriptedControllers {
                 : ToSite.newBuilder().addAllRecords(log.subList((int) version, log.size()));
     }
 
+    long timeToEcho(Link link) {
+        return siteNowMs();
+    }
+
+    long timeOfAgentAt(Link link) {
+        return agentMs.containsKey(link) ? agentMs.get(link) + loop.nowMs() : 0;
+    }
+
     private static Change.Builder place(long viewer, int channel, int kbps) {
         return Change.newBuilder()
                 .setViewer(viewer)
@@ -356,7 +371,7 @@ final class ScriptedControllers {
                 .setReason(Reason.OWN_LINK);
     }
 
-    private void send(Link link, ToSite.Builder message) {
+    void send(Link link, ToSite.Builder message) {
         if (!withholding && replicaOf.containsKey(link)) {
             send(link, ControllerFrame.newBuilder().addMessages(message.setSite(SITE)));
         }
@@ -382,7 +397,7 @@ final class ScriptedControllers {
                                 .setLeader(leader)
                                 .setServed(served)));
         if (echoes) {
-            frame.getEchoBuilder().setAgentMs(echoedMs == 0 ? siteNowMs() : echoedMs);
+            frame.getEchoBuilder().setAgentMs(echoedMs == 0 ? timeToEcho(link) : echoedMs);
         }
         link.send(frame.build().toByteArray());
     }
@@ -404,7 +419,9 @@ final class ScriptedControllers {
         public void onFrame(Link link, byte[] frame) {
             try {
                 if (!mute.contains(id)) {
-                    AgentFrame.parseFrom(frame).getMessagesList().forEach(message -> onMessage(link, message));
+                    AgentFrame read = AgentFrame.parseFrom(frame);
+                    agentMs.put(link, read.getNowMs() - loop.nowMs());
+                    read.getMessagesList().forEach(message -> onMessage(link, message));
                 }
             } catch (InvalidProtocolBufferException e) {
                 throw new AssertionError(e);
