@@ -9,6 +9,7 @@ import tv.tiercast.checker.history.DeclarationAnswered;
 import tv.tiercast.checker.history.DeclarationSent;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultUndone;
+import tv.tiercast.checker.history.Granted;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.checker.history.HistoryWriter;
@@ -18,6 +19,7 @@ import tv.tiercast.checker.history.RequestSent;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.RunHeader;
 import tv.tiercast.checker.history.SiteEvent;
+import tv.tiercast.checker.history.Stored;
 import tv.tiercast.checker.history.Tally;
 import tv.tiercast.checker.history.Uplink;
 import tv.tiercast.checker.history.Window;
@@ -71,6 +73,8 @@ final class Story {
 
     private long nowUs;
     private long version;
+    private long parent;
+    private long epoch;
     private long budgetKbps = 10_000;
     private long requestId;
     long fallbackNumber;
@@ -82,6 +86,18 @@ final class Story {
     /** A critical viewer on channel 1 and a basic one on channel 2, both at goal; version 2. */
     static Story twoViewers() {
         return new Story().at(1).joins(1, 1, 4_500).joins(4, 2, 4_500).at(2);
+    }
+
+    /** A site that plans, which has been opened with nobody in it. */
+    static Story ofChain() {
+        Story story = new Story();
+        story.header.setSitesPlan(true).setAgentsPerSite(1);
+        return story.opens();
+    }
+
+    /** The same with {@link #twoViewers}; version 1,026. */
+    static Story chainOfTwo() {
+        return ofChain().at(1).joins(1, 1, 4_500).joins(4, 2, 4_500).at(2);
     }
 
     static Holding.Builder holds(long viewer, int channel, int kbps, Reason reason) {
@@ -228,18 +244,69 @@ final class Story {
 
     /** The forwarder takes a snapshot of the whole table, in one install with the next record. */
     Story commitsSnapshot(Holding.Builder... holdings) {
-        SiteSnapshot.Builder snapshot =
-                SiteSnapshot.newBuilder().setVersion(++version).setConfigVersion(configVersion);
+        SiteSnapshot.Builder snapshot = SiteSnapshot.newBuilder()
+                .setOwner(Owner.newBuilder().setEpoch(epoch))
+                .setVersion(++version)
+                .setConfigVersion(configVersion);
         for (Holding.Builder holding : holdings) {
             snapshot.addViewer(holding.getViewer())
                     .addNumber(holding.getNumber())
                     .addChannel(holding.getChannel())
-                    .addKbps(holding.getKbps());
+                    .addKbps(holding.getKbps())
+                    .addReason(holding.getReasonValue());
         }
         undelivered.add(Decision.newBuilder()
                 .setSnapshot(snapshot)
                 .setBudgetKbps(budgetKbps)
                 .build());
+        return this;
+    }
+
+    /** An owner opens the site with these viewers. Those that have no number get the opening's. */
+    Story opens(Holding.Builder... holdings) {
+        epoch++;
+        parent = version + 1_024;
+        version = parent - 1;
+        for (Holding.Builder holding : holdings) {
+            netEffect.put(holding.getViewer(), holding.getNumber() == 0 ? holding.setNumber(parent) : holding);
+        }
+        return commitsSnapshot(holdings).install();
+    }
+
+    /** The owner cuts without waiting for the controllers. */
+    Story cutsEarly(long kbps, Holding.Builder... holdings) {
+        return budget(kbps)
+                .commits(SiteRecord.newBuilder().setEarly(true), holdings)
+                .install();
+    }
+
+    /** The controllers acknowledge all that has been committed. */
+    Story stores() {
+        return run(RunEvent.newBuilder().setStored(Stored.newBuilder().setVersion(version)));
+    }
+
+    /** The next epoch is granted. What has not been delivered comes with it, and never reaches the forwarder. */
+    Story grants() {
+        Granted.Builder granted = Granted.newBuilder()
+                .setEpoch(epoch + 1)
+                .addLog(Decision.newBuilder().setSnapshot(SiteSnapshot.getDefaultInstance()))
+                .addAllLog(undelivered);
+        return voids().run(RunEvent.newBuilder().setGranted(granted));
+    }
+
+    /** What has not been delivered is dropped. */
+    Story voids() {
+        parent = undelivered.isEmpty() ? parent : undelivered.get(0).getRecord().getParent();
+        undelivered.clear();
+        netEffect.clear();
+        return this;
+    }
+
+    /** The forwarder is killed, and starts again half a second later. */
+    Story restartsForwarder(String disk) {
+        fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=" + disk, 0.5)
+                .site(SiteEvent.newBuilder().setForwarderUp(false));
+        nowUs += 500_000;
         return this;
     }
 
@@ -293,8 +360,15 @@ final class Story {
         return commits(SiteRecord.newBuilder(), holdings);
     }
 
-    private Story commits(SiteRecord.Builder record, Holding.Builder... holdings) {
-        record.setVersion(++version)
+    Story commits(SiteRecord.Builder record, Holding.Builder... holdings) {
+        for (long voided = parent + 1; header.getSitesPlan() && voided <= version; voided++) {
+            undelivered.add(Decision.newBuilder()
+                    .setRecord(SiteRecord.newBuilder().setVersion(voided))
+                    .build());
+        }
+        record.setParent(header.getSitesPlan() && record.getParent() == 0 ? parent : record.getParent());
+        parent = ++version;
+        record.setVersion(version)
                 .setConfigVersion(configVersion)
                 .setWallMs(plannedAtS == 0 ? 0 : 1_800_000_000_000L + Math.round(plannedAtS * 1e3));
         for (Holding.Builder holding : holdings) {
@@ -313,7 +387,7 @@ final class Story {
         return this;
     }
 
-    private Story install() {
+    Story install() {
         fallbackNumber = 0;
         Delivery.Builder delivery = delivery().addAllDecisions(showsDecisions ? undelivered : List.of());
         for (Holding.Builder holding : netEffect.values()) {
@@ -418,6 +492,11 @@ final class Story {
         return verdict().violations().stream()
                 .map(violation -> violation.promise().key())
                 .toList();
+    }
+
+    /** Each violation in a line. */
+    List<String> findings() {
+        return verdict().violations().stream().map(Verdict::headline).toList();
     }
 
     private static NetworkConfig network() {

@@ -40,35 +40,51 @@ final class ChannelViewers {
     }
 
     /**
-     * The cost of a plan that is certainly open to the site: the squeezed viewers all fall or, if that is cheaper, all stay.
+     * The cost of the cheapest plan in which the squeezed viewers stay or fall. It must be exact: too high a figure would hide a
+     * viewer that is passed over, and would also dismiss a claim that fits.
      *
      * @param extraKbps a group that the plan must also carry; 0 for none
      */
     long costKbps(Squeeze squeeze, int extraKbps, int maxGroups) {
-        return Math.min(costKbps(squeeze, extraKbps, maxGroups, true), costKbps(squeeze, extraKbps, maxGroups, false));
-    }
-
-    private long costKbps(Squeeze squeeze, int extraKbps, int maxGroups, boolean fall) {
         IntArrayList open = new IntArrayList(8);
+        long costKbps = extraKbps;
         if (extraKbps != 0) {
             open.add(extraKbps);
         }
         for (Kind kind : kinds) {
-            if (kind.priority <= (fall ? squeeze.keepThrough() : squeeze.pictureThrough())
-                    && !open.contains(kind.kbps)) {
+            if (kind.priority <= squeeze.keepThrough() && !open.contains(kind.kbps)) {
                 open.add(kind.kbps);
+                costKbps += kind.kbps;
             }
         }
-        for (Kind kind : kinds) {
-            if (kind.priority <= squeeze.pictureThrough() && !canRide(kind, open)) {
-                open.add(kind.menu.offers(kind.kbps) ? kind.menu.lowestKbps() : kind.kbps);
+        return Math.min(IMPOSSIBLE, costKbps + leastMoreKbps(0, squeeze, open, maxGroups));
+    }
+
+    /** The least that further groups must cost, for the kinds from this one on to keep their pictures. */
+    private long leastMoreKbps(int first, Squeeze squeeze, IntArrayList open, int maxGroups) {
+        if (open.size() > maxGroups) {
+            return IMPOSSIBLE;
+        }
+        int at = first;
+        while (at < kinds.size()
+                && (kinds.get(at).priority > squeeze.pictureThrough() || canRide(kinds.get(at), open))) {
+            at++;
+        }
+        if (at == kinds.size()) {
+            return 0;
+        }
+        Kind kind = kinds.get(at);
+        long leastKbps = IMPOSSIBLE;
+        for (int tier = 0, kbps = 0; kbps < kind.kbps; tier++) {
+            kbps = kind.menu.offers(kind.kbps) ? kind.menu.kbps(tier) : kind.kbps;
+            if (kbps >= leastKbps) {
+                break;
             }
+            open.add(kbps);
+            leastKbps = Math.min(leastKbps, kbps + leastMoreKbps(at + 1, squeeze, open, maxGroups));
+            open.popInt();
         }
-        long costKbps = 0;
-        for (int i = 0; i < open.size(); i++) {
-            costKbps += open.getInt(i);
-        }
-        return open.size() <= maxGroups ? costKbps : IMPOSSIBLE;
+        return leastKbps;
     }
 
     private static boolean canRide(Kind kind, IntArrayList open) {

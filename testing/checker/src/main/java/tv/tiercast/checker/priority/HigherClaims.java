@@ -34,7 +34,7 @@ final class HigherClaims {
                     && (place.sinceUs() > silentSinceUs
                             || showedRoom(viewer, state, viewer.link().between(silentSinceUs, atUs)));
             PlayableTiers menu = state.occupancy().menu(viewer, place.channel());
-            double goal = state.occupancy().catalog().minScore(viewer.priority()) + PassedOver.SCORE_TOLERANCE;
+            double goal = state.occupancy().catalog().minScore(viewer.priority()) + PlayableTiers.SCORE_TOLERANCE;
             double lossPpm = link.lossPpm() * PassedOver.LOSS_ROUNDING;
             long besideKbps = state.occupancy().costBesideKbps(state.squeezeFor(viewer), place.channel());
             double present = menu.score(place.kbps(), lossPpm);

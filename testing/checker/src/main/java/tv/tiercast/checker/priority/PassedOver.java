@@ -1,5 +1,7 @@
 package tv.tiercast.checker.priority;
 
+import static tv.tiercast.checker.replay.PlayableTiers.SCORE_TOLERANCE;
+
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.PlayableTiers;
 import tv.tiercast.checker.replay.ReplayedViewer;
@@ -14,9 +16,6 @@ record PassedOver(Occupancy occupancy, long budgetKbps, boolean holdsBack) {
 
     /** A filter rounds loss to a factor of two, so it may plan with this many times what was reported. */
     static final double LOSS_ROUNDING = 1.5;
-
-    /** Two programs may disagree about the last digits of a score. */
-    static final double SCORE_TOLERANCE = 1e-6;
 
     PassedOver(Occupancy occupancy, long budgetKbps) {
         this(occupancy, budgetKbps, false);
@@ -92,8 +91,7 @@ record PassedOver(Occupancy occupancy, long budgetKbps, boolean holdsBack) {
         PlayableTiers menu = occupancy.menu(viewer, occupancy.placeOf(viewer).channel());
         for (int tier = 0; tier < menu.tiers() && (tier == 0 || menu.kbps(tier) <= ceiling.kbps()); tier++) {
             int kbps = menu.kbps(tier);
-            if (kbps > thanKbps
-                    && isShort(viewer, menu, thanKbps)
+            if (isShort(viewer, menu, thanKbps)
                     && isBetter(menu, kbps, thanKbps, ceiling)
                     && fits(viewer, kbps, squeeze)) {
                 return kbps;

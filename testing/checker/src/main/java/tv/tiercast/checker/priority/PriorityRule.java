@@ -281,7 +281,9 @@ public final class PriorityRule implements PromiseRule {
             int presentKbps = commit.presentKbps(move);
             if (!move.isMove()
                     || (commit.makesHiddenGuess(move) && !move.to().isParked())
-                    || move.to().kbps() >= presentKbps
+                    || !after.occupancy()
+                            .menu(move.viewer(), move.to().channel())
+                            .lowers(presentKbps, move.to().kbps())
                     || !(commit.kind().isOneRecord() || move.to().isParked())) {
                 continue;
             }

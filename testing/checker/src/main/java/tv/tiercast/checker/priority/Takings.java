@@ -39,7 +39,7 @@ final class Takings {
         List<Placement> lower =
                 select(commit.placements(), taker -> taker.viewer().priority() > priority);
         admissions = select(lower, taker -> !taker.isMove() && taker.to().kbps() > 0);
-        gains = select(lower, taker -> taker.to().kbps() > (taker.isMove() ? commit.mostHadKbps(taker) : 0));
+        gains = select(lower, this::gains);
         Squeeze floor = Squeeze.below(priority);
         long growthKbps = growthKbps(gains, Squeeze.NOBODY);
         raisedFloor = growthKbps(admissions, floor) > 0;
@@ -114,6 +114,15 @@ final class Takings {
             });
             claims.values().removeIf(ceiling -> ceiling.kbps() == 0);
         }
+    }
+
+    /** It gets a dearer tier, or a better one. */
+    private boolean gains(Placement taker) {
+        int hadKbps = taker.isMove() ? commit.mostHadKbps(taker) : 0;
+        int kbps = taker.to().kbps();
+        return kbps > hadKbps
+                || (kbps < hadKbps
+                        && !occupancy.menu(taker.viewer(), taker.to().channel()).lowers(hadKbps, kbps));
     }
 
     private boolean isAboveLowest(Placement taker) {

@@ -60,18 +60,29 @@ final class ChainFeed extends CommitFeed {
         if (opens) {
             site.outages().onNewOwner(acceptedUs());
         }
-        boolean known =
-                opens && log != null && !(site.isInGap() && (log.isEmpty() || isHidden() || mayHaveCutUnseen()));
-        if (known && log != null) {
-            openingVersion = snapshot.getVersion();
-            log.forEach(this::carry);
-        }
-        takeFallback();
-        if (known) {
-            open(decision);
-        } else {
+        if (!opens || log == null || (site.isInGap() && (log.isEmpty() || isHidden()))) {
+            takeFallback();
             jumpTo(decision);
+            return;
         }
+        openingVersion = snapshot.getVersion();
+        log.forEach(this::carry);
+        takeFallback();
+        if (site.isInGap() && mayHaveCutUnseen()) {
+            takeLowerings(snapshot);
+        }
+        open(decision);
+    }
+
+    private void takeLowerings(SiteSnapshot opening) {
+        List<Placement> lowered = new ArrayList<>();
+        forEachPlace(opening, (viewer, to) -> {
+            if (to.channel() == viewer.committed().channel()
+                    && to.kbps() < viewer.committed().kbps()) {
+                lowered.add(place(viewer, to, viewer.place(), false));
+            }
+        });
+        commit(Kind.FALLBACK, lowered, List.of());
     }
 
     /** The forwarder may have saved a cut in its last moment, which neither a watcher nor the controllers got. */

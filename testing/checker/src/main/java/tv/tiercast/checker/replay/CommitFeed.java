@@ -168,6 +168,10 @@ abstract sealed class CommitFeed permits ChainFeed, MendFeed {
         budgetKbps = decision.getBudgetKbps();
         version = snapshot.getVersion();
         configVersion = snapshot.getConfigVersion();
+        forEachPlace(snapshot, onPlace);
+    }
+
+    void forEachPlace(SiteSnapshot snapshot, BiConsumer<ReplayedViewer, Place> onPlace) {
         for (int row = 0; row < snapshot.getViewerCount(); row++) {
             Reason reason = row < snapshot.getReasonCount() ? Reason.forNumber(snapshot.getReason(row)) : null;
             onPlace.accept(

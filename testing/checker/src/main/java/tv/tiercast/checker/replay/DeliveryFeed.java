@@ -92,6 +92,9 @@ final class DeliveryFeed {
         if (afterGap) {
             site.seenAt(atUs);
         }
+        if (life == 0 && afterGap && holdings.isEmpty()) {
+            site.forgetGaps();
+        }
         List<DeliveryStep.Move> moves = new ArrayList<>(holdings.size());
         boolean fellBack = delivery.getFallbackNumber() != 0 && delivery.getFallbackNumber() != table.fallbackNumber();
         DeliveryStep step = new DeliveryStep(

@@ -6,6 +6,9 @@ import java.util.Arrays;
 public final class PlayableTiers {
     static final PlayableTiers NOTHING = new PlayableTiers(new int[0], new double[0], 1);
 
+    /** Two programs may disagree about the last digits of a score. */
+    public static final double SCORE_TOLERANCE = 1e-6;
+
     private static final double PAYLOAD_BITS = 10_528;
 
     private final int[] kbps;
@@ -38,6 +41,15 @@ public final class PlayableTiers {
             tier++;
         }
         return kbps.length == 0 ? 0 : kbps[tier];
+    }
+
+    /**
+     * Whether a move between these rates is one down. A dearer tier in an older codec may score lower, so the scores decide. The
+     * rates do where those are equal, or where the first tier has been withdrawn.
+     */
+    public boolean lowers(int fromKbps, int toKbps) {
+        double gain = offers(fromKbps) ? score(toKbps, 0) - score(fromKbps, 0) : 0;
+        return Math.abs(gain) > SCORE_TOLERANCE ? gain < 0 : toKbps < fromKbps;
     }
 
     public boolean offers(int rateKbps) {

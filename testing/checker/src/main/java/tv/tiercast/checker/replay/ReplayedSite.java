@@ -273,6 +273,11 @@ public final class ReplayedSite {
         inGap = true;
     }
 
+    /** The first table that is seen has no viewers, so nothing that concerns one was missed. */
+    void forgetGaps() {
+        gaps.clear();
+    }
+
     void seenAt(long atUs) {
         if (inGap) {
             gaps.add(new Gap(gapSinceUs, atUs));

@@ -27,7 +27,7 @@ public final class StoredLog {
     }
 
     public boolean isShown() {
-        return !byEpoch.isEmpty();
+        return !storedUs.isEmpty();
     }
 
     /** When this version, or a later one, was first acknowledged. */

@@ -118,6 +118,7 @@ final class FreshRule implements PromiseRule {
 
     /** A lost table is mended no higher than what was installed. A viewer is told only of what was. */
     private void checkMended(DeliveryStep.Move move, DeliveryStep step) {
+        site.judge(Check.REFILL);
         ReplayedViewer viewer = move.viewer();
         Place to = move.to();
         if (!move.isUp()
@@ -128,7 +129,7 @@ final class FreshRule implements PromiseRule {
                                 && heard.kbps() >= to.kbps())) {
             return;
         }
-        site.judge(Check.REFILL);
+
         if (viewer.link()
                         .between(step.acceptedUs() - SLACK_US, step.acceptedUs())
                         .mostKbps()
