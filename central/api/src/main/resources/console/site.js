@@ -68,6 +68,7 @@ function figures({summary: now, sent_bytes: sentBytes, need_kbps: needKbps}) {
   return [
     tile('Budget', rate(now.budget_kbps), `${now.budget_kbps > now.normal_kbps ? 'above the normal' : 'normally'} ${rate(now.normal_kbps)}`,
       now.budget_kbps === now.normal_kbps ? '' : 'short'),
+    'pending_budget_kbps' in now && tile('Pending', rate(now.pending_budget_kbps), 'the site has yet to apply it', 'critical'),
     tile('Committed', rate(now.committed_kbps), `${percent(now.committed_kbps, now.budget_kbps)} of budget, ${count(now.groups)} groups`),
     needKbps && tile('Need', rate(needKbps), `for everyone at goal${now.refused ? ', the refused too' : ''}`),
     now.fallback && tile('Fallback', rate(now.fallback.load_kbps),

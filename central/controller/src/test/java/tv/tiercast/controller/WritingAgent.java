@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import tv.tiercast.core.chain.Declared;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.DeclaredBudget;
 import tv.tiercast.protocol.chain.SiteAppend;
@@ -66,6 +67,7 @@ final class WritingAgent implements LinkHandler {
     long deliveredVersion;
     long savedRevision;
     boolean answersSurveys = true;
+    int protocol = Planning.AT_SITES.protocol();
 
     /** Writes to this controller alone, as to a relay. */
     Integer relay;
@@ -255,6 +257,7 @@ final class WritingAgent implements LinkHandler {
         if (links.containsKey(controller)) {
             links.get(controller)
                     .send(AgentFrame.newBuilder()
+                            .setProtocol(protocol)
                             .setNowMs(message.getNowMs())
                             .addMessages(message)
                             .build()

@@ -45,6 +45,10 @@ final class ImpactReport {
             screen.line("The need is an estimate: " + Screen.count(total.getUnmeasured())
                     + " of the viewers have no fresh measurement.");
         }
+        if (!impact.getOtherRelease().isEmpty()) {
+            screen.line("The agents of sites " + impact.getOtherRelease()
+                    + " are of another release, and may plan otherwise.");
+        }
         if (total.getMoved() > 0) {
             printDetail(impact, screen);
         }

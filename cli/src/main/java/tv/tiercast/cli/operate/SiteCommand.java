@@ -50,6 +50,10 @@ public final class SiteCommand extends ClientCommand {
                                 : ""))
                 .line("Budget     " + Screen.mbps(summary.getBudgetKbps()) + " Mbit/s (normally "
                         + Screen.mbps(summary.getNormalKbps()) + ")");
+        if (summary.hasPendingBudgetKbps()) {
+            screen.line("Pending    " + Screen.mbps(summary.getPendingBudgetKbps())
+                    + " Mbit/s, which the site has yet to apply");
+        }
         printDeclarations(site, screen);
         screen.line("Committed  " + Screen.mbps(summary.getCommittedKbps()) + " Mbit/s in " + summary.getGroups()
                 + " groups");

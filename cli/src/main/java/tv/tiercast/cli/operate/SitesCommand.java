@@ -51,6 +51,7 @@ public final class SitesCommand extends ClientCommand {
     private static String condition(SiteSummary site) {
         return Screen.words(site.getCondition())
                 + (site.getStale() ? " (no quorum)" : "")
+                + (site.hasPendingBudgetKbps() ? ", due " + Screen.mbps(site.getPendingBudgetKbps()) + " Mbit/s" : "")
                 + (site.hasFallback()
                         ? ", fallen back to " + Screen.mbps(site.getFallback().getLoadKbps()) + " Mbit/s"
                         : "");

@@ -6,6 +6,7 @@ import picocli.CommandLine.Command;
 import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.model.Alarm;
 import tv.tiercast.api.model.ShardMove;
+import tv.tiercast.api.model.SiteCatalog;
 import tv.tiercast.api.model.SiteNodes;
 import tv.tiercast.api.model.Status;
 import tv.tiercast.api.model.Totals;
@@ -42,6 +43,12 @@ public final class StatusCommand extends ClientCommand {
         for (SiteNodes nodes : status.getSiteNodesList()) {
             screen.line("Version  " + version(nodes.getVersion()) + ": the " + nodes.getRole() + " of sites "
                     + nodes.getSites());
+        }
+        for (SiteCatalog catalog : status.getSiteCatalogsList()) {
+            if (catalog.getConfigVersion() < status.getConfigVersion()) {
+                screen.line("Behind   configuration version " + catalog.getConfigVersion() + " still runs at sites "
+                        + catalog.getSites());
+            }
         }
         screen.gap();
         printControllers(status, screen);

@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.site.AgentFrame;
@@ -36,6 +37,7 @@ abstract class ShadowController implements LinkHandler {
 
     final LongSupplier wallMs;
 
+    private final Planning planning;
     private final TicketKey master;
     private final Loop loop;
 
@@ -43,7 +45,8 @@ abstract class ShadowController implements LinkHandler {
     private long servingSinceMs;
     private long agentMs;
 
-    ShadowController(TicketKey master, Loop loop, LongSupplier wallMs) {
+    ShadowController(Planning planning, TicketKey master, Loop loop, LongSupplier wallMs) {
+        this.planning = planning;
         this.master = master;
         this.loop = loop;
         this.wallMs = wallMs;
@@ -117,6 +120,7 @@ abstract class ShadowController implements LinkHandler {
         if (agent != null) {
             frame.setEcho(Echo.newBuilder().setAgentMs(agentMs))
                     .setPresence(Presence.newBuilder()
+                            .setProtocol(planning.protocol())
                             .setWallMs(wallMs.getAsLong())
                             .addShards(ShardPresence.newBuilder()
                                     .setTerm(1)

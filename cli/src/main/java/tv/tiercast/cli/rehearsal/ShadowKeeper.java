@@ -6,6 +6,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.config.TicketKey;
@@ -27,7 +28,7 @@ final class ShadowKeeper extends ShadowController {
     private @Nullable SiteSnapshot uncut;
 
     ShadowKeeper(TicketKey master, Loop loop, LongSupplier wallMs) {
-        super(master, loop, wallMs);
+        super(Planning.AT_SITES, master, loop, wallMs);
     }
 
     @Override

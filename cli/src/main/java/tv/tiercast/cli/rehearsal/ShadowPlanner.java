@@ -5,6 +5,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.ledger.Change;
@@ -31,7 +32,7 @@ final class ShadowPlanner extends ShadowController {
     private long budgetVersion;
 
     ShadowPlanner(TicketKey master, Loop loop, LongSupplier wallMs) {
-        super(master, loop, wallMs);
+        super(Planning.AT_CONTROLLERS, master, loop, wallMs);
     }
 
     @Override

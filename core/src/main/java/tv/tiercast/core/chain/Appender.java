@@ -120,9 +120,14 @@ final class Appender {
         }
     }
 
-    /** What the last leader had may be lost. */
+    void reportNow() {
+        reportMs = reportMs == NEVER ? NEVER : world.nowMs();
+        flush();
+    }
+
+    /** What the last leader had may be lost. Even an idle owner asks, in case the new one lacks what was acknowledged. */
     void repeatNow() {
-        repeatMs = repeatMs == NEVER ? NEVER : world.nowMs();
+        repeatMs = world.nowMs();
     }
 
     long dueAtMs() {

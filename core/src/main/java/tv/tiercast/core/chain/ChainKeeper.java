@@ -23,7 +23,11 @@ public final class ChainKeeper {
     /** Hears of each step as it becomes part of the base, from which no void can take it back. */
     @FunctionalInterface
     public interface Delivery {
-        /** {@code inRows} is the step's record, with a change for each viewer that its rules for cohorts move */
+        /**
+         * An opening is the base already, and a record is about to be applied to it.
+         *
+         * @param inRows the step's record, with a change for each viewer that its rules for cohorts move
+         */
         void accept(ChainStep step, SiteRecord inRows, Ledger before);
     }
 
@@ -182,9 +186,13 @@ public final class ChainKeeper {
         for (int left = chain.countThrough(version); left > 0; left--) {
             Chain.Entry next = chain.entries().get(0);
             CutRecord cut = next.cut();
-            onDelivered.accept(
-                    next.step(), cut == null ? next.step().getRecord() : cut.inRows(chain.base()), chain.base());
-            chain.advance();
+            Ledger before = chain.base();
+            if (next.step().hasOpening()) {
+                onDelivered.accept(chain.advance(), SiteRecord.getDefaultInstance(), before);
+            } else {
+                onDelivered.accept(next.step(), cut == null ? next.step().getRecord() : cut.inRows(before), before);
+                chain.advance();
+            }
         }
     }
 

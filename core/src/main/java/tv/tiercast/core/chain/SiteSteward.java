@@ -212,6 +212,13 @@ public final class SiteSteward {
         }
     }
 
+    /** Tells the controllers at once of all that is delivered, since a query waits there. */
+    public void reportDelivery() {
+        if (tenure != null) {
+            tenure.appender().reportNow();
+        }
+    }
+
     public void onNewLeader() {
         claimedMs = LONG_AGO;
         if (tenure != null) {

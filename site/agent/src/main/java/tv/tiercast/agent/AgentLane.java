@@ -59,7 +59,7 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
         this.platform = platform;
         this.loop = loop;
         clock = new SiteClock(platform, loop);
-        controllers = new Controllers(platform.network(), loop, clock, settings::route, this);
+        controllers = new Controllers(platform.network(), loop, clock, settings::route, agent.planning(), this);
         forwarder = new ForwarderLink(clock, this);
         door = new ViewerUdpPort(platform.network(), settings.listen(), this);
         id = platform.randomLong() | 1;

@@ -1,5 +1,6 @@
 package tv.tiercast.api.service;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.Reasons;
+import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
@@ -45,6 +47,19 @@ final class Explanations {
         return " A move is pending, and the site has not confirmed it: once it is applied, it will "
                 + (committed.kbps(slot) == 0 ? "be parked" : "have " + committed.kbps(slot) + " kbit/s") + " ("
                 + Reasons.describe(committed.reason(slot)) + ").";
+    }
+
+    /** The move that its site has stored, and has yet to deliver or void. */
+    static String stored(List<Change> unconfirmed, long viewer) {
+        return unconfirmed.stream()
+                .filter(move -> move.getViewer() == viewer)
+                .findFirst()
+                .map(move -> " A move is stored, and the site has not confirmed it: if it is delivered, it will "
+                        + (move.getGone()
+                                ? "be gone"
+                                : move.getKbps() == 0 ? "be parked" : "have " + move.getKbps() + " kbit/s")
+                        + " (" + Reasons.describe(move.getReason()) + ").")
+                .orElse("");
     }
 
     /** Stands in for the whole explanation when the controllers cannot tell which tier the viewer holds; else null. */

@@ -94,6 +94,9 @@ public final class FleetQueries {
         if (state.hasFallback()) {
             summary.setFallback(state.getFallback());
         }
+        if (state.hasPendingBudgetKbps()) {
+            summary.setPendingBudgetKbps(state.getPendingBudgetKbps());
+        }
         return summary.setUnheard(state.getUnheard())
                 .setCondition(stale ? Condition.UNKNOWN : condition(state))
                 .setViewers(state.getViewers())
@@ -125,7 +128,9 @@ public final class FleetQueries {
             return Condition.NO_AGENT;
         }
         if (!state.getConnected()) {
-            boolean fitted = state.hasFallback() && state.getFallback().getLoadKbps() <= state.getBudgetKbps();
+            boolean fitted = state.hasFallback()
+                    && state.getFallback().getLoadKbps()
+                            <= (state.hasPendingBudgetKbps() ? state.getPendingBudgetKbps() : state.getBudgetKbps());
             return state.getBudgetPending() && !fitted ? Condition.BUDGET_PENDING : Condition.CUT_OFF;
         }
         if (state.getForwarderDown()) {

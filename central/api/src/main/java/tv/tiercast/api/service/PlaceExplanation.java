@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Locale;
 import java.util.Optional;
 import tv.tiercast.api.wire.Units;
-import tv.tiercast.controller.query.ViewerFit;
+import tv.tiercast.core.fit.ViewerFit;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;

@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import tv.tiercast.api.model.Impact;
 import tv.tiercast.api.model.SiteImpact;
 import tv.tiercast.api.model.SiteSummary;
@@ -21,6 +22,7 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.Release;
 import tv.tiercast.runtime.SiteSet;
 
 /**
@@ -28,7 +30,10 @@ import tv.tiercast.runtime.SiteSet;
  * of the sites on the calling thread, one at a time, so shards and viewers do not notice.
  */
 public final class Replanner {
-    private static final int COPIES_AHEAD = 8;
+    /** Each copy waits for a round trip to its site, so many are under way at once. */
+    private static final int COPIES_AHEAD = 128;
+
+    private static final int VIEWERS_AHEAD = 400_000;
     private static final Comparator<SiteImpact> WORST_FIRST = Comparator.comparingLong(SiteImpact::getParked)
             .thenComparingLong(SiteImpact::getLowered)
             .thenComparingLong(SiteImpact::getMoved)
@@ -100,21 +105,34 @@ public final class Replanner {
         List<SiteReplan> done = new ArrayList<>();
         Iterator<SiteSummary> toCopy = order.iterator();
         Queue<Supplier<ShardQueries.Answer>> copies = new ArrayDeque<>();
+        long viewersAhead = 0;
+        IntStream.Builder otherRelease = IntStream.builder();
         for (SiteSummary site : order) {
-            while (copies.size() < COPIES_AHEAD && toCopy.hasNext()) {
-                copies.add(shards.copy(toCopy.next().getSite(), false));
+            while (copies.size() < COPIES_AHEAD && viewersAhead < VIEWERS_AHEAD && toCopy.hasNext()) {
+                SiteSummary next = toCopy.next();
+                copies.add(shards.copy(next.getSite(), false));
+                viewersAhead += next.getViewers();
             }
+            viewersAhead -= site.getViewers();
             ShardQueries.Answer copy = copies.remove().get();
             if (copy.stale()) {
                 throw ApiException.unavailable(
                         "site " + site.getSite() + " has no leader with a quorum, so its audience is unknown");
             }
+            if (copy.reply().getCopy().getState().getVitalsList().stream()
+                    .anyMatch(node ->
+                            node.getRole().equals("agent") && !node.getVersion().equals(Release.VERSION))) {
+                otherRelease.add(site.getSite());
+            }
             done.add(new SiteReplan(site, copy.reply().getCopy(), index.lineup(), lineup, budget));
         }
-        return summarise(done);
+        SiteSet unlike = SiteSet.of(otherRelease.build());
+        return summarise(done)
+                .setOtherRelease(unlike.size() == 0 ? "" : unlike.toString())
+                .build();
     }
 
-    private static Impact summarise(List<SiteReplan> done) {
+    private static Impact.Builder summarise(List<SiteReplan> done) {
         List<SiteImpact> sites =
                 done.stream().map(SiteReplan::impact).sorted(WORST_FIRST).toList();
         Impact.Builder impact = Impact.newBuilder()
@@ -142,7 +160,7 @@ public final class Replanner {
                     .setLowered(sum(done, site -> site.lowered(rank)))
                     .setParked(sum(done, site -> site.parked(rank)));
         }
-        return impact.build();
+        return impact;
     }
 
     private static <T> long sum(List<T> items, ToLongFunction<T> figure) {

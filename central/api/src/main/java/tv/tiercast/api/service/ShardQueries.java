@@ -42,8 +42,9 @@ final class ShardQueries {
 
     /** Asks for a copy of a site now. The supplier waits for it. */
     Supplier<Answer> copy(int site, boolean withSeries) {
-        CompletableFuture<QueryAnswer> asked =
-                send(backend.shardOf(site), Query.newBuilder().setCopy(site).setWithSeries(withSeries));
+        CompletableFuture<QueryAnswer> asked = send(
+                backend.shardOf(site),
+                Query.newBuilder().setCopy(site).setWithSeries(withSeries).setAskOwner(true));
         return () -> {
             Answer answer = read(Backend.await(asked));
             if (!answer.reply().hasCopy()) {

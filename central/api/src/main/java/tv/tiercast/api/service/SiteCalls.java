@@ -10,7 +10,7 @@ import tv.tiercast.api.wire.Units;
 import tv.tiercast.controller.query.Darkness;
 import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.SiteState;
-import tv.tiercast.controller.query.ViewerFit;
+import tv.tiercast.core.fit.ViewerFit;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
@@ -59,7 +59,7 @@ public final class SiteCalls {
                 .setBudgetPending(state.getBudgetPending() || state.getAgent().isEmpty() || state.getUnreported())
                 .setAgent(state.getAgent())
                 .setSentBytes(state.getSentBytes())
-                .setBudget(copy.getLedger().getBudget().toBuilder().clearRefused())
+                .setBudget(copy.getDueBudget().toBuilder().clearRefused())
                 .addAllSeries(copy.getSeriesList());
         for (Declaration reading : site.getBudget().getDeclarationsList()) {
             if (!reading.getWithdrawn()

@@ -8,7 +8,7 @@ import tv.tiercast.api.model.Move;
 import tv.tiercast.api.model.SiteImpact;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.controller.query.SiteCopy;
-import tv.tiercast.controller.query.ViewerFit;
+import tv.tiercast.core.fit.ViewerFit;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
@@ -31,7 +31,7 @@ final class SiteReplan {
 
     SiteReplan(SiteSummary site, SiteCopy copy, Lineup present, Lineup next, Replanner.NextBudget nextBudget) {
         Ledger ledger = Ledger.fromSnapshot(copy.getLedger());
-        long budgetKbps = nextBudget.kbps(site.getSite(), ledger.budget());
+        long budgetKbps = nextBudget.kbps(site.getSite(), copy.getDueBudget());
         boolean rise = budgetKbps > ledger.budgetKbps();
         SiteCopy likely = SiteCalls.withLikelyLinks(copy, ledger);
         // A cut is planned at once with what is fresh. A rise waits until the viewers are measured again.
@@ -68,7 +68,7 @@ final class SiteReplan {
                 .setParked(Arrays.stream(parked).sum())
                 .setRaised(raised)
                 .setBudgetKbps(budgetKbps)
-                .setBudgetNowKbps(ledger.budgetKbps())
+                .setBudgetNowKbps(copy.getState().getBudgetKbps())
                 .setUnmeasured(copy.getLinksList().stream()
                         .filter(link -> !LinkState.isFresh(link))
                         .count())

@@ -7,11 +7,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tv.tiercast.api.model.ControllerStatus;
 import tv.tiercast.api.model.Health;
 import tv.tiercast.api.model.Leaders;
 import tv.tiercast.api.model.ShardStatus;
+import tv.tiercast.api.model.SiteCatalog;
 import tv.tiercast.api.model.SiteNodes;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.Status;
@@ -91,6 +93,7 @@ public final class StatusCalls {
                                 .toList(),
                         "standby"))
                 .addAllSiteNodes(siteNodes(view.states(), "forwarder"))
+                .addAllSiteCatalogs(siteCatalogs(view.states()))
                 .setTotals(totals(view.sites()))
                 .addAllChecks(health().getChecksList());
         for (int shard = 0; shard < directory.shardCount(); shard++) {
@@ -164,6 +167,20 @@ public final class StatusCalls {
                         .setRole(role)
                         .setVersion(alike.getKey())
                         .setSites(SiteSet.of(alike.getValue().build()).toString())
+                        .build())
+                .toList();
+    }
+
+    private static List<SiteCatalog> siteCatalogs(List<SiteState> sites) {
+        return sites.stream()
+                .filter(site -> site.getConfigVersion() != 0)
+                .collect(Collectors.groupingBy(SiteState::getConfigVersion, TreeMap::new, Collectors.toList()))
+                .entrySet()
+                .stream()
+                .map(alike -> SiteCatalog.newBuilder()
+                        .setConfigVersion(alike.getKey())
+                        .setSites(SiteSet.of(alike.getValue().stream().mapToInt(SiteState::getSite))
+                                .toString())
                         .build())
                 .toList();
     }

@@ -17,8 +17,8 @@ import tv.tiercast.controller.query.Darkness;
 import tv.tiercast.controller.query.FindViewer;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.query.SiteCopy;
-import tv.tiercast.controller.query.ViewerFit;
 import tv.tiercast.controller.query.ViewerTrace;
+import tv.tiercast.core.fit.ViewerFit;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
@@ -66,7 +66,8 @@ public final class ViewerCalls {
                 Viewer.newBuilder().setViewer(request.getViewer()).setSite(site);
         SiteCopy held = SiteCalls.applied(copy);
         Ledger ledger = Ledger.fromSnapshot(held.getLedger());
-        String pendingWords = site.hasFallback() ? "committed, and not confirmed: " : "pending, not yet made: ";
+        String pendingWords =
+                site.hasFallback() || !copy.hasApplied() ? "committed, and not confirmed: " : "pending, not yet made: ";
         Blame blame = Blame.of(site, copy, backend.wallMs());
         long loweredWallMs = 0;
         ViewerEvent previous = null;
@@ -82,9 +83,10 @@ public final class ViewerCalls {
         String context = Explanations.override(SettingsEdits.overridesOf(backend.settings(), site.getSite())
                         .get(request.getViewer()))
                 + Explanations.caveat(site);
+        String stored = Explanations.stored(copy.getLedger().getUnconfirmedList(), request.getViewer());
         int slot = ledger.slotOf(request.getViewer());
         if (slot == Ledger.NONE) {
-            return viewer.setExplanation(Explanations.absent(found.unsure() > 0) + context)
+            return viewer.setExplanation(Explanations.absent(found.unsure() > 0) + stored + context)
                     .build();
         }
         int link = SiteCalls.linksBySlot(held, ledger)[slot];
@@ -98,7 +100,7 @@ public final class ViewerCalls {
         }
         String pending = copy.hasApplied()
                 ? Explanations.pending(ledger, Ledger.fromSnapshot(copy.getLedger()), request.getViewer())
-                : "";
+                : stored;
         if (dark != null) {
             return viewer.setPlace(place.setDark(true).setScore(Quality.WORST))
                     .setExplanation(Explanations.dark(dark) + pending + context)
@@ -124,13 +126,15 @@ public final class ViewerCalls {
         FindViewer.Builder find = FindViewer.newBuilder().setViewer(request.getViewer());
         if (!request.getSite().isEmpty()) {
             int site = index.site(request.getSite()).getId();
-            List<ShardQueries.Answer> answers =
-                    List.of(shards.about(site, Query.newBuilder().setViewer(find.setSite(site))));
+            List<ShardQueries.Answer> answers = List.of(shards.about(
+                    site, Query.newBuilder().setViewer(find.setSite(site)).setAskOwner(true)));
             return newest(answers, 1).orElseThrow(() -> missing(request, "site " + site, unsure(answers, 1)));
         }
         int asked = backend.operator().shardCount();
         Optional<Found> admitted = newest(
-                shards.sweep(page -> Query.newBuilder().setViewer(find.setMembers(page)))
+                shards.sweep(page -> Query.newBuilder()
+                                .setViewer(find.setMembers(page))
+                                .setAskOwner(true))
                         .values(),
                 asked);
         if (admitted.isPresent()) {

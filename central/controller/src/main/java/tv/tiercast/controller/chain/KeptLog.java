@@ -13,6 +13,7 @@ import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.chain.Declared;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LedgerDifference;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.chain.SiteGrant;
@@ -179,9 +180,15 @@ public final class KeptLog {
         return grantedGeneration < origin.getAwaitedIn() || origin.hasUnheard();
     }
 
+    /** A standby's cut, and requests that an earlier owner left stored, show in no record. */
     private void onOpened(SiteSnapshot opening, Ledger before, long wallMs) {
         if (before.owner().getEpoch() != 0) { // otherwise nobody knows when its viewers came
-            SiteRecord moves = OpeningMoves.between(before, opening, wallMs);
+            SiteRecord moves = SiteRecord.newBuilder()
+                    .setVersion(opening.getVersion())
+                    .setWallMs(wallMs)
+                    .addAllChanges(LedgerDifference.moves(before, base()))
+                    .addAllRefusals(LedgerDifference.refusals(before, base()))
+                    .build();
             history.add(moves, ViewerHistory.notesOn(moves, before), opening.getViewerCount());
         }
         history.adopt(opening);

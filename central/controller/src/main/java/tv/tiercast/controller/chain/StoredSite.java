@@ -21,6 +21,7 @@ import tv.tiercast.controller.site.ViewerHistory;
 import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.controller.wire.SiteWrite;
+import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.plan.Measurements;
@@ -194,6 +195,11 @@ public final class StoredSite implements HostedSite {
     }
 
     @Override
+    public @Nullable Shortage reportedShortage() {
+        return owner.summary().hasShortage() ? Shortage.of(owner.summary().getShortage()) : null;
+    }
+
+    @Override
     public Owner owner() {
         return log.keeper().granted();
     }
@@ -253,12 +259,13 @@ public final class StoredSite implements HostedSite {
     @Override
     public Contact contact() {
         SiteSummary summary = owner.summary();
+        boolean delivered = ledger().budget().getRevision() > 0; // the log of 0.5.0 does not say
         boolean pending = owner().getEpoch() != 0
-                && (!log.isFigureSaved() || Budgets.effectiveKbps(dueBudget()) != ledger().budgetKbps());
+                && (!delivered || !log.isFigureSaved() || Budgets.effectiveKbps(dueBudget()) != ledger().budgetKbps());
         return new Contact(
                 isConnected(),
                 owner.silentMs(),
-                ledger().owner().getEpoch() == 0 ? 0 : ledger().version(),
+                delivered ? ledger().version() : 0,
                 pending,
                 summary.getForwarderDown(),
                 summary.getSentBytes(),

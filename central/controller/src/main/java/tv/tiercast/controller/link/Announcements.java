@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.restore.Seals;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Presence;
 import tv.tiercast.protocol.site.SealedCatalog;
@@ -17,9 +18,11 @@ final class Announcements {
     private @Nullable ClusterView encoded;
     private byte[] withConfig = {};
 
-    static byte[] presence(int controller, long wallMs, Iterable<? extends HostedShard> shards) {
-        Presence.Builder presence =
-                Presence.newBuilder().setController(controller).setWallMs(wallMs);
+    static byte[] presence(int controller, Planning planning, long wallMs, Iterable<? extends HostedShard> shards) {
+        Presence.Builder presence = Presence.newBuilder()
+                .setController(controller)
+                .setProtocol(planning.protocol())
+                .setWallMs(wallMs);
         shards.forEach(shard -> presence.addShards(shard.presence()));
         return ControllerFrame.newBuilder().setPresence(presence).build().toByteArray();
     }

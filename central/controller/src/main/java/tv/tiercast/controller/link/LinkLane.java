@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.restore.LostSettings;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Digest;
@@ -36,6 +37,7 @@ final class LinkLane implements LinkHandler {
 
     private final Loop loop;
     private final NodeContext node;
+    private final Planning planning;
     private final LinkGuard guard;
     private final ProbePort probes;
     private final LostSettings lostSettings;
@@ -55,6 +57,7 @@ final class LinkLane implements LinkHandler {
     LinkLane(
             Loop loop,
             NodeContext node,
+            Planning planning,
             LinkGuard guard,
             ProbePort probes,
             LostSettings lostSettings,
@@ -63,6 +66,7 @@ final class LinkLane implements LinkHandler {
             BooleanSupplier directoryChecked) {
         this.loop = loop;
         this.node = node;
+        this.planning = planning;
         this.guard = guard;
         this.probes = probes;
         this.lostSettings = lostSettings;
@@ -117,7 +121,7 @@ final class LinkLane implements LinkHandler {
         agent.probeKey = probes.issueKey();
         agent.send(
                 ControllerFrame.newBuilder().setProbeKey(agent.probeKey).build().toByteArray());
-        agent.send(Announcements.presence(node.id(), node.clock().likeliestMs(), shards.values()));
+        agent.send(Announcements.presence(node.id(), planning, node.clock().likeliestMs(), shards.values()));
     }
 
     @Override
@@ -139,6 +143,9 @@ final class LinkLane implements LinkHandler {
             }
             if (parsed.getMessagesList().stream().anyMatch(LinkLane::isTooOld)) {
                 agent.refuse(parsed.getMessages(0).getSite(), Release.TOO_OLD);
+            } else if (parsed.getMessagesCount() > 0 && parsed.getProtocol() != planning.protocol()) {
+                agent.refuse(
+                        parsed.getMessages(0).getSite(), Planning.mismatch(parsed.getProtocol(), planning.protocol()));
             } else {
                 route(agent, parsed.getMessagesList());
             }
@@ -230,7 +237,8 @@ final class LinkLane implements LinkHandler {
     private void sendPresence(List<AgentLink> agents) {
         if (!agents.isEmpty()) {
             announceNetwork();
-            byte[] presence = Announcements.presence(node.id(), node.clock().likeliestMs(), shards.values());
+            byte[] presence =
+                    Announcements.presence(node.id(), planning, node.clock().likeliestMs(), shards.values());
             long nowMs = loop.nowMs();
             // Two encoded frames in a row read as one.
             agents.forEach(agent -> agent.send(Bytes.concat(presence, echo(agent, nowMs))));

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.restore.LostSettings;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
@@ -30,6 +31,7 @@ public final class SitePort implements LinkHandler {
     public SitePort(
             Platform platform,
             NodeContext node,
+            Planning planning,
             LostSettings lostSettings,
             Map<Integer, ? extends HostedShard> shards,
             BooleanSupplier directoryChecked) {
@@ -40,6 +42,7 @@ public final class SitePort implements LinkHandler {
             lanes.add(new LinkLane(
                     platform.newLoop("sites-" + i),
                     node,
+                    planning,
                     network.guard(),
                     probes,
                     lostSettings,

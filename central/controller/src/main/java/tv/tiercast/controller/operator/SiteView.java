@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.ledger.Budget;
@@ -28,6 +29,11 @@ public interface SiteView {
     /** The ledger's budget, with the declarations and settings that the site has yet to take. */
     default Budget dueBudget() {
         return ledger().budget();
+    }
+
+    /** As its owner last counted it; null if it must be counted here. */
+    default @Nullable Shortage reportedShortage() {
+        return null;
     }
 
     /** The newest, which may not have opened the site yet. */

@@ -1,6 +1,7 @@
 package tv.tiercast.controller.query;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -14,12 +15,14 @@ import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.core.fit.Shortage;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LedgerDifference;
 import tv.tiercast.core.ledger.RefusedDemand;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.hold.HoldEnd;
-import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
@@ -50,6 +53,24 @@ public final class Queries implements QueryHandler {
             case KIND_NOT_SET -> throw new IllegalArgumentException("this controller does not know that query");
         }
         return reply.build().toByteArray();
+    }
+
+    @Override
+    public List<? extends SiteView> ownersToAsk(ShardView shard, byte[] bytes) {
+        Query query;
+        try {
+            query = Query.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            return List.of(); // the answer says so
+        }
+        List<SiteView> asked = new ArrayList<>();
+        FindViewer find = query.getViewer();
+        if (query.getAskOwner() && (query.hasCopy() || find.hasSite())) {
+            one(shard, query.hasCopy() ? query.getCopy() : find.getSite(), asked::add);
+        } else if (query.getAskOwner() && find.hasMembers()) {
+            members(shard, find, Reply.newBuilder(), asked::add);
+        }
+        return asked;
     }
 
     private static Query parse(byte[] bytes) {
@@ -128,19 +149,26 @@ public final class Queries implements QueryHandler {
     private void find(ShardView shard, FindViewer find, Reply.Builder reply) {
         Consumer<SiteView> trace = site -> trace(shard, site, find.getViewer(), reply);
         switch (find.getAmongCase()) {
-            case MEMBERS ->
-                page(shard, find.getMembers(), SITES_PER_PAGE, reply, site -> {
-                    if (site.ledger().contains(find.getViewer())) {
-                        trace.accept(site);
-                    }
-                });
+            case MEMBERS -> members(shard, find, reply, trace);
             case STORIES -> page(shard, find.getStories(), STORIES_PER_PAGE, reply, trace);
             default -> one(shard, find.getSite(), trace);
         }
     }
 
+    private static void members(ShardView shard, FindViewer find, Reply.Builder reply, Consumer<SiteView> visit) {
+        page(shard, find.getMembers(), SITES_PER_PAGE, reply, site -> {
+            if (newestWith(site, find.getViewer()).contains(find.getViewer())) {
+                visit.accept(site);
+            }
+        });
+    }
+
+    private static Ledger newestWith(SiteView site, long viewer) {
+        return site.unconfirmedLedger().contains(viewer) ? site.unconfirmedLedger() : site.ledger();
+    }
+
     private void trace(ShardView shard, SiteView site, long viewer, Reply.Builder reply) {
-        Ledger ledger = site.ledger();
+        Ledger ledger = newestWith(site, viewer);
         int slot = ledger.slotOf(viewer);
         List<ViewerEvent> events = withHeldMove(site.story(viewer), site.appliedLedger(), viewer);
         if (slot == Ledger.NONE && events.isEmpty()) {
@@ -153,15 +181,7 @@ public final class Queries implements QueryHandler {
         if (slot != Ledger.NONE) {
             trace.setNumber(ledger.number(slot))
                     .setLink(isFresh(site) ? site.measurements().link(viewer) : LinkState.NONE)
-                    .setPlace(Change.newBuilder()
-                            .setViewer(viewer)
-                            .setChannel(ledger.channel(slot))
-                            .setKbps(ledger.kbps(slot))
-                            .setAddress(ledger.address(slot))
-                            .setSource(ledger.source(slot))
-                            .setReason(ledger.reason(slot))
-                            .setPriority(ledger.priority(slot))
-                            .setDevice(ledger.device(slot)));
+                    .setPlace(LedgerDifference.placeOf(ledger, slot));
         }
     }
 
@@ -191,11 +211,15 @@ public final class Queries implements QueryHandler {
         SiteCopy.Builder copy = copy(site, site.ledger())
                 .setState(state(shard, site))
                 .setSiteNowMs(site.siteNowMs())
+                .setDueBudget(site.dueBudget())
                 .addAllRefused(RefusedDemand.of(site.appliedLedger(), site.wallMs()))
                 .addAllSeries(withSeries ? site.series() : List.of());
         Ledger applied = site.appliedLedger();
         if (applied.version() < site.ledger().version()) {
             copy.setApplied(copy(site, applied));
+        }
+        if (site.unconfirmedLedger().version() > site.ledger().version()) {
+            copy.getLedgerBuilder().addAllUnconfirmed(LedgerDifference.moves(site.ledger(), site.unconfirmedLedger()));
         }
         return copy.build();
     }
@@ -237,15 +261,22 @@ public final class Queries implements QueryHandler {
         }
         site.steersVideo().ifPresent(state::setSteersVideo);
         state.setWithoutTier(shortage.withoutTier())
-                .setRefused(shortage.refused())
+                .setRefused(
+                        RefusedDemand.of(site.appliedLedger(), site.wallMs()).size())
                 .setDark(new Darkness(site.vitals()).count(site.appliedLedger()));
+        long dueKbps = Budgets.effectiveKbps(site.dueBudget());
+        state.setBudgetKbps(ledger.owner().getEpoch() == 0 ? dueKbps : ledger.budgetKbps());
+        if (dueKbps != state.getBudgetKbps()) {
+            state.setPendingBudgetKbps(dueKbps);
+        }
         return state.setSite(ledger.site())
                 .setOwner(site.owner())
-                .setVersion(ledger.version())
+                .setVersion(site.unconfirmedLedger().version())
+                .setConfigVersion(ledger.configVersion())
+                .setSilentSinceStart(contact.silentMs() == Long.MAX_VALUE)
                 .setKeysVersion(site.keysVersion())
                 .setViewers(ledger.size())
                 .setGroups(ledger.groups().carried())
-                .setBudgetKbps(ledger.budgetKbps())
                 .setCommittedKbps(ledger.loadKbps())
                 .setAgent(site.owner().getViewerAddress())
                 .setSentKbps(contact.sentKbps())

@@ -6,7 +6,7 @@ import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
-import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.protocol.ledger.Budget;
 
 /**
@@ -18,22 +18,14 @@ final class ShortageCounts {
 
     private record Count(Shortage shortage, Budget budget, long siteMs) {}
 
-    private record HighestTier(int kbps) {
-        static HighestTier of(Lineup lineup) {
-            return new HighestTier(lineup.ladders().stream()
-                    .mapToInt(ladder -> ladder.kbps(ladder.size() - 1))
-                    .max()
-                    .orElse(0));
-        }
-    }
-
     private final Map<SiteView, Count> counts = Collections.synchronizedMap(new WeakHashMap<>());
 
     /** Null if it would take counting. */
     @Nullable
     Shortage known(ShardView shard, SiteView site) {
-        if (!isPossible(shard, site)) {
-            return Shortage.NONE;
+        Shortage plain = withoutCounting(shard, site);
+        if (plain != null) {
+            return plain;
         }
         Count last = counts.get(site);
         if (last == null) {
@@ -45,17 +37,16 @@ final class ShortageCounts {
     }
 
     Shortage count(ShardView shard, SiteView site) {
-        if (!isPossible(shard, site)) {
-            return Shortage.NONE;
+        Shortage plain = withoutCounting(shard, site);
+        if (plain != null) {
+            return plain;
         }
-        Shortage shortage = Shortage.of(shard.lineup(), site.appliedLedger(), site.measurements(), site.wallMs());
+        Shortage shortage = Shortage.of(shard.lineup(), site.appliedLedger(), site.measurements());
         counts.put(site, new Count(shortage, site.appliedLedger().budget(), site.siteNowMs()));
         return shortage;
     }
 
-    private static boolean isPossible(ShardView shard, SiteView site) {
-        return Shortage.isPossible(
-                site.appliedLedger(),
-                shard.lineup().cache(HighestTier.class, HighestTier::of).kbps());
+    private static @Nullable Shortage withoutCounting(ShardView shard, SiteView site) {
+        return Shortage.isPossible(shard.lineup(), site.appliedLedger()) ? site.reportedShortage() : Shortage.NONE;
     }
 }

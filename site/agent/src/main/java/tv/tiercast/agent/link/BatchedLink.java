@@ -17,7 +17,6 @@ import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.Redialer;
-import tv.tiercast.runtime.Release;
 
 /** A link that is kept open to a node of one role, and that sends its messages in batches, or else a heartbeat. */
 abstract class BatchedLink<T> implements LinkHandler {
@@ -60,9 +59,9 @@ abstract class BatchedLink<T> implements LinkHandler {
     }
 
     /** Treats the link as closed. The peer closes it once it has been silent for long, so it is not dialled again at once. */
-    final void refuseOldPeer() {
+    final void refuse(String cause) {
         Link refused = requireNonNull(link);
-        LOG.error("Refusing {}: {}", refused.peer().name(), Release.TOO_OLD);
+        LOG.error("Refusing {}: {}", refused.peer().name(), cause);
         onClose(refused);
     }
 

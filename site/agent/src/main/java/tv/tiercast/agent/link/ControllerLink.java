@@ -7,6 +7,7 @@ import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.FromSite;
@@ -15,6 +16,7 @@ import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.Release;
 
 /** A lane's link to one controller, and what that controller last said on it. */
 public final class ControllerLink extends BatchedLink<FromSite> {
@@ -87,6 +89,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     MessageLite frameOf(List<FromSite> messages) {
         return AgentFrame.newBuilder()
                 .addAllMessages(messages)
+                .setProtocol(controllers.protocol())
                 .setNowMs(clock.nowMs())
                 .build();
     }
@@ -101,7 +104,11 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         ControllerFrame frame = ControllerFrame.parseFrom(bytes);
         // A presence comes before any record on a link, and only releases that are too old leave the time out.
         if (frame.hasPresence() && frame.getPresence().getWallMs() == 0) {
-            refuseOldPeer();
+            refuse(Release.TOO_OLD);
+            return;
+        }
+        if (frame.hasPresence() && frame.getPresence().getProtocol() != controllers.protocol()) {
+            refuse(Planning.mismatch(controllers.protocol(), frame.getPresence().getProtocol()));
             return;
         }
         onRevocations(frame.getRevocationsList());

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.SealedCatalogs;
@@ -33,6 +34,7 @@ public final class Controllers {
     private final Loop loop;
     private final SiteClock clock;
     private final UnaryOperator<Address> routes;
+    private final Planning planning;
     private final Listener listener;
     private final DatagramPort probes;
     private final KeptCatalog catalog = new KeptCatalog();
@@ -40,7 +42,14 @@ public final class Controllers {
     private List<ShardRoute> shards;
     private Topology topology = Topology.getDefaultInstance();
 
-    public Controllers(Network network, Loop loop, SiteClock clock, UnaryOperator<Address> routes, Listener listener) {
+    public Controllers(
+            Network network,
+            Loop loop,
+            SiteClock clock,
+            UnaryOperator<Address> routes,
+            Planning planning,
+            Listener listener) {
+        this.planning = planning;
         this.network = network;
         this.loop = loop;
         this.clock = clock;
@@ -80,6 +89,10 @@ public final class Controllers {
     public void onSavedCatalog(SealedCatalogs saved) {
         catalog.onSaved(saved);
         compareCatalogs(links);
+    }
+
+    int protocol() {
+        return planning.protocol();
     }
 
     void onFrame(ControllerLink from, ControllerFrame frame) {

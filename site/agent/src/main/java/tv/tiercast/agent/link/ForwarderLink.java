@@ -20,6 +20,7 @@ import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
+import tv.tiercast.runtime.Release;
 
 /** A lane's link to its forwarder, and what it has learned of the forwarder's clock. */
 public final class ForwarderLink extends BatchedLink<ForwarderCall> implements Installer.Forwarder {
@@ -129,7 +130,7 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
             rosterSeen |= event.hasRoster();
             // A forwarder that sends no roster ahead of a table cannot serve standbys.
             if (event.hasTable() && !rosterSeen) {
-                refuseOldPeer();
+                refuse(Release.TOO_OLD);
                 return;
             }
             listener.onForwarderEvent(event);

@@ -6,7 +6,9 @@ import tv.tiercast.agent.link.ForwarderFitness;
 import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.core.chain.Chain;
 import tv.tiercast.core.chain.SiteSteward;
+import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
@@ -99,6 +101,7 @@ final class PlanningSite extends AgentSite {
             take(message.getReceipt(), from, nowMs);
         }
         if (message.getWantLinkStates() != 0 && ownership.owned()) {
+            steward.reportDelivery();
             reports.sendTo(
                     from,
                     reports.header()
@@ -319,6 +322,11 @@ final class PlanningSite extends AgentSite {
                 .setForwarderDown(forwarderDown);
         if (link.kbps() != Long.MAX_VALUE) {
             summary.setLinkKbps(link.kbps());
+        }
+        SiteTerms.Wanted wanted = settings.wanted();
+        if (summary.getOpen() && wanted != null) {
+            summary.setShortage(
+                    Shortage.of(wanted.catalog(), delivered(), inputs.newest()).toMessage());
         }
         cuts.describeIn(summary);
         reports.send(summary);

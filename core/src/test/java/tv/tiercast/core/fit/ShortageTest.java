@@ -1,4 +1,4 @@
-package tv.tiercast.controller.query;
+package tv.tiercast.core.fit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,14 +21,14 @@ class ShortageTest {
     @Test
     void viewersWhoJoinedDuringACutAreLoweredButNotOneWhoseLineIsSlow() {
         Ledger ledger = ledger(500, Reason.REQUESTED, 400, 400, 400, 0);
-        assertThat(Shortage.isPossible(ledger, 16_000)).isTrue();
-        assertThat(shortage(ledger, FAST, FAST, SLOW, FAST)).isEqualTo(new Shortage(2, true, 0, 0));
+        assertThat(Shortage.isPossible(Lineup.builtIn(), ledger)).isTrue();
+        assertThat(shortage(ledger, FAST, FAST, SLOW, FAST)).isEqualTo(new Shortage(2, true, 0));
     }
 
     @Test
     void theyStayLoweredUntilTheyAreRaisedOnceThereIsRoom() {
         assertThat(shortage(ledger(100_000, Reason.BUDGET, 400, 400), FAST, FAST))
-                .isEqualTo(new Shortage(2, false, 0, 0));
+                .isEqualTo(new Shortage(2, false, 0));
     }
 
     @Test
@@ -41,9 +41,9 @@ class ShortageTest {
     @Test
     void viewersOfAChannelThatIsGoneAreNotParkedForBudget() {
         Ledger ledger = ledger(100_000, Reason.CATALOG, 0, 0);
-        assertThat(Shortage.isPossible(ledger, 16_000)).isTrue();
-        assertThat(Shortage.of(Lineup.of(BuiltIn.network(0)), ledger, new Measurements(), 0))
-                .isEqualTo(new Shortage(0, false, 2, 0));
+        assertThat(Shortage.isPossible(Lineup.builtIn(), ledger)).isTrue();
+        assertThat(Shortage.of(Lineup.of(BuiltIn.network(0)), ledger, new Measurements()))
+                .isEqualTo(new Shortage(0, false, 2));
     }
 
     private static Shortage shortage(Ledger ledger, int... links) {
@@ -53,7 +53,7 @@ class ShortageTest {
         }
         Measurements measurements = new Measurements();
         measurements.accept(1, digest.build());
-        return Shortage.of(Lineup.builtIn(), ledger, measurements, 0);
+        return Shortage.of(Lineup.builtIn(), ledger, measurements);
     }
 
     private static Ledger ledger(long budgetKbps, Reason reason, int... kbps) {

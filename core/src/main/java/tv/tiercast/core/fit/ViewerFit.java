@@ -1,4 +1,4 @@
-package tv.tiercast.controller.query;
+package tv.tiercast.core.fit;
 
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
