@@ -75,7 +75,8 @@ public record Declared(DeclaredBudget message) {
                 .build();
     }
 
-    private Declared revised(Budget next) {
+    /** With the declarations of this budget. */
+    public Declared revised(Budget next) {
         return numbered(next, revision()).equals(this) ? this : numbered(next, revision() + 1);
     }
 

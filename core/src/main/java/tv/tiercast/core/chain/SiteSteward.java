@@ -14,6 +14,7 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.ledger.Fallback;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.site.FallbackObstacle;
+import tv.tiercast.protocol.site.TableTerms;
 import tv.tiercast.protocol.standby.Applied;
 
 /**
@@ -78,6 +79,15 @@ public final class SiteSteward {
         return tenure instanceof ChainWriter
                 ? delivered().version()
                 : copy.table().version();
+    }
+
+    /** Of the table beneath any fallback, which a revision of controllers that have lost history cannot have changed. */
+    public TableTerms tableTerms() {
+        Ledger table = tenure instanceof ChainWriter ? delivered() : copy.table();
+        return TableTerms.newBuilder()
+                .setConfigVersion(table.configVersion())
+                .addAllDeclarations(table.budget().getDeclarationsList())
+                .build();
     }
 
     /** Whether it may be from an old disk, so that viewers have long left its tiers. */

@@ -110,7 +110,7 @@ final class Alarms {
         sites(
                 "certificate",
                 true,
-                site -> site.getSilentSinceStart()
+                site -> (site.getUnheard() || site.getSilentSinceStart())
                         && site.getOwner().getCertificateEndsWallS() != 0
                         && site.getOwner().getCertificateEndsWallS() < TimeUnit.MILLISECONDS.toSeconds(wallMs),
                 "not heard since the controllers started, and last claimed with a certificate that has now expired");

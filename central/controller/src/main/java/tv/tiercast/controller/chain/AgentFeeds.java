@@ -50,10 +50,12 @@ final class AgentFeeds {
 
     private final KeptLog log;
     private final SiteHost host;
+    private final LostDeclarations lost;
     private final List<Agent> agents = new ArrayList<>(2);
     private final KeyNotes keyNotes = new KeyNotes();
 
-    AgentFeeds(KeptLog log, SiteHost host) {
+    AgentFeeds(KeptLog log, SiteHost host, LostDeclarations lost) {
+        this.lost = lost;
         this.log = log;
         this.host = host;
     }
@@ -164,7 +166,10 @@ final class AgentFeeds {
     }
 
     private boolean lacksDeclared(Agent agent, ClusterView fleet) {
-        return agent.sentRevision != log.declared().revision() && host.isServed() && !log.awaitsClaim(fleet);
+        return agent.sentRevision != log.declared().revision()
+                && host.isServed()
+                && lost.toTakeBack().isEmpty()
+                && !log.awaitsClaim(fleet);
     }
 
     private boolean lacksEntry(Agent agent, ClusterView fleet) {

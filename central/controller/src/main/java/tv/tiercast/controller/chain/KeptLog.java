@@ -1,14 +1,15 @@
 package tv.tiercast.controller.chain;
 
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.operator.SiteOrigin;
+import tv.tiercast.controller.site.AdoptedBudget;
 import tv.tiercast.controller.site.DeclarationHistory;
 import tv.tiercast.controller.site.Formats;
 import tv.tiercast.controller.site.LogStep;
 import tv.tiercast.controller.site.ViewerHistory;
 import tv.tiercast.controller.wire.SiteImage;
+import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.chain.Declared;
 import tv.tiercast.core.ledger.Budgets;
@@ -130,9 +131,30 @@ public final class KeptLog {
         });
     }
 
-    void revise(UnaryOperator<Declared> change, long wallMs) {
+    /** Takes any write but a claim or an append. */
+    void revise(SiteWrite write, long wallMs) {
         Budget before = declared().asBudget();
-        audit.add(before, keeper().revise(change).asBudget(), wallMs);
+        Budget after = switch (write.getCallCase()) {
+            case DECLARATION ->
+                AdoptedBudget.marked(
+                        before, Budgets.takeOrRefuse(before, write.getDeclaration()), write.getGeneration());
+            case HANDED_BACK ->
+                AdoptedBudget.of(
+                        before.toBuilder()
+                                .clearDeclarations()
+                                .addAllDeclarations(write.getHandedBack().getDeclarationsList())
+                                .build(),
+                        before.getDeclarationsList(),
+                        write.getGeneration());
+            default -> Budgets.expire(before, write.getExpireWallMs());
+        };
+        keeper().revise(declared -> declared.revised(after));
+        audit.add(before, after, wallMs);
+    }
+
+    /** The generation in which the site has yet to be granted; 0 if it has been. */
+    long awaitedIn(ClusterView fleet) {
+        return awaitsClaim(fleet) ? fleet.originOf(site()).getAwaitedIn() : 0;
     }
 
     ChainKeeper keeper() {

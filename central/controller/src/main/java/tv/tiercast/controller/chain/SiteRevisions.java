@@ -15,6 +15,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.site.TableTerms;
 
 /** A site's declarations, from an operator's call to its answer. Here a mark is a revision of {@link Declared}. */
 final class SiteRevisions implements HeldDeclarations.Standing {
@@ -23,12 +24,14 @@ final class SiteRevisions implements HeldDeclarations.Standing {
 
     private final KeptLog log;
     private final SiteHost host;
+    private final LostDeclarations lost;
     private final BooleanSupplier ownerCanConfirm;
     private final HeldDeclarations held = new HeldDeclarations(this::settle);
     private Budget committed = Budget.getDefaultInstance();
     private @Nullable Due due;
 
-    SiteRevisions(KeptLog log, SiteHost host, BooleanSupplier ownerCanConfirm) {
+    SiteRevisions(KeptLog log, SiteHost host, LostDeclarations lost, BooleanSupplier ownerCanConfirm) {
+        this.lost = lost;
         this.log = log;
         this.host = host;
         this.ownerCanConfirm = ownerCanConfirm;
@@ -49,6 +52,9 @@ final class SiteRevisions implements HeldDeclarations.Standing {
      * @param wallMs a time of day that has surely come
      */
     void propose(WriteQueue queue, long wallMs) {
+        if (!lost.toTakeBack().isEmpty()) {
+            queue.addRevision(newWrite().setHandedBack(TableTerms.newBuilder().addAllDeclarations(lost.toTakeBack())));
+        }
         Budget next = committed();
         if (log.base().configVersion() == 0) {
             next = propose(queue, next, host.node().fleet().restoredDeclarations(log.site()));
@@ -127,12 +133,17 @@ final class SiteRevisions implements HeldDeclarations.Standing {
                 .setCommittedKbps(log.base().loadKbps());
     }
 
-    private static Budget propose(WriteQueue queue, Budget before, List<Declaration> declarations) {
+    private SiteWrite.Builder newWrite() {
+        return SiteWrite.newBuilder().setGeneration(log.awaitedIn(host.node().fleet()));
+    }
+
+    private Budget propose(WriteQueue queue, Budget before, List<Declaration> declarations) {
         Budget budget = before;
         for (int i = 0; i < declarations.size(); i++) {
             Budget next = Budgets.takeOrRefuse(budget, declarations.get(i));
             if (!next.equals(budget)) {
-                queue.addRevision(SiteWrite.newBuilder().setDeclaration(declarations.get(i)));
+                queue.addRevision(
+                        newWrite().setDeclaration(host.node().fleet().seals().sealed(log.site(), declarations.get(i))));
             }
             budget = next;
         }

@@ -49,6 +49,7 @@ public final class StoredSite implements HostedSite {
 
     private final KeptLog log;
     private final SiteHost host;
+    private final LostDeclarations lost;
     private final AgentFeeds agents;
     private final OwnerPolicy policy;
     private final WriteQueue writes;
@@ -64,12 +65,13 @@ public final class StoredSite implements HostedSite {
     public StoredSite(KeptLog log, SiteHost host) {
         this.log = log;
         this.host = host;
-        this.agents = new AgentFeeds(log, host);
+        this.lost = new LostDeclarations(log, host);
+        this.agents = new AgentFeeds(log, host, lost);
         this.policy = new OwnerPolicy(host);
         this.writes = new WriteQueue(log, host);
         this.intake = new WriteIntake(log, host, agents, writes, policy);
         this.owner = new OwnerContact(host, false);
-        this.revisions = new SiteRevisions(log, host, () -> owner.isConnected() && owner.hasForwarder());
+        this.revisions = new SiteRevisions(log, host, lost, () -> owner.isConnected() && owner.hasForwarder());
         this.survey = new OwnerSurvey(host, agents);
     }
 
@@ -99,8 +101,7 @@ public final class StoredSite implements HostedSite {
         switch (write.getCallCase()) {
             case APPEND -> applyAppend(write.getAppend(), wallMs);
             case CLAIM -> applyClaim(write, wallMs);
-            case DECLARATION -> log.revise(declared -> declared.declare(write.getDeclaration()), wallMs);
-            default -> log.revise(declared -> declared.expire(write.getExpireWallMs()), wallMs);
+            default -> log.revise(write, wallMs);
         }
     }
 
@@ -112,11 +113,11 @@ public final class StoredSite implements HostedSite {
 
     @Override
     public void onMessage(MessageOrigin origin, FromSite message, boolean withStates) {
+        boolean forLeader = lost.findIn(message.getTableTerms());
         if (origin.link() != null) {
             agents.onMessage(origin.link(), message);
         }
-        boolean forLeader =
-                message.hasSummary() && !intake.demandsOpening(origin, message.getClockId()) && message.getRelay();
+        forLeader |= message.hasSummary() && !intake.demandsOpening(origin, message.getClockId()) && message.getRelay();
         if (log.keeper().isGranted(message.getClockId())
                 && !log.awaitsClaim(host.node().fleet())) {
             owner.onMessage(origin, message);

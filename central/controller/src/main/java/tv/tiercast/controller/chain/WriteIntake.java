@@ -77,9 +77,7 @@ final class WriteIntake {
                             .setGrant(SiteGrant.newBuilder().setAsker(clockId).setOwner(present)));
             return false;
         }
-        long generation = log.awaitsClaim(host.node().fleet())
-                ? host.node().fleet().originOf(log.site()).getAwaitedIn()
-                : 0;
+        long generation = log.awaitedIn(host.node().fleet());
         logged.setOwner(policy.successor(attach, clockId, present, log.base().budget()))
                 .setReplacesEpoch(present.getEpoch())
                 .setKnownEpoch(claim.getKnownEpoch())

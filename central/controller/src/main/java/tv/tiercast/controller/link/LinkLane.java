@@ -184,7 +184,7 @@ final class LinkLane implements LinkHandler {
                 if (message.hasAttach() || message.hasAdopt() || (message.hasHello() && message.hasKeptKeys())) {
                     takeKept(message, fleet);
                 }
-                if (message.hasAdopt() && lostSettings.delays(message, loop.nowMs())) {
+                if ((message.hasAdopt() || message.hasClaim()) && lostSettings.delays(message, loop.nowMs())) {
                     continue;
                 }
                 urgent |= agent.isUrgent(message);

@@ -45,6 +45,7 @@ public final class ClusterView {
     private final Int2ObjectMap<SiteConfig> sites;
     private final Int2ObjectMap<SiteOverrides> overrides = new Int2ObjectOpenHashMap<>();
     private final Map<Integer, SiteOrigin> origins;
+    private final DeclarationSeals seals;
     private final Map<Integer, List<Declaration>> restored;
 
     /** Reuses whatever has not changed since {@code previous}. */
@@ -66,6 +67,7 @@ public final class ClusterView {
                 : settings.getRestoredDeclarationsList().stream()
                         .collect(groupingBy(
                                 SiteDeclaration::getSite, mapping(SiteDeclaration::getDeclaration, toList())));
+        this.seals = new DeclarationSeals(settings.getTicketKeysList());
         settings.getOverridesList().forEach(site -> overrides.put(site.getSite(), site));
         this.origins = previous != null && previous.settings.getRevision() == settings.getRevision()
                 ? previous.origins
@@ -78,6 +80,7 @@ public final class ClusterView {
         this.lineup = whole.lineup;
         this.restored = whole.restored;
         this.origins = Map.of();
+        this.seals = whole.seals;
         this.sites =
                 sitesBy(List.of(whole.sites.get(site).toBuilder().setId(site).build()));
     }
@@ -143,6 +146,10 @@ public final class ClusterView {
 
     public List<Declaration> restoredDeclarations(int site) {
         return restored.getOrDefault(site, List.of());
+    }
+
+    public DeclarationSeals seals() {
+        return seals;
     }
 
     public long keysVersion(int site) {

@@ -158,7 +158,10 @@ public final class LostSettings {
         if (sites.containsKey(offer.getSite())) {
             return true;
         }
-        if (offer.getAdopt().getConfigVersion() <= SettingsEdits.catalogVersion(settings)) {
+        long configVersion = offer.hasAdopt()
+                ? offer.getAdopt().getConfigVersion()
+                : offer.getTableTerms().getConfigVersion();
+        if (configVersion <= SettingsEdits.catalogVersion(settings)) {
             return false;
         }
         // A version above ours may also be one that an earlier generation gave to the same catalog.

@@ -8,10 +8,10 @@ import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 
 /** A site's own budget, with those of the controllers' declarations that the site has not heard of. */
-final class AdoptedBudget {
+public final class AdoptedBudget {
     private AdoptedBudget() {}
 
-    static Budget of(Budget sites, List<Declaration> ours) {
+    public static Budget of(Budget sites, List<Declaration> ours) {
         return of(sites, ours, 0);
     }
 
@@ -19,7 +19,7 @@ final class AdoptedBudget {
      * @param ours oldest first
      * @param unreportedIn the generation in which the site is reporting; 0 if it has already
      */
-    static Budget of(Budget sites, List<Declaration> ours, long unreportedIn) {
+    public static Budget of(Budget sites, List<Declaration> ours, long unreportedIn) {
         Budget budget = sites;
         for (Declaration declaration : ours) {
             Declaration known = Budgets.find(sites, declaration.getSource());
@@ -39,7 +39,7 @@ final class AdoptedBudget {
     }
 
     /** Marks the borrowed turns that are new at an unreported site. They follow all that it holds, whatever the clocks say. */
-    static Budget marked(Budget before, Budget next, long unreportedIn) {
+    public static Budget marked(Budget before, Budget next, long unreportedIn) {
         if (unreportedIn == 0 || next.equals(before)) {
             return next;
         }
@@ -61,7 +61,7 @@ final class AdoptedBudget {
     }
 
     /** Whether the site lacks the source because it has ended, and later ones have taken its place. */
-    private static boolean isForgotten(Declaration declaration, Budget sites) {
+    public static boolean isForgotten(Declaration declaration, Budget sites) {
         return SourceQuota.mayHaveForgotten(sites, declaration)
                 && sites.getDeclarationsList().stream()
                         .anyMatch(other -> other.getMadeWallMs() > declaration.getMadeWallMs());

@@ -15,6 +15,7 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.KeyNote;
 import tv.tiercast.protocol.site.SiteSummary;
 import tv.tiercast.protocol.site.ToSite;
@@ -223,6 +224,13 @@ final class PlanningSite extends AgentSite {
     /** Whether this agent is the standby of an owner that has gone or stands still. */
     boolean actsForOwner() {
         return !ownership.owned() && ownerDetector.isNextInLine() && !ownerDetector.ownerIsPrompt();
+    }
+
+    /** Adds what controllers that have lost history may need back. */
+    FromSite.Builder withKept(FromSite.Builder message) {
+        return message.setKeptKeys(keyring.kept())
+                .setTableTerms(steward.tableTerms())
+                .setKeepsCatalog(lane.controllers().keepsCatalog());
     }
 
     boolean hasHadStandby() {

@@ -22,11 +22,11 @@ final class ReplicaReports {
         }
     }
 
-    private final AgentSite site;
+    private final PlanningSite site;
     private final Map<ControllerLink, Told> told = new LinkedHashMap<>(4);
     private int summaries;
 
-    ReplicaReports(AgentSite site) {
+    ReplicaReports(PlanningSite site) {
         this.site = site;
     }
 
@@ -53,8 +53,8 @@ final class ReplicaReports {
             if (nowMs - had.helloMs >= site.keysEveryMs() && replica.takesDigests()) {
                 had.helloMs = nowMs;
                 had.owesAnswer = true;
-                replica.send(header().setHello(SiteHello.newBuilder().addAllRevokedTokens(site.keyring.revokedTokens()))
-                        .setKeptKeys(site.keyring.kept())
+                replica.send(site.withKept(header())
+                        .setHello(SiteHello.newBuilder().addAllRevokedTokens(site.keyring.revokedTokens()))
                         .build());
             }
         }

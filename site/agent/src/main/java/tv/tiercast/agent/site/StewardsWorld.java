@@ -122,11 +122,10 @@ final class StewardsWorld implements SiteWorld {
         if (site.ownership.owned()) {
             attach.setFailedEpoch(site.ownership.epoch());
         }
-        site.courier.sendClaim(site.reports
-                .header(claim.getOwner().getClockId())
-                .setClaim(claim)
-                .setAttach(attach)
-                .setKeptKeys(site.keyring.kept()));
+        site.courier.sendClaim(
+                site.withKept(site.reports.header(claim.getOwner().getClockId()))
+                        .setClaim(claim)
+                        .setAttach(attach));
     }
 
     @Override
