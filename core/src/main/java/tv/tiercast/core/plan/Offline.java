@@ -80,7 +80,7 @@ public final class Offline {
         MenuSearch search = new MenuSearch();
         for (int c = 0; c < menus.length; c++) {
             Census census = new Census(channels.get(c).getValue().size());
-            channels.get(c).getValue().forEach(member -> census.add(member.preference));
+            channels.get(c).getValue().forEach(member -> census.add(member.preference, 1));
             menus[c] = cache.menu(channels.get(c).getKey(), census, search);
         }
     }

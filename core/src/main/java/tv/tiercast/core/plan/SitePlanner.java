@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.core.plan.draft.Roster;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.OptionalLong;
@@ -46,11 +47,12 @@ public final class SitePlanner {
             Ledger ledger,
             Lineup lineup,
             LinkSource links,
+            Roster roster,
             Work work,
             @Nullable LongList changed,
             OfferBar bar) {
-        Draft draft(boolean sweeping) {
-            return new Draft(ledger, lineup, links, sweeping);
+        Draft draft() {
+            return new Draft(ledger, lineup, links, roster);
         }
     }
 
@@ -61,6 +63,7 @@ public final class SitePlanner {
     private @Nullable SiteHolds holds;
     private @Nullable SiteSurvey survey;
 
+    private @Nullable Roster roster;
     private boolean wasFresh;
     private long leaptMs;
     private long setBackMs;
@@ -109,8 +112,10 @@ public final class SitePlanner {
         wasFresh = fresh;
         boolean marked = holds.wasScarce() || (wasTight && changed != null);
 
-        Occasion now =
-                new Occasion(ledger, lineup, measurements.asSource(fresh, siteNowMs), work, changed, new OfferBar());
+        Roster roster = rosterFor(lineup);
+        roster.noteChanges(ledger, changed);
+        LinkSource links = measurements.asSource(fresh, siteNowMs);
+        Occasion now = new Occasion(ledger, lineup, links, roster, work, changed, new OfferBar());
         Decision decision = decide(now, holds);
         while (decision == null) {
             survey = null;
@@ -132,6 +137,10 @@ public final class SitePlanner {
                 record.setConfigVersion(lineup.version());
             }
             holds.save(draft, record);
+            roster.noteRecord(ledger, record);
+        }
+        if (survey == null) {
+            roster.forgetSmallChannels();
         }
         long planVersion = silent ? ledger.planVersion() : ledger.planVersionAfter(record);
         expected = new Basis(planVersion, draft.loadKbps(), draft.size(), budgetKbps, lineup.version());
@@ -165,7 +174,7 @@ public final class SitePlanner {
     private @Nullable Decision decide(Occasion now, SiteHolds holds) {
         Ledger ledger = now.ledger;
         boolean cut = ledger.loadKbps() > holds.budgetKbps();
-        Draft draft = now.draft(cut);
+        Draft draft = now.draft();
         noteChanges(draft, holds, now.changed);
         if (cut || now.work.upsets(ledger, now.lineup)) {
             return refit(now, draft, holds, cut || now.work.mendsCut(holds.budgetKbps()));
@@ -175,12 +184,12 @@ public final class SitePlanner {
             if (settled != AmplePlan.NO_ROOM) {
                 return ample(now, draft, holds, settled);
             }
-            draft = now.draft(false);
+            draft = now.draft();
             holds.followWaiting(draft, now.changed);
         }
         Rationing rationing = rationing(now, draft, holds);
         rationing.settle(false);
-        if (rationing.changesPictures()) {
+        if (draft.changesPictures()) {
             return rationing.finish(0);
         }
         if (!rationing.reviewIfDue() && !holds.wasScarce() && now.changed != null) {
@@ -267,6 +276,13 @@ public final class SitePlanner {
             holds.reload(ledger);
         }
         return holds;
+    }
+
+    private Roster rosterFor(Lineup lineup) {
+        if (roster == null || !roster.isFor(lineup) || exhaustive) {
+            roster = new Roster(lineup, !exhaustive);
+        }
+        return roster;
     }
 
     private void noteChanges(Draft draft, SiteHolds holds, @Nullable LongList changed) {

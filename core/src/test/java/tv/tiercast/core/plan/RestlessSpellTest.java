@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.core.plan.draft.Roster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Priority.BASIC;
 
@@ -34,7 +35,7 @@ class RestlessSpellTest {
         site.tune(1, 1, "tv", BASIC);
         holds.observe(site.ledger, 1_000, OptionalLong.of(site.nowMs), true);
         holds.startReview(site.ledger, true);
-        Draft draft = new Draft(site.ledger, site.lineup, site.measurements.asSource(true, site.nowMs), false);
+        Draft draft = new Draft(site.ledger, site.lineup, site.measurements.asSource(true, site.nowMs), new Roster(site.lineup, true));
         holds.reviewed(draft, true, bindsAfterwards, false);
     }
 }

@@ -19,8 +19,8 @@ public final class ChannelAudience {
     public ChannelAudience(Draft draft, Ladder ladder) {
         this.draft = draft;
         this.ladder = ladder;
-        this.seats = draft.seats(ladder.number());
-        this.census = new Census(seats.size());
+        this.seats = draft.seats(ladder);
+        this.census = new Census(seats.size() + 3);
         for (int i = 0; i < seats.size(); i++) {
             count(seats.get(i));
         }
@@ -31,12 +31,24 @@ public final class ChannelAudience {
         count(seat);
     }
 
-    public void remove(long viewer) {
-        int index = seats.size() - 1;
-        while (seats.get(index).viewer != viewer) {
-            index--;
+    /** Takes a viewer out, just before the draft {@link Draft#replace replaces} its seat. */
+    public void remove(Seat present) {
+        Seat listed = present.edited ? present : draft.standInAt(present.slot);
+        census.add(listed.preference(), -1);
+        if (listed.viewers == 1) {
+            seats.remove(seats.lastIndexOf(listed));
         }
-        census.remove(seats.remove(index).preference());
+    }
+
+    /** Parts a viewer from its cohort, so that it can be moved alone. */
+    public void singleOut(long viewer) {
+        Seat seat = draft.seatOf(viewer);
+        if (!seat.edited) {
+            remove(seat);
+            draft.replace(seat, seat);
+            seats.add(seat);
+            census.add(seat.preference(), 1);
+        }
     }
 
     /** How many moves {@link #arrange} has made. */
@@ -56,22 +68,22 @@ public final class ChannelAudience {
 
     /** -1 on the slate. */
     public int tierOf(Seat seat) {
-        return seat.kbps == seat.heldKbps ? seat.heldTier() : ladder.tierOf(seat.kbps);
+        return seat.tier(ladder);
     }
 
     /** Moves a seat up from its lowest tier into one of these, for others' sake. */
     public void ride(Seat seat, int tiers) {
-        census.remove(seat.preference());
+        Preference before = seat.preference();
         draft.move(seat, ladder.kbps(seat.ridingPreference().bestOf(tiers, seat.heldTier())));
         seat.cause = Seat.Cause.GROUPS;
-        census.add(draft.classify(seat, ladder));
+        recount(seat, before, draft.classify(seat, ladder));
     }
 
     /** Gives a seat the right to a tier, and puts it there or in an open group that is as good. */
     public void grant(Seat seat, int tier) {
-        census.remove(seat.preference());
+        Preference before = seat.preference();
         draft.grant(seat, ladder, tier);
-        census.add(seat.preference());
+        recount(seat, before, seat.preference());
     }
 
     /**
@@ -81,7 +93,7 @@ public final class ChannelAudience {
      * @return whether that parked anyone, which changes the census
      */
     public boolean arrange(int tiers, int ampleTiers) {
-        GroupSizes sizes = null;
+        ChannelEdits edits = null;
         boolean parked = false;
         for (int i = 0; i < seats.size(); i++) {
             Seat seat = seats.get(i);
@@ -89,8 +101,8 @@ public final class ChannelAudience {
             int tier = seat.bestOf(tiers);
             int kbps = tier == Preference.PARKED ? 0 : ladder.kbps(tier);
             if (kbps != seat.kbps && (kbps == seat.heldKbps || !isAsGood(seat, tiers, tier))) {
-                sizes = sizes == null ? draft.sizes(seat.channel) : sizes;
-                draft.move(sizes, seat, kbps);
+                edits = edits == null ? draft.editsOf(seat.channel) : edits;
+                draft.move(edits, seat, kbps);
                 moves++;
                 if (tiers != ampleTiers && preference.penalty(tier) > preference.penalty(seat.bestOf(ampleTiers))) {
                     seat.cause = Seat.Cause.BUDGET;
@@ -98,8 +110,7 @@ public final class ChannelAudience {
                     seat.cause = Seat.Cause.GROUPS;
                 }
                 if (kbps == 0) {
-                    census.remove(preference);
-                    census.add(draft.classify(seat, ladder));
+                    recount(seat, preference, draft.classify(seat, ladder));
                     parked = true;
                 }
             }
@@ -116,6 +127,11 @@ public final class ChannelAudience {
                 && seat.preference().penalty(present) == seat.preference().penalty(tier);
     }
 
+    private void recount(Seat seat, Preference before, Preference after) {
+        census.add(before, -seat.viewers);
+        census.add(after, seat.viewers);
+    }
+
     private void count(Seat seat) {
         draft.classify(seat, ladder);
         if (seat.wish().penalty(tierOf(seat)) != 0) {
@@ -125,6 +141,6 @@ public final class ChannelAudience {
             }
         }
         anyGoalUnknown |= !seat.knowsGoal();
-        census.add(seat.preference());
+        census.add(seat.preference(), seat.viewers);
     }
 }

@@ -1,5 +1,8 @@
 package tv.tiercast.core.plan.draft;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.function.Consumer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -19,7 +22,10 @@ import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.Renewal;
 import tv.tiercast.protocol.site.SiteRequest;
 
-/** A site as it will be after the record being planned: the ledger, untouched, under a layer of edited seats. */
+/**
+ * A site as it will be after the record being planned: the ledger, untouched, under a layer of edited seats. A viewer is where
+ * its own seat is if it has been given one, or else where its cohort is. Only a roster's newest draft may be used.
+ */
 public final class Draft {
     public final Ledger ledger;
     public final Lineup lineup;
@@ -28,20 +34,20 @@ public final class Draft {
     public final List<Renewal> renewals = new ArrayList<>(0);
     final LinkSource links;
 
+    private final Roster roster;
     private final int[] deviceByLedgerIndex;
-    private final Long2ObjectLinkedOpenHashMap<Seat> edited;
-    private final Int2ObjectLinkedOpenHashMap<GroupSizes> sizesByChannel;
+    private final Long2ObjectLinkedOpenHashMap<Seat> edited = new Long2ObjectLinkedOpenHashMap<>(2);
+    private final Int2ObjectLinkedOpenHashMap<ChannelEdits> editsByChannel = new Int2ObjectLinkedOpenHashMap<>(2);
     private final boolean newLineup;
     private boolean prefetched;
+    private boolean caughtUp;
     private boolean reseatedParked;
     private long loadKbps;
     private int size;
 
-    /** A {@code sweeping} draft will move most viewers. */
-    public Draft(Ledger ledger, Lineup lineup, LinkSource links, boolean sweeping) {
-        this.edited = new Long2ObjectLinkedOpenHashMap<>(sweeping ? ledger.size() : 2);
-        this.sizesByChannel =
-                new Int2ObjectLinkedOpenHashMap<>(sweeping ? ledger.groups().carried() : 2);
+    public Draft(Ledger ledger, Lineup lineup, LinkSource links, Roster roster) {
+        roster.undoEdits();
+        this.roster = roster;
         this.ledger = ledger;
         this.lineup = lineup;
         this.newLineup = !lineup.isThatOf(ledger);
@@ -63,12 +69,40 @@ public final class Draft {
         return size;
     }
 
-    public Collection<Seat> edited() {
-        return edited.values();
+    /** Gives a seat for each viewer that may have moved. */
+    void forEachEdited(Consumer<Seat> action) {
+        edited.values().forEach(action);
+        for (int i = 0; i < roster.edited().size(); i++) {
+            Cohort cohort = roster.edited().get(i);
+            int slot = cohort.kbps == cohort.heldKbps ? Ledger.NONE : firstSlotOf(cohort);
+            for (; slot != Ledger.NONE; slot = nextSlotOf(cohort, slot)) {
+                Seat seat = seatAt(slot, cohort.heldKbps);
+                seat.follow(cohort);
+                action.accept(seat);
+            }
+        }
+    }
+
+    /** The slot of the first viewer that a seat stands for. */
+    public int firstSlotOf(Seat seat) {
+        return seat instanceof Cohort cohort ? skipSingles(cohort, seat.slot) : seat.slot;
+    }
+
+    /** That of the next, or {@link Ledger#NONE}. */
+    public int nextSlotOf(Seat seat, int slot) {
+        return seat instanceof Cohort cohort ? skipSingles(cohort, roster.nextMember(slot)) : Ledger.NONE;
+    }
+
+    private int skipSingles(Cohort cohort, int from) {
+        int slot = from;
+        while (slot != Ledger.NONE && cohort.viewers < cohort.members && edited.containsKey(ledger.viewer(slot))) {
+            slot = roster.nextMember(slot);
+        }
+        return slot;
     }
 
     public IntSet editedChannels() {
-        return sizesByChannel.keySet();
+        return editsByChannel.keySet();
     }
 
     public boolean hasNewLineup() {
@@ -82,7 +116,21 @@ public final class Draft {
 
     /** Whether anyone is somewhere else than it was. */
     public boolean movesAnyone() {
-        return !edited.isEmpty() && edited.values().stream().anyMatch(seat -> seat.kbps != seat.heldKbps);
+        return anyEdited(seat -> seat.kbps != seat.heldKbps);
+    }
+
+    /** Whether anyone is parked or resumed. */
+    public boolean changesPictures() {
+        return anyEdited(seat -> (seat.kbps == 0) != (seat.heldKbps == 0));
+    }
+
+    private boolean anyEdited(Predicate<Seat> test) {
+        for (Cohort cohort : roster.edited()) {
+            if (cohort.viewers > 0 && test.test(cohort)) {
+                return true;
+            }
+        }
+        return !edited.isEmpty() && edited.values().stream().anyMatch(test);
     }
 
     /** Before a look at many of the viewers. */
@@ -101,7 +149,30 @@ public final class Draft {
             return seat;
         }
         int slot = ledger.slotOf(viewer);
-        return slot == Ledger.NONE ? Seat.absent(viewer) : seatAt(slot, ledger.kbps(slot));
+        if (slot == Ledger.NONE) {
+            return Seat.absent(viewer);
+        }
+        seat = seatAt(slot, ledger.kbps(slot));
+        Cohort cohort = caughtUp ? roster.cohortAt(slot) : null;
+        if (cohort != null) {
+            seat.follow(cohort);
+        }
+        return seat;
+    }
+
+    /** A seat that is like that of the viewer in a slot, only to be read. It is cheap enough for a look at everyone. */
+    public Seat standInAt(int slot) {
+        Cohort cohort = roster().cohortAt(slot);
+        if (cohort != null && cohort.viewers == cohort.members) {
+            return cohort;
+        }
+        Seat own = edited.get(ledger.viewer(slot));
+        return own != null ? own : cohort != null ? cohort : seatAt(slot, ledger.kbps(slot));
+    }
+
+    /** The lineup's index. */
+    int deviceAt(int slot) {
+        return deviceByLedgerIndex[ledger.deviceIndex(slot)];
     }
 
     /** The packed link state of a viewer of the ledger, on its committed tier. */
@@ -123,9 +194,8 @@ public final class Draft {
 
     /** A new seat for a viewer of the ledger that holds {@code heldKbps}. */
     Seat seatAt(int slot, int heldKbps, int link) {
-        int device = deviceByLedgerIndex[ledger.deviceIndex(slot)];
         long viewer = ledger.viewer(slot);
-        Seat seat = new Seat(viewer, ledger.channel(slot), ledger.rank(slot), device, link, heldKbps);
+        Seat seat = new Seat(viewer, ledger.channel(slot), ledger.rank(slot), deviceAt(slot), link, heldKbps);
         seat.slot = slot;
         return seat;
     }
@@ -213,35 +283,34 @@ public final class Draft {
 
     /** Works out a seat's preference, and returns it. */
     public Preference classify(Seat seat, Ladder ladder) {
-        seat.classify(ladder, cache);
+        if (seat.edited || !seat.isCohort()) {
+            seat.classify(ladder, cache);
+        }
         return seat.preference();
     }
 
-    /** What a seat would wish for if its link had no limit but what its reports rule out. */
+    /** What a seat with a slot would wish for if its link had no limit but what its reports rule out. */
     public Preference wishWithoutCeiling(Seat seat, Ladder ladder) {
-        return seat.preferenceUpTo(Math.max(seat.ceilingKbps, links.mostKbps(seat.viewer)), ladder, cache);
+        return seat.preferenceUpTo(Math.max(seat.ceilingKbps, links.mostKbps(ledger.viewer(seat.slot))), ladder, cache);
     }
 
     /** Puts one seat of a viewer in the place of its present one. */
     public void replace(Seat present, Seat next) {
         count(present, -1);
         count(next, 1);
-        edited.put(next.viewer, next);
-        if (next.request != null && !next.isAbsent()) {
-            sizes(next.channel).addArrival(next);
-        }
+        edit(next);
     }
 
     /** The same for a seat that starts a viewer of the ledger afresh. */
     void reseat(Seat seat) {
         reseatedParked |= seat.kbps == 0;
-        Seat earlier = edited.put(seat.viewer, seat);
-        GroupSizes sizes = sizes(seat.channel);
-        loadKbps += sizes.add(earlier == null ? ledger.kbps(seat.slot) : earlier.kbps, -1) + sizes.add(seat.kbps, 1);
+        Seat earlier = edit(seat);
+        ChannelEdits edits = editsOf(seat.channel);
+        loadKbps += edits.add(earlier == null ? ledger.kbps(seat.slot) : earlier.kbps, -1) + edits.add(seat.kbps, 1);
     }
 
     public void move(Seat seat, int kbps) {
-        move(sizes(seat.channel), seat, kbps);
+        move(editsOf(seat.channel), seat, kbps);
     }
 
     /** Gives a seat a picture for the least uplink: its best open group, or else its lowest option, if it has one. */
@@ -271,9 +340,9 @@ public final class Draft {
 
     /** The channel's tiers that have members. */
     public int openTiers(Ladder ladder) {
-        GroupSizes sizes = sizesByChannel.get(ladder.number());
-        if (sizes != null) {
-            return sizes.openTiers(ladder);
+        ChannelEdits edits = editsByChannel.get(ladder.number());
+        if (edits != null) {
+            return edits.openTiers(ladder);
         }
         int tiers = 0;
         Groups groups = ledger.groups();
@@ -283,57 +352,90 @@ public final class Draft {
         return tiers;
     }
 
-    public List<Seat> seats(int channel) {
-        GroupSizes sizes = sizesByChannel.get(channel);
-        Groups groups = ledger.groups();
-        int first = groups.first(channel);
-        int members = 0;
-        for (int group = first; group != Ledger.NONE; group = groups.next(group)) {
-            members += groups.members(group);
+    /** A channel's cohorts, and then its single viewers. */
+    List<Seat> seats(Ladder ladder) {
+        ChannelCohorts cohorts = roster().cohortsOf(this, ladder);
+        ChannelEdits edits = editsByChannel.get(ladder.number());
+        List<Seat> singles = edits == null ? List.of() : edits.singles();
+        if (edits != null) {
+            edits.takeVacated(this::vacate);
         }
-        if (ledger.isWorthPrefetching(members)) {
-            prefetch();
-        }
-        List<Seat> seats = new ArrayList<>(members);
-        for (int group = first; group != Ledger.NONE; group = groups.next(group)) {
-            for (int slot = groups.firstMember(group); slot != Ledger.NONE; slot = ledger.nextMember(slot)) {
-                Seat seat = sizes == null ? null : edited.get(ledger.viewer(slot));
-                if (seat == null) {
-                    seats.add(seatAt(slot, groups.kbps(group)));
-                } else if (seat.request == null) {
-                    seats.add(seat);
-                }
+        List<Seat> seats = new ArrayList<>(cohorts.size() + singles.size() + 1);
+        for (int i = 0; i < cohorts.size(); i++) {
+            if (cohorts.get(i).viewers > 0) {
+                seats.add(cohorts.get(i));
             }
         }
-        if (sizes != null) {
-            for (Seat seat : sizes.arrivals()) {
-                if (seat.equals(edited.get(seat.viewer))) {
-                    seats.add(seat);
-                }
+        for (int i = 0; i < singles.size(); i++) {
+            if (singles.get(i).edited) {
+                seats.add(singles.get(i));
             }
         }
         return seats;
     }
 
-    void move(GroupSizes sizes, Seat seat, int kbps) {
-        loadKbps += sizes.add(seat.kbps, -1) + sizes.add(kbps, 1);
+    void move(ChannelEdits edits, Seat seat, int kbps) {
+        loadKbps += edits.add(seat.kbps, -seat.viewers) + edits.add(kbps, seat.viewers);
         seat.kbps = kbps;
-        edited.put(seat.viewer, seat);
+        if (seat instanceof Cohort cohort) {
+            roster.noteEdit(cohort);
+        } else if (!seat.edited) {
+            edit(seat);
+        }
     }
 
-    GroupSizes sizes(int channel) {
-        GroupSizes sizes = sizesByChannel.get(channel);
-        if (sizes == null) {
-            sizes = new GroupSizes(ledger.groups(), channel);
-            sizesByChannel.put(channel, sizes);
+    /** Makes a seat its viewer's own, and returns the one that was. */
+    private @Nullable Seat edit(Seat seat) {
+        Seat earlier = edited.put(seat.viewer, seat);
+        if (earlier != null) {
+            earlier.edited = false;
+        } else {
+            int slot = seat.slot != Ledger.NONE ? seat.slot : ledger.slotOf(seat.viewer);
+            if (slot != Ledger.NONE) {
+                vacate(slot);
+            }
         }
-        return sizes;
+        seat.edited = true;
+        if (!seat.isAbsent()) {
+            editsOf(seat.channel).addSingle(seat);
+        }
+        return earlier;
+    }
+
+    /** Takes a viewer out of its cohort, now or when that is first looked at. */
+    private void vacate(int slot) {
+        Cohort cohort = caughtUp ? roster.cohortAt(slot) : null;
+        if (cohort == null) {
+            editsOf(ledger.channel(slot)).addVacated(slot);
+        } else {
+            cohort.viewers--;
+            roster.noteEdit(cohort);
+        }
+    }
+
+    /** Most drafts at a site with room to spare never need it. */
+    private Roster roster() {
+        if (!caughtUp) {
+            roster.catchUp(this);
+            caughtUp = true;
+            editsByChannel.values().forEach(edits -> edits.takeVacated(this::vacate));
+        }
+        return roster;
+    }
+
+    ChannelEdits editsOf(int channel) {
+        ChannelEdits edits = editsByChannel.get(channel);
+        if (edits == null) {
+            edits = new ChannelEdits(ledger.groups(), channel);
+            editsByChannel.put(channel, edits);
+        }
+        return edits;
     }
 
     private void count(Seat seat, int step) {
         if (!seat.isAbsent()) {
             size += step;
-            loadKbps += sizes(seat.channel).add(seat.kbps, step);
+            loadKbps += editsOf(seat.channel).add(seat.kbps, step);
         }
     }
 }

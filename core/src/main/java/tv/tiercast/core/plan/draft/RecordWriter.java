@@ -32,7 +32,7 @@ public final class RecordWriter {
     /** {@code scarce} says whether anyone is left waiting for uplink. */
     public static SiteRecord.Builder write(Draft draft, MoveReasons reasons, boolean scarce) {
         RecordWriter writer = new RecordWriter(draft, reasons, scarce);
-        draft.edited().forEach(writer::addChange);
+        draft.forEachEdited(writer::addChange);
         if (writer.oldestMs != Long.MAX_VALUE) {
             writer.record.setOldestMeasurementMs(writer.oldestMs);
         }

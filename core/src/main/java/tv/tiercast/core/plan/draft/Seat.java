@@ -10,10 +10,10 @@ import tv.tiercast.core.plan.solve.Preference;
 import tv.tiercast.protocol.site.SiteRequest;
 
 /**
- * One viewer on one channel, while a record is being drafted. Its link, the freshness of that link and the site's holds
+ * One viewer, or a {@link Cohort} of viewers that are alike, on one channel while a record is being drafted. Its link, the freshness of that link and the site's holds
  * all reach the solver as one {@link #preference}.
  */
-public final class Seat {
+public sealed class Seat permits Cohort {
     /** In place of a held rate: the viewer has no tier of this channel that it could keep. */
     public static final int ARRIVING = -1;
 
@@ -55,6 +55,12 @@ public final class Seat {
     int entitledKbps;
 
     int kbps;
+    int viewers = 1;
+    /** The draft counts it among its edits. */
+    boolean edited;
+    /** It is on its channel's list of {@link ChannelEdits#singles}. */
+    boolean listed;
+
     Cause cause = Cause.OWN;
 
     /** The site has lowered it by itself, under a number that the record must outdo. */
@@ -100,6 +106,15 @@ public final class Seat {
         return kbps;
     }
 
+    /** How many it stands for. */
+    public int viewers() {
+        return viewers;
+    }
+
+    public boolean isCohort() {
+        return this instanceof Cohort;
+    }
+
     public int slot() {
         return slot;
     }
@@ -121,7 +136,12 @@ public final class Seat {
 
     /** Whether the draft has it at its goal. */
     public boolean isAtGoal(Ladder ladder) {
-        return wish().penalty(ladder.tierOf(kbps)) == 0;
+        return wish().penalty(tier(ladder)) == 0;
+    }
+
+    /** Where the draft has a classified seat; -1 on the slate. */
+    int tier(Ladder ladder) {
+        return kbps == heldKbps ? heldTier : ladder.tierOf(kbps);
     }
 
     /** -1 if it holds no tier of the ladder. */
@@ -132,6 +152,17 @@ public final class Seat {
     /** The tier that it takes when these are carried. It stays put among equals. */
     public int bestOf(int tiers) {
         return preference().bestOf(tiers, heldTier);
+    }
+
+    /** Takes over what the draft has decided for its viewer's cohort. */
+    void follow(Seat cohort) {
+        kbps = cohort.kbps;
+        entitledKbps = cohort.entitledKbps;
+        cause = cohort.cause;
+        wish = cohort.wish;
+        preference = cohort.preference;
+        riding = cohort.riding;
+        heldTier = cohort.heldTier;
     }
 
     /** Works the preference out, at first and after the seat was parked or was granted something. */

@@ -40,7 +40,7 @@ public final class SilentViewerClaims {
     static boolean anyKeepsClaim(Draft draft) {
         Ledger ledger = draft.ledger;
         for (int slot = 0; slot < ledger.size() && ledger.rationed() + ledger.parked() > 0; slot++) {
-            if (ledger.isRationed(slot) && keepsClaim(draft, draft.seatOf(ledger.viewer(slot)))) {
+            if (ledger.isRationed(slot) && keepsClaim(draft, draft.standInAt(slot))) {
                 return true;
             }
         }
@@ -68,7 +68,7 @@ public final class SilentViewerClaims {
     private void follow(Draft draft, long viewer, int slot, boolean scarce) {
         boolean marked = draft.ledger.isRationed(slot);
         boolean rationed = LinkState.showsGoal(draft.linkAt(slot))
-                ? scarce && isBelowGoal(draft, draft.seatOf(viewer))
+                ? scarce && isBelowGoal(draft, draft.standInAt(slot))
                 : marked && !draft.hasLapsedAt(slot);
         if (rationed != marked) {
             corrections.put(viewer, rationed);

@@ -124,7 +124,7 @@ final class Admission {
         }
         ChannelAudience audience = site.audience(channel.ladder);
         long[] vector = new long[Levels.COUNT];
-        audience.seats.forEach(seat -> seat.preference().addTo(vector, audience.tierOf(seat), 1));
+        audience.seats.forEach(seat -> seat.preference().addTo(vector, audience.tierOf(seat), seat.viewers()));
         return new MenuPosition(channel.menu, vector).beats(channel.menu.last(), level);
     }
 
@@ -149,10 +149,10 @@ final class Admission {
     void swap(Seat present, Seat next) {
         ChannelAudience left = audienceOf(present);
         ChannelAudience entered = audienceOf(next);
-        draft.replace(present, next);
         if (left != null) {
-            left.remove(present.viewer);
+            left.remove(present);
         }
+        draft.replace(present, next);
         if (entered != null) {
             if (next.heldKbps == Seat.ARRIVING && next.slot() == Ledger.NONE) {
                 draft.seatCheaply(next, entered.ladder);

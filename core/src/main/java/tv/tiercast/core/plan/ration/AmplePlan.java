@@ -40,7 +40,9 @@ public final class AmplePlan {
         if (changedViewers == null) {
             draft.prefetch();
             for (int slot = 0; slot < draft.ledger.size(); slot++) {
-                serve(draft, draft.seatOf(draft.ledger.viewer(slot)));
+                if (ladderIfWanting(draft, draft.standInAt(slot)) != null) {
+                    serve(draft, draft.seatOf(draft.ledger.viewer(slot)));
+                }
             }
         } else {
             for (int i = 0; i < changedViewers.size(); i++) {
@@ -74,15 +76,20 @@ public final class AmplePlan {
     }
 
     private static void serve(Draft draft, Seat seat) {
-        Ladder ladder = draft.lineup.ladder(seat.channel);
+        Ladder ladder = ladderIfWanting(draft, seat);
         if (ladder != null) {
-            draft.classify(seat, ladder);
-            Preference wish = seat.wish();
-            if (wish.options() != 0
-                    && wish.penalty(seat.kbps() == seat.heldKbps ? seat.heldTier() : ladder.tierOf(seat.kbps())) != 0) {
-                draft.grant(seat, ladder, wish.bestOf(wish.options(), Preference.PARKED));
-            }
+            draft.grant(seat, ladder, seat.wish().bestOf(seat.wish().options(), Preference.PARKED));
         }
+    }
+
+    /** A seat's channel, if that has a better tier for it. */
+    private static @Nullable Ladder ladderIfWanting(Draft draft, Seat seat) {
+        Ladder ladder = draft.lineup.ladder(seat.channel);
+        if (ladder == null) {
+            return null;
+        }
+        draft.classify(seat, ladder);
+        return seat.wish().options() == 0 || seat.isAtGoal(ladder) ? null : ladder;
     }
 
     /** Keeps a channel within max_groups. False if that would park someone, or leave it above its link. */

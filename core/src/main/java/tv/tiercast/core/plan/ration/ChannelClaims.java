@@ -57,7 +57,7 @@ final class ChannelClaims {
             int tier = audience.tierOf(seat);
             int options = seat.wish().options();
             if (tier >= 0) {
-                members[tier * Priorities.COUNT + seat.rank]++;
+                members[tier * Priorities.COUNT + seat.rank] += seat.viewers();
                 int fall = (seat.wish().usable() & ((2 << tier) - 1)) << 2 | seat.rank;
                 if (!falls.contains(fall)) {
                     falls.add(fall);

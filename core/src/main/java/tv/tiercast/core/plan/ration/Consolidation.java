@@ -1,5 +1,7 @@
 package tv.tiercast.core.plan.ration;
 
+import tv.tiercast.core.plan.draft.Draft;
+import java.util.function.LongPredicate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -48,7 +50,6 @@ final class Consolidation {
      * of only such viewers, who may be surfing.
      */
     private static int calmMoves(SurveyedDraft site, ChannelSurvey channel, long settledVersion) {
-        Ledger ledger = site.draft.ledger;
         ChannelAudience audience = site.audience(channel.ladder);
         int tiers = cheapestTiers(channel);
         int moves = 0;
@@ -56,18 +57,30 @@ final class Consolidation {
         int steady = ~channel.openTiers;
         for (int i = 0; i < audience.seats.size(); i++) {
             Seat seat = audience.seats.get(i);
-            boolean settled = seat.kbps() == seat.heldKbps && ledger.number(seat.slot()) <= settledVersion;
             int kbps = seat.kbps() == 0 ? 0 : channel.ladder.kbps(seat.bestOf(tiers));
-            steady |= settled ? audience.ladder.bitOf(seat.kbps()) : 0;
+            int tier = audience.ladder.bitOf(seat.kbps());
+            boolean moved = seat.kbps() != seat.heldKbps;
+            if ((tier & ~steady) != 0 && !moved && anyNumber(site.draft, seat, number -> number <= settledVersion)) {
+                steady |= tier;
+            }
             if (kbps != seat.kbps()) {
-                if (!settled) {
+                if (moved || anyNumber(site.draft, seat, number -> number > settledVersion)) {
                     return 0;
                 }
-                moves++;
+                moves += seat.viewers();
                 entered |= audience.ladder.bitOf(kbps);
             }
         }
         return (entered & ~steady) == 0 ? moves : 0;
+    }
+
+    /** Whether the assignment number of any of a seat's viewers passes a test. */
+    private static boolean anyNumber(Draft draft, Seat seat, LongPredicate test) {
+        int slot = draft.firstSlotOf(seat);
+        while (slot != Ledger.NONE && !test.test(draft.ledger.number(slot))) {
+            slot = draft.nextSlotOf(seat, slot);
+        }
+        return slot != Ledger.NONE;
     }
 
     private static int cheapestTiers(ChannelSurvey channel) {

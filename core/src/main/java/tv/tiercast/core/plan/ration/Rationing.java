@@ -87,10 +87,6 @@ public final class Rationing {
         }
     }
 
-    /** Whether the draft parks or resumes anyone. */
-    public boolean changesPictures() {
-        return draft.edited().stream().anyMatch(seat -> (seat.kbps() == 0) != (seat.heldKbps == 0));
-    }
 
     /** Returns whether a review was due, or a raise at a restless site. */
     public boolean reviewIfDue() {
@@ -128,8 +124,14 @@ public final class Rationing {
     /** Offers what is free to these viewers alone, whose links have changed. */
     public void raiseChanged(Set<Long> viewers) {
         List<Seat> seats = viewers.stream().map(draft::seatOf).toList();
+        for (Seat seat : seats) {
+            Ladder ladder = draft.lineup.ladder(seat.channel);
+            if (ladder != null) {
+                site.audience(ladder).singleOut(seat.viewer);
+            }
+        }
         for (int rank = 0; rank < Priorities.COUNT; rank++) {
-            raiseAtGoingPrice(rank, seats, seat -> viewers.contains(seat.viewer), WaitingClaims.NONE, 0);
+            raiseAtGoingPrice(rank, seats, seat -> !seat.isCohort() && viewers.contains(seat.viewer), WaitingClaims.NONE, 0);
         }
     }
 

@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.ration;
 
+import tv.tiercast.core.plan.solve.MenuSearch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -38,6 +39,7 @@ public final class SiteSurvey {
     final IntSet outdated = new IntLinkedOpenHashSet(0);
 
     final List<ChannelSurvey> channels = new ArrayList<>();
+    final MenuSearch search = new MenuSearch();
     private final IntArrayList numbers = new IntArrayList();
     private final long[] keptKbps = new long[Levels.COUNT];
     /** A bit for each level whose total has been asked for, and is kept up to date since. */

@@ -14,7 +14,6 @@ final class SurveyedDraft {
     final Draft draft;
     final SiteSurvey survey;
     private final Int2ObjectOpenHashMap<ChannelAudience> audiences;
-    private final MenuSearch search = new MenuSearch();
     private boolean parkedAnyone;
 
     SurveyedDraft(Draft draft, SiteSurvey survey, int expectedChannels) {
@@ -33,7 +32,7 @@ final class SurveyedDraft {
     }
 
     Menu menu(Ladder ladder, Census census) {
-        return draft.cache.menu(ladder, census, search);
+        return draft.cache.menu(ladder, census, survey.search);
     }
 
     /** Surveys a channel as it is, without moving anyone. */

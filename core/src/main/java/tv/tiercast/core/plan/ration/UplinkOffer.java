@@ -182,8 +182,8 @@ final class UplinkOffer {
             if (keepsEquals && Levels.shortfall(seat.rank) == level && preference.accepts(audience.tierOf(seat))) {
                 preference = preference.noWorseThan(audience.tierOf(seat));
             }
-            census.add(preference);
-            preference.addTo(vector, audience.tierOf(seat), 1);
+            census.add(preference, seat.viewers());
+            preference.addTo(vector, audience.tierOf(seat), seat.viewers());
         }
         menus[c] = site.menu(audience.ladder, census);
         positions[c] = new MenuPosition(menus[c], vector);

@@ -12,6 +12,9 @@ public final class Levels {
     public static final int ABOVE_LINK = Priorities.COUNT;
     public static final int LAST = COUNT - 1;
 
+    /** At {@link #ABOVE_LINK}, a viewer outweighs two to the power of this many of the next priority. */
+    private static final int RANK_WEIGHT_BITS = 14;
+
     private Levels() {}
 
     public static int parking(int rank) {
@@ -20,6 +23,16 @@ public final class Levels {
 
     public static int shortfall(int rank) {
         return ABOVE_LINK + 1 + rank;
+    }
+
+    /** Adds viewers that have none of their options, with the sum of their penalties on the slate. */
+    static void addWithoutOption(long[] vector, int rank, boolean onLastResort, long viewers, long penalty) {
+        if (onLastResort) {
+            vector[ABOVE_LINK] += viewers << (RANK_WEIGHT_BITS * (Priorities.COUNT - 1 - rank));
+        } else {
+            vector[parking(rank)] += viewers;
+        }
+        vector[shortfall(rank)] += penalty;
     }
 
     /** The first level at which two vectors differ, or {@link #COUNT}. */

@@ -16,11 +16,13 @@ public final class Menu {
     /** The items' vectors, one after another. */
     final long[] penalties;
 
+    private final Census.Fingerprint census;
     private final int[] rows;
     private final int last;
 
     /** Copies the first {@code size} items. */
-    Menu(int[] tiers, int[] kbps, long[] penalties, int size) {
+    Menu(Census.Fingerprint census, int[] tiers, int[] kbps, long[] penalties, int size) {
+        this.census = census;
         this.penalties = Arrays.copyOf(penalties, size * Levels.COUNT);
         this.rows = new int[size * WIDTH];
         this.last = size - 1;
@@ -45,6 +47,7 @@ public final class Menu {
     }
 
     private Menu(Menu original, int item, int kbps) {
+        this.census = original.census;
         this.penalties = original.penalties;
         this.rows = original.rows.clone();
         this.last = original.last;
@@ -63,6 +66,10 @@ public final class Menu {
             best = penalty(next, level) < penalty(best, level) ? next : best;
         }
         return best;
+    }
+
+    boolean isOf(Census other) {
+        return other.has(census);
     }
 
     public int last() {

@@ -17,14 +17,13 @@ public final class MenuCache {
 
     private static final int SIZE = 1 << 14;
 
-    private record Known(Census census, Menu menu) {}
 
     /** The rate of the lineup's dearest tier. */
     public final int topKbps;
 
     private final Lineup lineup;
     private final @Nullable Preference[] preferences = new Preference[SIZE];
-    private final @Nullable Known[] menus = new Known[SIZE];
+    private final @Nullable Menu[] menus = new Menu[SIZE];
 
     private MenuCache(Lineup lineup) {
         this.lineup = lineup;
@@ -56,7 +55,7 @@ public final class MenuCache {
         int index = (int) HashCommon.mix(key) & (SIZE - 1);
         Preference preference = preferences[index];
         if (preference == null || preference.key != key) {
-            preference = new Preference(ladder, device, options, resorts, lossPpm, rank, lineup.minScore(rank));
+            preference = Preference.of(ladder, device, options, resorts, lossPpm, rank, lineup.minScore(rank));
             preferences[index] = preference;
         }
         return preference;
@@ -67,11 +66,11 @@ public final class MenuCache {
             return search.menuOf(ladder, census, lineup.maxGroups());
         }
         int index = census.hash() & (SIZE - 1);
-        Known known = menus[index];
-        if (known == null || !known.census.matches(census)) {
-            known = new Known(new Census(census), search.menuOf(ladder, census, lineup.maxGroups()));
-            menus[index] = known;
+        Menu menu = menus[index];
+        if (menu == null || !menu.isOf(census)) {
+            menu = search.menuOf(ladder, census, lineup.maxGroups());
+            menus[index] = menu;
         }
-        return known.menu;
+        return menu;
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.solve;
 
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -7,11 +8,17 @@ import tv.tiercast.core.lineup.Ladder;
 
 /**
  * Builds channels' {@link Menu}s by trying sets of tiers from the top down. A lower tier joins a set only if it helps
- * someone, which leaves a handful of sets for most channels. One search serves many channels in turn, to spare arrays.
+ * someone, which leaves a handful of sets for most channels. One search serves the channels of one lineup in turn, to spare arrays.
  */
 public final class MenuSearch {
     private static final int LEVELS = Levels.COUNT;
 
+    private static final int RECENT_MENUS = 8;
+
+    /** A request surveys its channels as they were and as they will be, and so does the next record. */
+    private final @Nullable Menu[] recent = new Menu[RECENT_MENUS];
+
+    private final Tastes tastes = new Tastes();
     private final long[] vector = new long[LEVELS];
 
     /** A row for each tier and then for each depth of the search: each kind's total penalty there, or its least so far. */
@@ -32,29 +39,38 @@ public final class MenuSearch {
     /** The least cost so far of a set that parks nobody. */
     private int floorKbps;
 
+    private int oldest;
+
     Menu menuOf(Ladder ladder, Census census, int maxGroups) {
-        tabulate(ladder, census, maxGroups);
+        for (Menu menu : recent) {
+            if (menu != null && menu.isOf(census)) {
+                return menu;
+            }
+        }
+        tastes.sum(census, ladder.size());
+        tabulate(ladder, maxGroups);
         size = 0;
         floorKbps = Integer.MAX_VALUE;
-        consider(census, firstDepthRow, 0, 0, true);
-        extend(ladder, census, firstDepthRow, 0, 0, candidates(ladder.size()));
-        return new Menu(tiers, kbps, penalties, size);
+        consider(firstDepthRow, 0, 0, true);
+        extend(ladder, firstDepthRow, 0, 0, candidates(ladder.size()));
+        Menu menu = new Menu(census.fingerprint(), tiers, kbps, penalties, size);
+        recent[oldest] = menu;
+        oldest = (oldest + 1) % RECENT_MENUS;
+        return menu;
     }
 
-    private void tabulate(Ladder ladder, Census census, int maxGroups) {
-        kinds = census.kinds();
+    private void tabulate(Ladder ladder, int maxGroups) {
+        kinds = tastes.size();
         firstDepthRow = ladder.size() * kinds;
         lastDepthRow = firstDepthRow + Math.min(Math.min(maxGroups, kinds), ladder.size()) * kinds;
         table = LongArrays.ensureCapacity(table, lastDepthRow + kinds, 0);
         levelOfKind = IntArrays.ensureCapacity(levelOfKind, kinds, 0);
         for (int kind = 0; kind < kinds; kind++) {
-            Preference preference = census.preference(kind);
-            long viewers = census.viewers(kind);
-            levelOfKind[kind] = Levels.shortfall(preference.rank);
+            levelOfKind[kind] = Levels.shortfall(tastes.rank(kind));
             for (int tier = 0; tier < ladder.size(); tier++) {
-                table[tier * kinds + kind] = preference.totalPenalty(tier, viewers);
+                table[tier * kinds + kind] = tastes.penalty(kind, tier);
             }
-            table[firstDepthRow + kind] = preference.options() == 0 ? 0 : Preference.UNUSABLE;
+            table[firstDepthRow + kind] = Preference.UNUSABLE;
         }
     }
 
@@ -80,7 +96,7 @@ public final class MenuSearch {
     }
 
     /** Tries each of the remaining tiers as the next below those chosen. */
-    private void extend(Ladder ladder, Census census, int row, int chosen, int chosenKbps, int remaining) {
+    private void extend(Ladder ladder, int row, int chosen, int chosenKbps, int remaining) {
         int nextRow = row + kinds;
         for (int rest = remaining; rest != 0; rest &= rest - 1) {
             int tier = Integer.numberOfTrailingZeros(rest);
@@ -99,23 +115,22 @@ public final class MenuSearch {
                 int setKbps = chosenKbps + ladder.kbps(tier);
                 boolean parks = penaltyBits == Preference.UNUSABLE;
                 if (!parks || setKbps < floorKbps) {
-                    consider(census, nextRow, set, setKbps, parks);
+                    consider(nextRow, set, setKbps, parks);
                 }
                 int below = remaining & ((1 << tier) - 1);
                 if (below != 0 && nextRow < lastDepthRow) {
-                    extend(ladder, census, nextRow, set, setKbps, below);
+                    extend(ladder, nextRow, set, setKbps, below);
                 }
             }
         }
     }
 
-    private void consider(Census census, int row, int set, int setKbps, boolean parks) {
+    private void consider(int row, int set, int setKbps, boolean parks) {
         Arrays.fill(vector, 0);
         for (int kind = 0; kind < kinds; kind++) {
             long penalty = table[row + kind];
             if (penalty >= Preference.LAST_RESORT) {
-                census.preference(kind)
-                        .addWithoutOption(vector, penalty == Preference.LAST_RESORT, census.viewers(kind));
+                tastes.addWithoutOption(kind, vector, penalty == Preference.LAST_RESORT);
             } else {
                 vector[levelOfKind[kind]] += penalty;
             }

@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.solve;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Priorities;
@@ -16,8 +17,6 @@ public final class Preference {
     /** The penalty of a last resort: a tier that is no option, but is better than the slate. */
     static final long LAST_RESORT = 1L << 62;
 
-    /** At {@link Levels#ABOVE_LINK}, a viewer outweighs two to the power of this many of the next priority. */
-    private static final int RANK_WEIGHT_BITS = 14;
 
     // Penalties are whole numbers, so that sums taken in any order compare equal.
     private static final double UNITS_PER_SQUARED_POINT = 1e9;
@@ -30,55 +29,51 @@ public final class Preference {
     final long key;
 
     final int rank;
+    // Two unrelated hashes of the key, for a census's fingerprint.
+    final long firstHash;
+    final long secondHash;
+    /** Equal where {@link #hasTasteOf} holds. */
+    final int tasteHash;
+    /** The options that have a penalty. */
+    final int belowGoal;
+
+    final long parkedPenalty;
+    /** Four bits for each tier: how many others come before it, where the higher of two equals does. */
+    private final long order;
+
     private final int options;
     private final int usable;
-    private final long parkedPenalty;
     private final long[] penalties;
     private final @Nullable Preference[] contentWith;
     private final @Nullable Preference[] noWorseThan;
 
-    Preference(Ladder ladder, int device, int options, int resorts, int lossPpm, int rank, double minScore) {
-        this.key = key(ladder, device, options, resorts, lossPpm, rank);
+    private Preference(long key, int rank, long parkedPenalty, long[] penalties) {
+        this.key = key;
         this.rank = rank;
-        this.options = options;
-        this.usable = options | resorts;
+        this.parkedPenalty = parkedPenalty;
+        this.penalties = penalties;
+        this.options = tiersBelow(penalties, LAST_RESORT);
+        this.usable = tiersBelow(penalties, UNUSABLE);
+        this.belowGoal = options & ~tiersBelow(penalties, 1);
+        this.order = orderOf(penalties);
+        this.contentWith = new Preference[penalties.length];
+        this.noWorseThan = new Preference[penalties.length];
+        this.firstHash = HashCommon.murmurHash3(key);
+        this.secondHash = HashCommon.murmurHash3(~firstHash);
+        this.tasteHash = Long.hashCode(HashCommon.mix(order)) + (usable << 2 | rank);
+    }
+
+    static Preference of(Ladder ladder, int device, int options, int resorts, int lossPpm, int rank, double minScore) {
         double loss = lossPpm / 1e6;
         double goal = ladder.goal(device, options, loss, minScore);
-        this.parkedPenalty = squared(goal - Quality.WORST);
-        this.penalties = new long[ladder.size()];
-        this.contentWith = new Preference[ladder.size()];
-        this.noWorseThan = new Preference[ladder.size()];
+        long[] penalties = new long[ladder.size()];
         for (int tier = 0; tier < penalties.length; tier++) {
-            penalties[tier] = accepts(tier)
+            penalties[tier] = (options >> tier & 1) != 0
                     ? squared(goal - ladder.score(device, tier, loss))
                     : (resorts >> tier & 1) != 0 ? LAST_RESORT : UNUSABLE;
         }
-    }
-
-    private Preference(Preference wish, int contentTier) {
-        this.key = wish.key | (contentTier + 1);
-        this.rank = wish.rank;
-        this.options = wish.options;
-        this.usable = wish.usable;
-        this.parkedPenalty = wish.parkedPenalty;
-        this.penalties = new long[wish.penalties.length];
-        this.contentWith = wish.contentWith;
-        this.noWorseThan = new Preference[penalties.length];
-        for (int tier = 0; tier < penalties.length; tier++) {
-            penalties[tier] = Math.max(wish.penalties[tier], wish.penalties[contentTier]);
-        }
-    }
-
-    private Preference(Preference whole, int floorTier, int options) {
-        this.key = whole.key | (long) (floorTier + 1) << FLOOR_SHIFT;
-        this.rank = whole.rank;
-        this.options = options;
-        this.usable = options;
-        this.parkedPenalty = whole.parkedPenalty;
-        this.penalties = new long[whole.penalties.length];
-        this.contentWith = new Preference[penalties.length];
-        this.noWorseThan = new Preference[penalties.length];
-        Arrays.setAll(penalties, tier -> accepts(tier) ? whole.penalties[tier] : UNUSABLE);
+        long key = key(ladder, device, options, resorts, lossPpm, rank);
+        return new Preference(key, rank, squared(goal - Quality.WORST), penalties);
     }
 
     static long key(Ladder ladder, int device, int options, int resorts, int lossPpm, int rank) {
@@ -90,14 +85,16 @@ public final class Preference {
         return (key << 2 | rank) << CONTENT_BITS | highestResort << RESORT_SHIFT;
     }
 
-    /** The same, except that no tier counts as better than this option. No uplink is then spent on raising the viewer. */
+    /** A wish, except that no tier counts as better than this option. No uplink is then spent on raising the viewer. */
     public Preference contentWith(int tier) {
         if (penalties[tier] == 0) {
             return this;
         }
         Preference content = contentWith[tier];
         if (content == null) {
-            content = new Preference(this, tier);
+            long[] capped = new long[penalties.length];
+            Arrays.setAll(capped, other -> Math.max(penalties[other], penalties[tier]));
+            content = new Preference(key | (tier + 1), rank, parkedPenalty, capped);
             contentWith[tier] = content;
         }
         return content;
@@ -107,11 +104,11 @@ public final class Preference {
     public Preference noWorseThan(int tier) {
         Preference floored = noWorseThan[tier];
         if (floored == null) {
-            int left = 0;
-            for (int other = 0; other < penalties.length; other++) {
-                left |= penalties[other] <= penalties[tier] ? 1 << other : 0;
-            }
-            floored = left == options ? this : new Preference(this, tier, left);
+            long[] left = new long[penalties.length];
+            Arrays.setAll(left, other -> penalties[other] <= penalties[tier] ? penalties[other] : UNUSABLE);
+            floored = tiersBelow(left, UNUSABLE) == options
+                    ? this
+                    : new Preference(key | (long) (tier + 1) << FLOOR_SHIFT, rank, parkedPenalty, left);
             noWorseThan[tier] = floored;
         }
         return floored;
@@ -155,29 +152,36 @@ public final class Preference {
         return best;
     }
 
-    long totalPenalty(int tier, long viewers) {
-        return accepts(tier) ? penalties[tier] * viewers : penalties[tier];
+    /** See {@link Tastes}. */
+    boolean hasTasteOf(Preference other) {
+        return order == other.order && options == other.options && usable == other.usable && rank == other.rank;
     }
 
     /** Adds so many viewers on a tier, or on the slate, to a penalty vector. Those with no options never count. */
     public void addTo(long[] vector, int tier, long viewers) {
         if (accepts(tier)) {
             vector[Levels.shortfall(rank)] += penalties[tier] * viewers;
-        } else {
-            addWithoutOption(vector, penalty(tier) == LAST_RESORT, viewers);
+        } else if (options != 0) {
+            Levels.addWithoutOption(vector, rank, penalty(tier) == LAST_RESORT, viewers, parkedPenalty * viewers);
         }
     }
 
-    /** The same for viewers that have none of their options. */
-    void addWithoutOption(long[] vector, boolean onLastResort, long viewers) {
-        if (options != 0) {
-            if (onLastResort) {
-                vector[Levels.ABOVE_LINK] += viewers << (RANK_WEIGHT_BITS * (Priorities.COUNT - 1 - rank));
-            } else {
-                vector[Levels.parking(rank)] += viewers;
-            }
-            vector[Levels.shortfall(rank)] += parkedPenalty * viewers;
+    private static int tiersBelow(long[] penalties, long limit) {
+        int tiers = 0;
+        for (int tier = 0; tier < penalties.length; tier++) {
+            tiers |= penalties[tier] < limit ? 1 << tier : 0;
         }
+        return tiers;
+    }
+
+    private static long orderOf(long[] penalties) {
+        long order = 0;
+        for (int higher = 1; higher < penalties.length; higher++) {
+            for (int lower = 0; lower < higher; lower++) {
+                order += 1L << (4 * (penalties[higher] <= penalties[lower] ? lower : higher));
+            }
+        }
+        return order;
     }
 
     private static long squared(double shortfall) {

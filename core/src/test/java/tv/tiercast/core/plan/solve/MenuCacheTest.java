@@ -32,14 +32,14 @@ class MenuCacheTest {
                 int rank = random.nextInt(Priorities.COUNT);
                 int options = device < 0 ? 0 : ladder.options(device, ceilingKbps);
                 Preference shared = cache.preference(ladder, device, ceilingKbps, lossPpm, rank);
-                Preference own = new Preference(ladder, device, options, 0, lossPpm, rank, lineup.minScore(rank));
+                Preference own = Preference.of(ladder, device, options, 0, lossPpm, rank, lineup.minScore(rank));
                 int content = random.nextInt(ladder.size());
                 if (own.accepts(content) && random.nextBoolean()) {
                     shared = shared.contentWith(content);
                     own = own.contentWith(content);
                 }
                 assertThat(describe(shared, ladder)).isEqualTo(describe(own, ladder));
-                census.add(shared);
+                census.add(shared, 1);
             }
 
             assertThat(describe(cache.menu(ladder, census, new MenuSearch())))

@@ -1,5 +1,8 @@
 package tv.tiercast.core.plan.draft;
 
+import java.util.function.IntConsumer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -7,29 +10,43 @@ import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 
-/** The sizes of one channel's groups in a draft. */
-final class GroupSizes {
-    /** Seats that requests asked for, refused ones included. */
-    private List<Seat> arrivals = List.of();
+/** What a draft has changed in one channel: the sizes of its groups, and who has a seat of its own. */
+final class ChannelEdits {
+    private List<Seat> singles = List.of();
 
     private int[] kbpsThenMembers = new int[4];
     private int length;
+    private IntList vacated = IntList.of();
 
-    GroupSizes(Groups groups, int channel) {
+    ChannelEdits(Groups groups, int channel) {
         for (int group = groups.first(channel); group != Ledger.NONE; group = groups.next(group)) {
             add(groups.kbps(group), groups.members(group));
         }
     }
 
-    List<Seat> arrivals() {
-        return arrivals;
+    /** The seats that the draft has given to single viewers, with those that it has since replaced. */
+    List<Seat> singles() {
+        return singles;
     }
 
-    void addArrival(Seat seat) {
-        arrivals = arrivals.isEmpty() ? new ArrayList<>(2) : arrivals;
-        if (arrivals.isEmpty() || !arrivals.get(arrivals.size() - 1).equals(seat)) {
-            arrivals.add(seat);
+    void addSingle(Seat seat) {
+        if (!seat.listed) {
+            seat.listed = true;
+            singles = singles.isEmpty() ? new ArrayList<>(2) : singles;
+            singles.add(seat);
         }
+    }
+
+    /** Takes the slot of a viewer that has a seat of its own, and still counts in its cohort. */
+    void addVacated(int slot) {
+        vacated = vacated.isEmpty() ? new IntArrayList(2) : vacated;
+        vacated.add(slot);
+    }
+
+    void takeVacated(IntConsumer action) {
+        IntList taken = vacated;
+        vacated = IntList.of();
+        taken.forEach(action);
     }
 
     /** Changes a group's size, and returns what that does to the load. */
