@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan;
 
-import tv.tiercast.core.plan.draft.Roster;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.OptionalLong;
@@ -15,6 +14,7 @@ import tv.tiercast.core.plan.draft.DraftRepairs;
 import tv.tiercast.core.plan.draft.LinkSource;
 import tv.tiercast.core.plan.draft.MoveReasons;
 import tv.tiercast.core.plan.draft.RecordWriter;
+import tv.tiercast.core.plan.draft.Roster;
 import tv.tiercast.core.plan.hold.SiteHolds;
 import tv.tiercast.core.plan.ration.AmplePlan;
 import tv.tiercast.core.plan.ration.OfferBar;
@@ -29,6 +29,7 @@ import tv.tiercast.protocol.site.UnheardCut;
  * Makes one site's records, as docs/planner.md describes. It never changes the ledger. Its own state is only a cache
  * and its timers: a new planner can take over at any record, and one whose record was lost notices. Others may write
  * records between its own, which cost it nothing unless they change the ledger's {@link Ledger#planVersion}.
+ * Each ledger that it is given must come from the earlier ones by records, copies or snapshots, which all keep the slots.
  */
 public final class SitePlanner {
     /** Joins past this many viewers are refused. */
@@ -56,8 +57,14 @@ public final class SitePlanner {
         }
     }
 
-    /** Tests set this, to hold the short cuts against a planner that takes none. */
-    private final boolean exhaustive;
+    /** Tests hold the planner against one that takes fewer. */
+    enum Shortcuts {
+        ALL,
+        NO_COHORTS,
+        NONE
+    }
+
+    private final Shortcuts shortcuts;
 
     private @Nullable Basis expected;
     private @Nullable SiteHolds holds;
@@ -75,11 +82,11 @@ public final class SitePlanner {
     private boolean mayResume;
 
     public SitePlanner() {
-        this(false);
+        this(Shortcuts.ALL);
     }
 
-    SitePlanner(boolean exhaustive) {
-        this.exhaustive = exhaustive;
+    SitePlanner(Shortcuts shortcuts) {
+        this.shortcuts = shortcuts;
     }
 
     /**
@@ -233,7 +240,7 @@ public final class SitePlanner {
     /** Nobody waits for uplink, so the order of requests does not matter, and one record takes many. */
     private @Nullable Decision ample(Occasion now, Draft draft, SiteHolds holds, int settled) {
         survey = null;
-        if (!holds.isReviewDue(draft.ledger) && !exhaustive) {
+        if (!holds.isReviewDue(draft.ledger) && shortcuts != Shortcuts.NONE) {
             return new Decision(draft, new MoveReasons(Priorities.COUNT, false), settled);
         }
         Rationing rationing = rationing(now, draft, holds);
@@ -244,7 +251,7 @@ public final class SitePlanner {
     }
 
     private Rationing rationing(Occasion now, Draft draft, SiteHolds holds) {
-        survey = survey == null || exhaustive ? new SiteSurvey() : survey;
+        survey = survey == null || shortcuts == Shortcuts.NONE ? new SiteSurvey() : survey;
         return new Rationing(draft, survey, holds, now.bar);
     }
 
@@ -279,8 +286,8 @@ public final class SitePlanner {
     }
 
     private Roster rosterFor(Lineup lineup) {
-        if (roster == null || !roster.isFor(lineup) || exhaustive) {
-            roster = new Roster(lineup, !exhaustive);
+        if (roster == null || !roster.isFor(lineup) || shortcuts != Shortcuts.ALL) {
+            roster = new Roster(lineup, shortcuts == Shortcuts.ALL);
         }
         return roster;
     }

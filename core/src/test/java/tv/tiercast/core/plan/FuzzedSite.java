@@ -34,7 +34,7 @@ final class FuzzedSite {
     private final PriorityOracle oracle = new PriorityOracle();
     private final StringBuilder story;
     private final List<SiteRecord> records = new ArrayList<>();
-    private final boolean exhaustive;
+    private final SitePlanner.Shortcuts shortcuts;
     private final boolean withFallbacks;
     private final int crowd;
     private final int budgetOdds;
@@ -48,14 +48,14 @@ final class FuzzedSite {
     FuzzedSite(FuzzMix mix, long seed, boolean exhaustive, StringBuilder story) {
         this.mix = mix;
         this.random = new SplittableRandom(seed);
-        this.exhaustive = exhaustive;
+        this.shortcuts = exhaustive ? SitePlanner.Shortcuts.NONE : SitePlanner.Shortcuts.ALL;
         this.story = story;
         this.withFallbacks = seed < 0;
         this.lineup = mix.lineup(seed / 64 % 4096);
         this.crowd = mix.crowd(random);
         this.budgetOdds = random.nextBoolean() ? 12 : 150;
         this.site = new TestSite(random.nextInt(100), lineup, budgetKbps());
-        site.planner = new SitePlanner(exhaustive);
+        site.planner = new SitePlanner(shortcuts);
         site.afterRecord = records::add;
         installed = site.state();
         watch();
@@ -188,7 +188,7 @@ final class FuzzedSite {
     private void takeOver() {
         tell("a takeover");
         site.takeOver(random.nextBoolean());
-        site.planner = new SitePlanner(exhaustive);
+        site.planner = new SitePlanner(shortcuts);
         oracle.newPlanner();
     }
 

@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan;
 
-import tv.tiercast.core.plan.draft.Roster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Priority.BASIC;
 
@@ -9,6 +8,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.draft.Draft;
+import tv.tiercast.core.plan.draft.Roster;
 import tv.tiercast.core.plan.hold.SiteHolds;
 
 class RestlessSpellTest {
@@ -35,7 +35,8 @@ class RestlessSpellTest {
         site.tune(1, 1, "tv", BASIC);
         holds.observe(site.ledger, 1_000, OptionalLong.of(site.nowMs), true);
         holds.startReview(site.ledger, true);
-        Draft draft = new Draft(site.ledger, site.lineup, site.measurements.asSource(true, site.nowMs), new Roster(site.lineup, true));
+        Draft draft = new Draft(
+                site.ledger, site.lineup, site.measurements.asSource(true, site.nowMs), new Roster(site.lineup, true));
         holds.reviewed(draft, true, bindsAfterwards, false);
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.draft;
 
+import java.util.Arrays;
 import java.util.List;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.solve.Census;
@@ -8,9 +9,10 @@ import tv.tiercast.core.plan.solve.Preference;
 /** One channel's seats in a draft, with the census of their preferences. */
 public final class ChannelAudience {
     public final Ladder ladder;
-    public final List<Seat> seats;
     public final Census census;
     private final Draft draft;
+    private Seat[] seats;
+    private int size;
     private int moves;
     private boolean anyBelowGoal;
     private boolean anyGoalUnknown;
@@ -19,16 +21,43 @@ public final class ChannelAudience {
     public ChannelAudience(Draft draft, Ladder ladder) {
         this.draft = draft;
         this.ladder = ladder;
-        this.seats = draft.seats(ladder);
-        this.census = new Census(seats.size() + 3);
-        for (int i = 0; i < seats.size(); i++) {
-            count(seats.get(i));
+        ChannelCohorts cohorts = draft.cohortsOf(ladder);
+        List<Seat> singles = draft.singlesOf(ladder);
+        this.seats = new Seat[cohorts.size() + singles.size() + 1];
+        this.census = new Census(seats.length + 2);
+        for (int i = 0; i < cohorts.size(); i++) {
+            if (cohorts.get(i).viewers > 0) {
+                add(cohorts.get(i));
+            }
+        }
+        for (int i = 0; i < singles.size(); i++) {
+            if (singles.get(i).edited) {
+                add(singles.get(i));
+            }
         }
     }
 
+    /** How many seats it has. */
+    public int size() {
+        return size;
+    }
+
+    /** Cohorts come first, and then single viewers. */
+    public Seat seat(int index) {
+        return seats[index];
+    }
+
     public void add(Seat seat) {
-        seats.add(seat);
-        count(seat);
+        draft.classify(seat, ladder);
+        if (!seat.isAtGoal(ladder)) {
+            anyBelowGoal = true;
+            int tier = tierOf(seat);
+            if (seat.kbps != 0 && (tier < 0 || (seat.wish().usable() >> tier & 1) == 0)) {
+                draft.seatCheaply(seat, ladder);
+            }
+        }
+        anyGoalUnknown |= !seat.knowsGoal();
+        append(seat);
     }
 
     /** Takes a viewer out, just before the draft {@link Draft#replace replaces} its seat. */
@@ -36,7 +65,11 @@ public final class ChannelAudience {
         Seat listed = present.edited ? present : draft.standInAt(present.slot);
         census.add(listed.preference(), -1);
         if (listed.viewers == 1) {
-            seats.remove(seats.lastIndexOf(listed));
+            int index = --size;
+            while (!seats[index].equals(listed)) {
+                index--;
+            }
+            System.arraycopy(seats, index + 1, seats, index, size - index);
         }
     }
 
@@ -46,8 +79,7 @@ public final class ChannelAudience {
         if (!seat.edited) {
             remove(seat);
             draft.replace(seat, seat);
-            seats.add(seat);
-            census.add(seat.preference(), 1);
+            append(seat);
         }
     }
 
@@ -95,9 +127,12 @@ public final class ChannelAudience {
     public boolean arrange(int tiers, int ampleTiers) {
         ChannelEdits edits = null;
         boolean parked = false;
-        for (int i = 0; i < seats.size(); i++) {
-            Seat seat = seats.get(i);
+        for (int i = 0; i < size; i++) {
+            Seat seat = seats[i];
             Preference preference = seat.preference();
+            if (seat.kbps == seat.heldKbps && preference.staysOn(seat.heldTier(), tiers)) {
+                continue;
+            }
             int tier = seat.bestOf(tiers);
             int kbps = tier == Preference.PARKED ? 0 : ladder.kbps(tier);
             if (kbps != seat.kbps && (kbps == seat.heldKbps || !isAsGood(seat, tiers, tier))) {
@@ -132,15 +167,11 @@ public final class ChannelAudience {
         census.add(after, seat.viewers);
     }
 
-    private void count(Seat seat) {
-        draft.classify(seat, ladder);
-        if (seat.wish().penalty(tierOf(seat)) != 0) {
-            anyBelowGoal = true;
-            if (seat.kbps != 0 && (seat.wish().usable() & ladder.bitOf(seat.kbps)) == 0) {
-                draft.seatCheaply(seat, ladder);
-            }
+    private void append(Seat seat) {
+        if (size == seats.length) {
+            seats = Arrays.copyOf(seats, size + 4);
         }
-        anyGoalUnknown |= !seat.knowsGoal();
+        seats[size++] = seat;
         census.add(seat.preference(), seat.viewers);
     }
 }

@@ -1,14 +1,13 @@
 package tv.tiercast.core.plan.draft;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.function.Consumer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
@@ -352,26 +351,20 @@ public final class Draft {
         return tiers;
     }
 
-    /** A channel's cohorts, and then its single viewers. */
-    List<Seat> seats(Ladder ladder) {
+    /** A channel's cohorts, less the viewers that have seats of their own. */
+    ChannelCohorts cohortsOf(Ladder ladder) {
         ChannelCohorts cohorts = roster().cohortsOf(this, ladder);
         ChannelEdits edits = editsByChannel.get(ladder.number());
-        List<Seat> singles = edits == null ? List.of() : edits.singles();
         if (edits != null) {
             edits.takeVacated(this::vacate);
         }
-        List<Seat> seats = new ArrayList<>(cohorts.size() + singles.size() + 1);
-        for (int i = 0; i < cohorts.size(); i++) {
-            if (cohorts.get(i).viewers > 0) {
-                seats.add(cohorts.get(i));
-            }
-        }
-        for (int i = 0; i < singles.size(); i++) {
-            if (singles.get(i).edited) {
-                seats.add(singles.get(i));
-            }
-        }
-        return seats;
+        return cohorts;
+    }
+
+    /** See {@link ChannelEdits#singles}. */
+    List<Seat> singlesOf(Ladder ladder) {
+        ChannelEdits edits = editsByChannel.get(ladder.number());
+        return edits == null ? List.of() : edits.singles();
     }
 
     void move(ChannelEdits edits, Seat seat, int kbps) {

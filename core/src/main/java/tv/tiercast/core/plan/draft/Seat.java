@@ -66,6 +66,7 @@ public sealed class Seat permits Cohort {
     /** The site has lowered it by itself, under a number that the record must outdo. */
     boolean fallen;
 
+    private final boolean knowsGoal;
     private @Nullable Preference wish;
     private @Nullable Preference preference;
     private @Nullable Preference riding;
@@ -77,6 +78,7 @@ public sealed class Seat permits Cohort {
         this.rank = rank;
         this.device = device;
         this.link = link;
+        this.knowsGoal = LinkState.showsGoal(link);
         this.heldKbps = heldKbps;
         this.kbps = Math.max(0, heldKbps);
         this.entitledKbps = kbps;
@@ -98,7 +100,7 @@ public sealed class Seat permits Cohort {
 
     /** Whether its measurement could have shown room for more, and so says what its goal is. */
     public boolean knowsGoal() {
-        return LinkState.showsGoal(link);
+        return knowsGoal;
     }
 
     /** Where the draft puts it; 0 on the slate. */

@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan.ration;
 
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
@@ -37,11 +36,10 @@ final class Admission {
 
     /** Puts the viewer of a join or channel change in its new seat, or else leaves the draft as it is and says why. */
     @Nullable
-    Obstacle seat(SiteRequest request, Seat present, Seat seat) {
+    Obstacle seat(SiteRequest request, Seat present, Seat seat, WaitingClaims.Above[] above) {
         // With higher priorities where they are, and everyone else on its lowest tier.
         int level = Levels.shortfall(seat.rank) - 1;
         long reservedKbps = claims.reservedKbps(seat.rank, seat.viewer);
-        long[] claimedKbps = claims.claimedKbps(seat.rank);
         long[] stayKbps = claims.stayKbps(seat.rank);
         long keptKbps = site.survey.keptKbps(level);
         long floorKbps = site.survey.keptKbps(Levels.LAST_PARKING);
@@ -61,8 +59,9 @@ final class Admission {
         long takenKbps = 0;
         long[] stayAfterKbps = claims.stayKbps(seat.rank);
         for (int higher = 0; higher < seat.rank; higher++) {
-            long limitKbps = budgetKbps - reservedKbps - claimedKbps[higher];
-            long excessKbps = claimedKbps[higher] == 0 ? 0 : excess(stayKbps[higher], stayAfterKbps[higher], limitKbps);
+            long claimedKbps = above[higher + 1].keptKbps();
+            long limitKbps = budgetKbps - reservedKbps - claimedKbps;
+            long excessKbps = claimedKbps == 0 ? 0 : excess(stayKbps[higher], stayAfterKbps[higher], limitKbps);
             ofClaimedKbps = Math.max(ofClaimedKbps, excessKbps);
             takenKbps = Math.max(takenKbps, excessKbps == 0 ? 0 : stayAfterKbps[higher] - stayKbps[higher]);
         }
@@ -99,9 +98,7 @@ final class Admission {
         long wasteKbps = loadKbps - leastKbps;
         if (wasteKbps <= 0
                 || loadKbps + draft.cache.topKbps <= budgetKbps
-                || IntStream.range(0, seat.rank)
-                        .allMatch(higher -> claims.passedOver(higher, budgetKbps + wasteKbps)
-                                .isEmpty())) {
+                || !claims.anyPassedOver(0, seat.rank, budgetKbps + wasteKbps)) {
             return false;
         }
         int level = Levels.shortfall(seat.rank) - 1;
@@ -124,7 +121,10 @@ final class Admission {
         }
         ChannelAudience audience = site.audience(channel.ladder);
         long[] vector = new long[Levels.COUNT];
-        audience.seats.forEach(seat -> seat.preference().addTo(vector, audience.tierOf(seat), seat.viewers()));
+        for (int i = 0; i < audience.size(); i++) {
+            Seat seat = audience.seat(i);
+            seat.preference().addTo(vector, audience.tierOf(seat), seat.viewers());
+        }
         return new MenuPosition(channel.menu, vector).beats(channel.menu.last(), level);
     }
 

@@ -3,6 +3,7 @@ package tv.tiercast.core.plan.ration;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.solve.Census;
+import tv.tiercast.core.plan.solve.Levels;
 import tv.tiercast.core.plan.solve.Menu;
 import tv.tiercast.core.plan.solve.MenuPosition;
 
@@ -20,6 +21,9 @@ public final class ChannelSurvey {
     /** Its groups give all that its viewers are entitled to. */
     final boolean served;
 
+    /** A fit that serves this level in full leaves it as it is. Past the last level if it is unserved, or wastes uplink. */
+    final int lastLevelAtStake;
+
     /** Nobody in it can have a claim, which is then known without working the claims out. */
     boolean content;
 
@@ -30,6 +34,10 @@ public final class ChannelSurvey {
     @Nullable
     ChannelClaims claims;
 
+    /** That of the last offer to its viewers. One that gave them nothing is often made again. */
+    @Nullable
+    Menu offered;
+
     /** Each viewer of the census is in its best group among the open tiers. */
     public ChannelSurvey(Ladder ladder, Menu menu, Census census, int openTiers, int maxGroups) {
         this.ladder = ladder;
@@ -39,6 +47,7 @@ public final class ChannelSurvey {
         this.openKbps = costKbps(ladder, openTiers);
         this.crowded = Integer.bitCount(openTiers) > maxGroups;
         this.served = isAsGoodAs(menu.last()) && menu.givesAllAnOption(menu.last());
+        this.lastLevelAtStake = served && openKbps == menu.kbps(menu.last()) ? menu.lastGainLevel() : Levels.COUNT;
     }
 
     /** The least uplink that gives up nothing in the levels through this one. */

@@ -1,12 +1,12 @@
 package tv.tiercast.core.plan.ration;
 
-import tv.tiercast.core.plan.draft.Draft;
-import java.util.function.LongPredicate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.plan.draft.ChannelAudience;
+import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.core.plan.solve.Levels;
 
@@ -55,8 +55,8 @@ final class Consolidation {
         int moves = 0;
         int entered = 0;
         int steady = ~channel.openTiers;
-        for (int i = 0; i < audience.seats.size(); i++) {
-            Seat seat = audience.seats.get(i);
+        for (int i = 0; i < audience.size(); i++) {
+            Seat seat = audience.seat(i);
             int kbps = seat.kbps() == 0 ? 0 : channel.ladder.kbps(seat.bestOf(tiers));
             int tier = audience.ladder.bitOf(seat.kbps());
             boolean moved = seat.kbps() != seat.heldKbps;

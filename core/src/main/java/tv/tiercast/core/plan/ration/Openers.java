@@ -28,7 +28,8 @@ final class Openers {
         Arrays.fill(highestRank, Priorities.COUNT);
         int gained = 0;
         int needed = 0;
-        for (Seat seat : audience.seats) {
+        for (int i = 0; i < audience.size(); i++) {
+            Seat seat = audience.seat(i);
             int tier = audience.tierOf(seat);
             if (tier >= 0) {
                 highestRank[tier] = Math.min(highestRank[tier], seat.rank);

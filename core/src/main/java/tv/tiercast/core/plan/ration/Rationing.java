@@ -3,7 +3,6 @@ package tv.tiercast.core.plan.ration;
 import static java.util.Comparator.comparingInt;
 
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -12,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
@@ -87,7 +85,6 @@ public final class Rationing {
         }
     }
 
-
     /** Returns whether a review was due, or a raise at a restless site. */
     public boolean reviewIfDue() {
         if (holds.isReviewDue(draft.ledger)) {
@@ -131,7 +128,8 @@ public final class Rationing {
             }
         }
         for (int rank = 0; rank < Priorities.COUNT; rank++) {
-            raiseAtGoingPrice(rank, seats, seat -> !seat.isCohort() && viewers.contains(seat.viewer), WaitingClaims.NONE, 0);
+            raiseAtGoingPrice(
+                    rank, seats, seat -> !seat.isCohort() && viewers.contains(seat.viewer), WaitingClaims.NONE, 0);
         }
     }
 
@@ -159,13 +157,13 @@ public final class Rationing {
         if (admission.regroupsFor(request, present)) {
             return false;
         }
-        WaitingClaims.Above above = claims.above(seat.rank);
-        Admission.Obstacle obstacle = admission.seat(request, present, seat);
+        WaitingClaims.Above[] above = claims.aboveEach(seat.rank);
+        Admission.Obstacle obstacle = admission.seat(request, present, seat, above);
         if (obstacle == null) {
             favouredRank = Math.min(favouredRank, seat.rank);
             fit();
             if (!seat.isAtGoal(site.surveyOf(seat.channel).ladder)) {
-                raiseAtGoingPrice(seat.rank, List.of(seat), seat::equals, above, seat.viewer);
+                raiseAtGoingPrice(seat.rank, List.of(seat), seat::equals, above[seat.rank], seat.viewer);
             }
             return true;
         }
@@ -194,9 +192,7 @@ public final class Rationing {
             holds.noteShortage();
         }
         for (int rank = 0; rank < Priorities.COUNT && holds.isRestless(); rank++) {
-            IntList channels = new IntArrayList();
-            claims.passedOver(rank, budgetKbps).forEach(channel -> channels.add(channel.ladder.number()));
-            holds.notePassedOver(rank, channels, offered);
+            holds.notePassedOver(rank, IntList.of(claims.passedOverNumbers(rank, budgetKbps)), offered);
         }
         site.survey.outdated.clear();
         site.survey.outdated.addAll(draft.editedChannels());
@@ -322,8 +318,7 @@ public final class Rationing {
     private void raiseIntoMargin(int rank) {
         long capKbps = holds.raisingCapKbps(rank);
         boolean isOwed = leavesMoreThanMargin(capKbps)
-                || IntStream.range(rank + 1, Priorities.COUNT)
-                        .anyMatch(lower -> !passedOver(lower).isEmpty());
+                || claims.anyPassedOver(rank + 1, Priorities.COUNT, budgetKbps - budgetKbps / 100);
         List<ChannelSurvey> wanting = isOwed ? wanting(claims.passedOver(rank, capKbps), rank) : List.of();
         if (!wanting.isEmpty()) {
             int fitsBefore = fits;
@@ -351,21 +346,17 @@ public final class Rationing {
 
     private void resume(int rank) {
         int level = Levels.parking(rank);
-        List<ChannelSurvey> parked = site.survey.channels.stream()
-                .filter(channel -> claims.of(channel).resumeKbps[rank] > 0)
-                .toList();
-        if (parked.isEmpty()) {
+        int parkedChannels = claims.parkedChannels(rank);
+        if (parkedChannels == 0) {
             return;
         }
         long roomKbps = budgetKbps - site.survey.keptKbps(level);
-        List<ChannelSurvey> hopeful = parked.stream()
-                .filter(channel -> channel.openTiers != 0 || claims.of(channel).resumeKbps[rank] <= roomKbps)
-                .toList();
+        List<ChannelSurvey> hopeful = claims.hopeful(rank, roomKbps);
         UplinkOffer offer =
                 new UplinkOffer(site, level, hopeful, seat -> seat.rank == rank && seat.kbps() == 0, Long.MAX_VALUE);
         offer.choose(roomKbps, roomKbps, 0, false);
         grant(rank, offer, Long.MAX_VALUE);
-        denied |= hopeful.size() < parked.size();
+        denied |= hopeful.size() < parkedChannels;
     }
 
     /** While a rank is short, its newcomers get only what is worth the going price: more would soon be taken back. */
@@ -465,7 +456,7 @@ public final class Rationing {
     private long roomAsItStandsKbps(int rank, List<ChannelSurvey> channels, long capKbps) {
         long roomKbps = claims.roomKbps(rank, capKbps);
         for (ChannelSurvey channel : channels) {
-            roomKbps += claims.of(channel).stayKbps[rank] - channel.keptKbps(Levels.shortfall(rank));
+            roomKbps += claims.of(channel).stayKbps(rank) - channel.keptKbps(Levels.shortfall(rank));
         }
         return roomKbps;
     }

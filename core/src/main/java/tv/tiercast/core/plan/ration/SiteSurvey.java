@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan.ration;
 
-import tv.tiercast.core.plan.solve.MenuSearch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -16,6 +15,7 @@ import tv.tiercast.core.plan.solve.Knapsack;
 import tv.tiercast.core.plan.solve.Levels;
 import tv.tiercast.core.plan.solve.Menu;
 import tv.tiercast.core.plan.solve.MenuPosition;
+import tv.tiercast.core.plan.solve.MenuSearch;
 
 /**
  * The surveys of a site's channels, by rising number. A site keeps them from record to record while its budget binds, so
@@ -40,8 +40,11 @@ public final class SiteSurvey {
 
     final List<ChannelSurvey> channels = new ArrayList<>();
     final MenuSearch search = new MenuSearch();
+    final ClaimSearch claimSearch = new ClaimSearch();
     private final IntArrayList numbers = new IntArrayList();
     private final long[] keptKbps = new long[Levels.COUNT];
+    /** For each level, what it costs to serve that and all before it in full. */
+    private final long[] fullKbps = new long[Levels.COUNT];
     /** A bit for each level whose total has been asked for, and is kept up to date since. */
     private int summedLevels;
 
@@ -68,10 +71,12 @@ public final class SiteSurvey {
 
     /** It holds until a channel's survey is next replaced. */
     ClaimIndex claims(Function<ChannelSurvey, ChannelClaims> claimsOf) {
-        ClaimIndex index = claims == null ? new ClaimIndex(numbers) : claims;
-        claims = index;
-        index.update(this, claimsOf);
-        return index;
+        if (claims == null) {
+            claims = new ClaimIndex();
+            numbers.forEach(claims::noteChange);
+        }
+        claims.update(this, claimsOf);
+        return claims;
     }
 
     /** Whether every channel's groups give all that its viewers are entitled to. */
@@ -85,8 +90,34 @@ public final class SiteSurvey {
      *
      * @return whether everyone has all that it is entitled to
      */
-    public boolean fit(long budgetKbps, Fit fit, ObjIntConsumer<ChannelSurvey> carry) {
-        ChannelSurvey[] channels = this.channels.toArray(new ChannelSurvey[0]);
+    public boolean fit(long wholeBudgetKbps, Fit fit, ObjIntConsumer<ChannelSurvey> carry) {
+        int full = fit == Fit.AFRESH ? -1 : lastFullLevel(wholeBudgetKbps, fit);
+        // Those that have nothing at stake in the later levels, and carry just what the others need, stay out of it.
+        ChannelSurvey[] channels = new ChannelSurvey[this.channels.size()];
+        long budgetKbps = wholeBudgetKbps;
+        int open = 0;
+        for (int c = 0; c < channels.length; c++) {
+            ChannelSurvey channel = this.channels.get(c);
+            if (channel.lastLevelAtStake <= full) {
+                budgetKbps -= channel.openKbps;
+            } else {
+                channels[open++] = channel;
+            }
+        }
+        return fit(Arrays.copyOf(channels, open), budgetKbps, full, fit, carry);
+    }
+
+    /** Through this level, the budget gives everyone all that it is entitled to. -1 if there is none. */
+    private int lastFullLevel(long budgetKbps, Fit fit) {
+        int level = fit == Fit.BEFORE_RESUMING ? Levels.LAST_PARKING : Levels.LAST;
+        while (level >= 0 && fullKbps[level] > budgetKbps) {
+            level--;
+        }
+        return level;
+    }
+
+    private static boolean fit(
+            ChannelSurvey[] channels, long budgetKbps, int fullLevel, Fit fit, ObjIntConsumer<ChannelSurvey> carry) {
         Menu[] menus = new Menu[channels.length];
         MenuPosition[] positions = new MenuPosition[channels.length];
         for (int c = 0; c < channels.length; c++) {
@@ -96,7 +127,7 @@ public final class SiteSurvey {
         Knapsack knapsack = Knapsack.of(menus);
         int[] items = fit == Fit.AFRESH
                 ? knapsack.solve(budgetKbps, budgetKbps / 100, MAX_SEARCH_STEPS)
-                : knapsack.refill(positions, budgetKbps, fit != Fit.BEFORE_RESUMING);
+                : knapsack.refill(positions, budgetKbps, fullLevel, fit != Fit.BEFORE_RESUMING);
 
         record Waste(ChannelSurvey channel, int tiers, int kbps) {}
         List<Waste> wastes = new ArrayList<>();
@@ -150,12 +181,13 @@ public final class SiteSurvey {
             channels.remove(index);
         }
         if (claims != null) {
-            claims.onPut(channel, index, survey != null);
+            claims.noteChange(channel);
         }
     }
 
     private void count(ChannelSurvey channel, int sign) {
         unserved += channel.served ? 0 : sign;
+        channel.menu.addFullKbps(fullKbps, sign);
         for (int rest = summedLevels; rest != 0; rest &= rest - 1) {
             int level = Integer.numberOfTrailingZeros(rest);
             keptKbps[level] += (long) sign * channel.keptKbps(level);

@@ -7,14 +7,12 @@ import tv.tiercast.core.plan.draft.ChannelAudience;
 import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.solve.Census;
 import tv.tiercast.core.plan.solve.Menu;
-import tv.tiercast.core.plan.solve.MenuSearch;
 
 /** A draft and its survey, kept in step while one record is planned. */
 final class SurveyedDraft {
     final Draft draft;
     final SiteSurvey survey;
     private final Int2ObjectOpenHashMap<ChannelAudience> audiences;
-    private boolean parkedAnyone;
 
     SurveyedDraft(Draft draft, SiteSurvey survey, int expectedChannels) {
         this.draft = draft;
@@ -31,13 +29,21 @@ final class SurveyedDraft {
         return audience;
     }
 
-    Menu menu(Ladder ladder, Census census) {
+    /** The menu of a channel with some of its viewers' wishes granted. */
+    Menu offer(ChannelSurvey channel, Census census) {
+        if (channel.offered == null || !channel.offered.isOf(census)) {
+            channel.offered = menu(channel.ladder, census);
+        }
+        return channel.offered;
+    }
+
+    private Menu menu(Ladder ladder, Census census) {
         return draft.cache.menu(ladder, census, survey.search);
     }
 
     /** Surveys a channel as it is, without moving anyone. */
     void survey(ChannelAudience audience) {
-        if (audience.seats.isEmpty()) {
+        if (audience.size() == 0) {
             survey.put(audience.ladder.number(), null);
         } else {
             put(audience, menu(audience.ladder, audience.census));
@@ -58,16 +64,10 @@ final class SurveyedDraft {
         ChannelAudience audience = audience(channel.ladder);
         int movesBefore = audience.moves();
         if (audience.arrange(tiers, channel.menu.tiers(channel.menu.last()))) {
-            parkedAnyone = true;
             survey(audience);
         } else if (audience.moves() != movesBefore) {
             put(audience, channel.menu);
         }
-    }
-
-    /** Whether anyone was put on the slate, if only for a while. */
-    boolean parkedAnyone() {
-        return parkedAnyone;
     }
 
     /** Carries out {@link SiteSurvey#fit}, if there is need. */

@@ -1,7 +1,6 @@
 package tv.tiercast.core.plan.ration;
 
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import tv.tiercast.core.plan.draft.ChannelAudience;
 import tv.tiercast.core.plan.draft.Seat;
@@ -138,7 +137,7 @@ final class UplinkOffer {
         int[] limits = new int[menus.length];
         long savedKbps = 0;
         for (int c = 0; c < menus.length; c++) {
-            savedKbps += start(c, withRides.test(channels.get(c)) ? Seat::ridingPreference : Seat::preference);
+            savedKbps += start(c, withRides.test(channels.get(c)));
             limits[c] = menus[c].bestBuy(items[c], level, leastPrice);
             while (limits[c] > items[c] && openingKbps(c, menus[c].tiers(limits[c])) > openableKbps) {
                 limits[c]--;
@@ -157,35 +156,39 @@ final class UplinkOffer {
         int openedKbps = ChannelSurvey.costKbps(channel.ladder, tiers & ~channel.openTiers);
         int emptied = openedKbps == 0 || openableKbps == Long.MAX_VALUE ? 0 : channel.openTiers & ~tiers;
         ChannelAudience audience = emptied == 0 ? null : site.audience(channel.ladder);
-        for (int i = 0; audience != null && emptied != 0 && i < audience.seats.size(); i++) {
-            Seat seat = audience.seats.get(i);
+        for (int i = 0; audience != null && emptied != 0 && i < audience.size(); i++) {
+            Seat seat = audience.seat(i);
             emptied &= eligible.test(seat) && gains(audience, seat, tiers) ? -1 : ~channel.ladder.bitOf(seat.kbps());
         }
         return Math.max(0, openedKbps - ChannelSurvey.costKbps(channel.ladder, emptied));
     }
 
     private static boolean gains(ChannelAudience audience, Seat seat, int tiers) {
-        return seat.wish().penalty(seat.wish().bestOf(tiers, seat.heldTier()))
-                < seat.wish().penalty(audience.tierOf(seat));
+        Preference wish = seat.wish();
+        int tier = audience.tierOf(seat);
+        return !wish.staysOn(tier, tiers) && wish.penalty(wish.bestOf(tiers, seat.heldTier())) < wish.penalty(tier);
     }
 
     /** Starts a channel on the best item that costs no more than what it keeps now, and returns what that saves. */
-    private int start(int c, Function<Seat, Preference> ofOthers) {
+    private int start(int c, boolean withRides) {
         ChannelAudience audience = site.audience(channels.get(c).ladder);
-        Census census = new Census(audience.seats.size());
+        Census census = new Census(audience.size());
         long[] vector = new long[Levels.COUNT];
         // Nobody is lowered to pay for an equal's raise. A channel that may have no more groups must share them out.
         boolean keepsEquals = Integer.bitCount(channels.get(c).openTiers) < site.draft.lineup.maxGroups();
-        for (Seat seat : audience.seats) {
-            Preference preference = eligible.test(seat) ? seat.wish() : ofOthers.apply(seat);
-            anyCouldRide |= !eligible.test(seat) && !preference.equals(seat.ridingPreference());
-            if (keepsEquals && Levels.shortfall(seat.rank) == level && preference.accepts(audience.tierOf(seat))) {
-                preference = preference.noWorseThan(audience.tierOf(seat));
+        for (int i = 0; i < audience.size(); i++) {
+            Seat seat = audience.seat(i);
+            int tier = audience.tierOf(seat);
+            boolean offered = eligible.test(seat);
+            Preference preference = offered ? seat.wish() : withRides ? seat.ridingPreference() : seat.preference();
+            anyCouldRide |= !offered && !preference.equals(seat.ridingPreference());
+            if (keepsEquals && Levels.shortfall(seat.rank) == level && preference.accepts(tier)) {
+                preference = preference.noWorseThan(tier);
             }
             census.add(preference, seat.viewers());
-            preference.addTo(vector, audience.tierOf(seat), seat.viewers());
+            preference.addTo(vector, tier, seat.viewers());
         }
-        menus[c] = site.menu(audience.ladder, census);
+        menus[c] = site.offer(channels.get(c), census);
         positions[c] = new MenuPosition(menus[c], vector);
         int keptKbps = channels.get(c).keptKbps(level);
         items[c] = menus[c].bestWithin(positions[c].kept(level), level, keptKbps);
@@ -199,7 +202,8 @@ final class UplinkOffer {
 
     private static boolean grant(ChannelAudience audience, Predicate<Seat> eligible, int tiers, boolean regrouping) {
         boolean any = false;
-        for (Seat seat : audience.seats) {
+        for (int i = 0; i < audience.size(); i++) {
+            Seat seat = audience.seat(i);
             if (eligible.test(seat) && gains(audience, seat, tiers)) {
                 audience.grant(seat, seat.wish().bestOf(tiers, seat.heldTier()));
                 any = true;
@@ -213,17 +217,21 @@ final class UplinkOffer {
 
     /** Nobody is parked to resume others of its own priority. */
     private boolean parksAnEqual(ChannelAudience audience, int tiers) {
-        return level <= Levels.LAST_PARKING
-                && audience.seats.stream()
-                        .anyMatch(seat -> seat.kbps() > 0
-                                && Levels.parking(seat.rank) <= level
-                                && (seat.wish().usable() & tiers) == 0);
+        for (int i = 0; level <= Levels.LAST_PARKING && i < audience.size(); i++) {
+            Seat seat = audience.seat(i);
+            if (seat.kbps() > 0
+                    && Levels.parking(seat.rank) <= level
+                    && (seat.wish().usable() & tiers) == 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Whether a seat that would stay on its lowest tier has to move up, because these tiers leave that out. */
     private static boolean rides(Seat seat, int tiers) {
         return seat.kbps() > 0
-                && seat.bestOf(tiers) == Preference.PARKED
+                && (seat.preference().usable() & tiers) == 0
                 && (seat.wish().options() & tiers) != 0;
     }
 }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.draft.Draft;
@@ -30,6 +31,7 @@ final class WaitingClaims {
     private final Draft draft;
     private final SiteHolds holds;
     private final long budgetKbps;
+    private final Function<ChannelSurvey, ChannelClaims> claimsOf = this::of;
 
     WaitingClaims(SurveyedDraft site, SiteHolds holds) {
         this.site = site;
@@ -42,7 +44,7 @@ final class WaitingClaims {
         ChannelClaims claims = channel.claims;
         if (claims == null) {
             Ladder ladder = channel.ladder;
-            claims = new ChannelClaims(
+            claims = site.survey.claimSearch.claimsOf(
                     site.audience(ladder), channel.openTiers, seat -> claim(seat, ladder), draft.lineup.maxGroups());
             channel.claims = claims;
         }
@@ -51,22 +53,17 @@ final class WaitingClaims {
 
     /** The claims on the whole budget of the ranks above one. A tier that cannot fit anyway is no claim. */
     Above above(int rank) {
-        return rank == 0 ? NONE : through(rank - 1, stayKbps(rank), false);
+        return aboveEach(rank)[rank];
+    }
+
+    /** The same for each rank through this one. */
+    Above[] aboveEach(int rank) {
+        return aboveEach(rank, -1);
     }
 
     /** Whether the claims above a rank can all be met without lowering that rank or those above it. */
     boolean fitBeside(int rank) {
-        return rank == 0 || through(rank - 1, stayKbps(rank), true).keptKbps <= Math.max(0, roomKbps(rank, budgetKbps));
-    }
-
-    /** For each rank above one, the uplink that is claimed by it and those above it. */
-    long[] claimedKbps(int rank) {
-        long[] stayKbps = stayKbps(rank);
-        long[] claimedKbps = new long[rank];
-        for (int higher = 0; higher < rank; higher++) {
-            claimedKbps[higher] = through(higher, stayKbps, false).keptKbps;
-        }
-        return claimedKbps;
+        return rank == 0 || aboveEach(rank, rank)[rank].keptKbps <= Math.max(0, roomKbps(rank, budgetKbps));
     }
 
     /** For each rank above one, the load if it and those above it stay where they are, and all others fall. */
@@ -78,53 +75,55 @@ final class WaitingClaims {
         return stayKbps;
     }
 
-    /** With {@code besideNext}, a tier that the next rank or its betters hold costs a claim nothing. */
-    private Above through(int lastRank, long[] stayKbps, boolean besideNext) {
-        long[] resumableKbps = new long[lastRank + 1];
-        for (int rank = 0; rank <= lastRank && (draft.beganWithParked() || site.parkedAnyone()); rank++) {
-            resumableKbps[rank] = pictureRoomKbps(rank);
+    /** A channel counts with its largest claim. A tier that {@code lastPaid} or its betters hold costs a claim nothing. */
+    private Above[] aboveEach(int lastRank, int lastPaid) {
+        Above[] above = new Above[lastRank + 1];
+        above[0] = NONE;
+        ClaimSum sum = new ClaimSum();
+        for (int rank = 0; rank < lastRank; rank++) {
+            ClaimIndex index = index();
+            long roomKbps = budgetKbps - index.stayKbps(rank);
+            ChannelsByRate raisable = index.raisable(rank);
+            for (int i = raisable.countWithin(roomKbps) - 1; i >= 0; i--) {
+                ChannelClaims claims = index.of(raisable.channel(i));
+                sum.add(claims, claims.claimKbps(rank, roomKbps, lastPaid));
+            }
+            addResumptions(rank, sum);
+            above[rank + 1] = new Above(sum.any(), sum.kbps());
         }
-        boolean any = false;
-        long keptKbps = 0;
+        return above;
+    }
+
+    /** Adds the parked viewers whose lowest tiers fit beside those of their equals and betters. */
+    private void addResumptions(int rank, ClaimSum sum) {
         ClaimIndex index = index();
-        for (int c = 0; c < site.survey.channels.size(); c++) {
-            boolean mayClaim = index.hasParked(c);
-            for (int rank = 0; rank <= lastRank; rank++) {
-                mayClaim |= index.hasStep(c, rank, budgetKbps - stayKbps[rank]);
+        ChannelsByRate resumable = index.resumable(rank);
+        long roomKbps = resumable.size() == 0 ? 0 : pictureRoomKbps(rank);
+        for (int i = resumable.countWithin(roomKbps) - 1; i >= 0; i--) {
+            ChannelClaims claims = index.of(resumable.channel(i));
+            if (claims.resumeKbps(rank) <= roomKbps) {
+                sum.add(claims, claims.resumeKbps(rank));
             }
-            if (!mayClaim) {
-                continue;
-            }
-            ChannelClaims claims = of(site.survey.channels.get(c));
-            int largest = -1;
-            for (int rank = 0; rank <= lastRank; rank++) {
-                long roomKbps = budgetKbps - stayKbps[rank];
-                largest = Math.max(
-                        largest,
-                        besideNext
-                                ? claims.claimBesideKbps(rank, roomKbps, lastRank + 1)
-                                : claims.claimKbps(rank, roomKbps));
-                if (claims.resumeKbps[rank] > 0 && claims.resumeKbps[rank] <= resumableKbps[rank]) {
-                    largest = Math.max(largest, claims.resumeKbps[rank]);
-                }
-            }
-            any |= largest >= 0;
-            keptKbps += Math.max(0, largest);
         }
-        return new Above(any, keptKbps);
     }
 
     /** Whether the lowest tier of a parked viewer fits beside those of its equals and betters. */
     boolean anyCouldResume() {
+        ClaimSum sum = new ClaimSum();
         for (int rank = 0; rank < Priorities.COUNT && draft.beganWithParked(); rank++) {
-            for (ChannelSurvey channel : site.survey.channels) {
-                int kbps = of(channel).resumeKbps[rank];
-                if (kbps > 0 && kbps <= pictureRoomKbps(rank)) {
-                    return true;
-                }
-            }
+            addResumptions(rank, sum);
         }
-        return false;
+        return sum.any();
+    }
+
+    /** How many channels have a parked viewer of a rank. */
+    int parkedChannels(int rank) {
+        return index().resumable(rank).size();
+    }
+
+    /** Those of them in which one may be able to resume within this room. */
+    List<ChannelSurvey> hopeful(int rank, long roomKbps) {
+        return surveysOf(index().resumable(rank).channelsWithin(Math.max(0, roomKbps)));
     }
 
     /** What is left of {@code capKbps} if a rank and those above it stay, and all others fall. */
@@ -134,13 +133,31 @@ final class WaitingClaims {
 
     /** The channels in which a viewer of a rank has a picture, and could have a better one within {@code capKbps}. */
     List<ChannelSurvey> passedOver(int rank, long capKbps) {
-        long roomKbps = Math.max(0, roomKbps(rank, capKbps)); // a move that costs nothing always fits
-        ClaimIndex index = index();
-        List<ChannelSurvey> channels = new ArrayList<>();
-        for (int c = 0; c < site.survey.channels.size(); c++) {
-            if (index.hasStep(c, rank, roomKbps)) {
-                channels.add(site.survey.channels.get(c));
-            }
+        return surveysOf(passedOverNumbers(rank, capKbps));
+    }
+
+    int[] passedOverNumbers(int rank, long capKbps) {
+        return index().raisable(rank).channelsWithin(stepRoomKbps(rank, capKbps));
+    }
+
+    /** Whether there are any for the ranks from one, and before another. */
+    boolean anyPassedOver(int fromRank, int toRank, long capKbps) {
+        int rank = fromRank;
+        while (rank < toRank && index().raisable(rank).countWithin(stepRoomKbps(rank, capKbps)) == 0) {
+            rank++;
+        }
+        return rank < toRank;
+    }
+
+    /** A move that costs nothing always fits. */
+    private long stepRoomKbps(int rank, long capKbps) {
+        return Math.max(0, roomKbps(rank, capKbps));
+    }
+
+    private List<ChannelSurvey> surveysOf(int[] numbers) {
+        List<ChannelSurvey> channels = new ArrayList<>(numbers.length);
+        for (int number : numbers) {
+            channels.add(site.surveyOf(number));
         }
         return channels;
     }
@@ -155,21 +172,22 @@ final class WaitingClaims {
         for (int higher = 0; higher < rank; higher++) {
             roomKbps[higher] = pictureRoomKbps(higher);
         }
+        long reservedKbps = 0;
         Int2IntOpenHashMap byChannel = new Int2IntOpenHashMap();
         for (Reservation reservation : reservations) {
             int higher = Priorities.rank(reservation.getPriority());
             int kbps = higher < rank ? lowestKbps(reservation) : 0;
-            if (kbps > 0
-                    && kbps <= roomKbps[higher] + vacatedKbps(reservation.getViewer())
+            if (kbps > byChannel.get(reservation.getChannel())
+                    && (kbps <= roomKbps[higher] || kbps <= roomKbps[higher] + vacatedKbps(reservation.getViewer()))
                     && reservation.getViewer() != asker) {
-                byChannel.mergeInt(reservation.getChannel(), kbps, Math::max);
+                reservedKbps += kbps - byChannel.put(reservation.getChannel(), kbps);
             }
         }
-        return byChannel.values().intStream().asLongStream().sum();
+        return reservedKbps;
     }
 
     private ClaimIndex index() {
-        return site.survey.claims(this::of);
+        return site.survey.claims(claimsOf);
     }
 
     /** In the present lineup, which may be newer than the refusal. Older releases saved no device. */

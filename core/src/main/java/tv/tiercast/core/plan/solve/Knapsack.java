@@ -1,7 +1,6 @@
 package tv.tiercast.core.plan.solve;
 
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
-import java.util.Arrays;
 
 /**
  * Chooses one item from each channel's menu within a budget, one level at a time.
@@ -39,21 +38,30 @@ public final class Knapsack {
 
     /** Every item may be chosen. */
     public static Knapsack of(Menu[] menus) {
-        return new Knapsack(menus, Arrays.stream(menus).mapToInt(Menu::last).toArray());
+        int[] limits = new int[menus.length];
+        for (int c = 0; c < menus.length; c++) {
+            limits[c] = menus[c].last();
+        }
+        return new Knapsack(menus, limits);
     }
 
     /**
      * The greedy choice that starts from where the channels stand, so that it takes nothing from a level unless what that
      * level has no longer fits.
      *
+     * @param fullLevel the budget is known to serve the levels through this one in full; -1 for none
      * @param followsLinks whether uplink may be spent on those who are above their links
      */
-    public int[] refill(MenuPosition[] positions, long budgetKbps, boolean followsLinks) {
+    public int[] refill(MenuPosition[] positions, long budgetKbps, int fullLevel, boolean followsLinks) {
         int[] items = new int[menus.length];
         int[] kept = new int[menus.length];
         long left = budgetKbps;
-        shortLevel = Levels.COUNT;
-        for (int level = 0; level < Levels.COUNT; level++) {
+        shortLevel = 0; // no price is needed, so no step is queued that does not fit
+        for (int c = 0; c < menus.length; c++) {
+            items[c] = menus[c].stripped(limits[c], fullLevel);
+            left -= menus[c].kbps(items[c]);
+        }
+        for (int level = fullLevel + 1; level < Levels.COUNT; level++) {
             long keptKbps = 0;
             for (int c = 0; c < menus.length; c++) {
                 kept[c] = Math.max(items[c], positions[c].kept(level));

@@ -41,7 +41,7 @@ public final class Menu {
             int reach = last;
             for (int item = last, at = last * WIDTH + REACH_AND_STRIPPED + level; item >= 0; item--, at -= WIDTH) {
                 rows[at] |= reach << 16;
-                reach = stripped(item, level - 1) == item ? item - 1 : reach;
+                reach = (level == 0 ? 0 : rows[at - 1] & 0xFFFF) == item ? item - 1 : reach;
             }
         }
     }
@@ -68,7 +68,7 @@ public final class Menu {
         return best;
     }
 
-    boolean isOf(Census other) {
+    public boolean isOf(Census other) {
         return other.has(census);
     }
 
@@ -134,6 +134,18 @@ public final class Menu {
     /** The dearest item, up to {@code limit}, that equals this one in the levels before {@code level}. */
     int reach(int item, int level, int limit) {
         return Math.max(item, Math.min(limit, rows[item * WIDTH + REACH_AND_STRIPPED + level] >>> 16));
+    }
+
+    /** Adds, or takes away, what it costs to serve each level in full, with all before it. */
+    public void addFullKbps(long[] kbpsByLevel, long sign) {
+        for (int level = 0, at = last * WIDTH + REACH_AND_STRIPPED; level < Levels.COUNT; level++, at++) {
+            kbpsByLevel[level] += sign * kbps(rows[at] & 0xFFFF);
+        }
+    }
+
+    /** The first level that only the last item serves in full. */
+    public int lastGainLevel() {
+        return last == 0 ? 0 : gainLevel(last);
     }
 
     /** The first level at which an item is better than the one before. */

@@ -17,7 +17,6 @@ public final class MenuCache {
 
     private static final int SIZE = 1 << 14;
 
-
     /** The rate of the lineup's dearest tier. */
     public final int topKbps;
 

@@ -1,9 +1,9 @@
 package tv.tiercast.core.plan.solve;
 
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.lineup.Ladder;
 
 /**
@@ -100,6 +100,11 @@ public final class MenuSearch {
         int nextRow = row + kinds;
         for (int rest = remaining; rest != 0; rest &= rest - 1) {
             int tier = Integer.numberOfTrailingZeros(rest);
+            int set = chosen | 1 << tier;
+            int setKbps = chosenKbps + ladder.kbps(tier);
+            if (nextRow == lastDepthRow && setKbps >= floorKbps && (set & tastes.narrowest()) == 0) {
+                continue; // it parks someone, and can take no further tier
+            }
             long gains = 0;
             long penaltyBits = 0;
             for (int kind = 0; kind < kinds; kind++) {
@@ -111,8 +116,6 @@ public final class MenuSearch {
                 penaltyBits |= least;
             }
             if (gains < 0) {
-                int set = chosen | 1 << tier;
-                int setKbps = chosenKbps + ladder.kbps(tier);
                 boolean parks = penaltyBits == Preference.UNUSABLE;
                 if (!parks || setKbps < floorKbps) {
                     consider(nextRow, set, setKbps, parks);

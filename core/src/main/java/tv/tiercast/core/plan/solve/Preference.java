@@ -3,7 +3,6 @@ package tv.tiercast.core.plan.solve;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.quality.Quality;
 
@@ -16,7 +15,6 @@ public final class Preference {
 
     /** The penalty of a last resort: a tier that is no option, but is better than the slate. */
     static final long LAST_RESORT = 1L << 62;
-
 
     // Penalties are whole numbers, so that sums taken in any order compare equal.
     private static final double UNITS_PER_SQUARED_POINT = 1e9;
@@ -43,7 +41,9 @@ public final class Preference {
 
     private final int options;
     private final int usable;
+    private final int worthwhile;
     private final long[] penalties;
+    private final int[] betterThan;
     private final @Nullable Preference[] contentWith;
     private final @Nullable Preference[] noWorseThan;
 
@@ -55,6 +55,9 @@ public final class Preference {
         this.options = tiersBelow(penalties, LAST_RESORT);
         this.usable = tiersBelow(penalties, UNUSABLE);
         this.belowGoal = options & ~tiersBelow(penalties, 1);
+        this.betterThan = new int[penalties.length];
+        Arrays.setAll(betterThan, tier -> tiersBelow(penalties, Math.min(penalties[tier], LAST_RESORT)));
+        this.worthwhile = worthwhileOf(penalties);
         this.order = orderOf(penalties);
         this.contentWith = new Preference[penalties.length];
         this.noWorseThan = new Preference[penalties.length];
@@ -123,6 +126,16 @@ public final class Preference {
         return usable;
     }
 
+    /** The options that are better than a tier. */
+    public int betterThan(int tier) {
+        return betterThan[tier];
+    }
+
+    /** The options that are better than every cheaper one. */
+    public int worthwhile() {
+        return worthwhile;
+    }
+
     public boolean accepts(int tier) {
         return tier >= 0 && (options >> tier & 1) != 0;
     }
@@ -137,7 +150,7 @@ public final class Preference {
      * from {@code held}, or else the nearest below.
      */
     public int bestOf(int tiers, int held) {
-        if (held >= 0 && (tiers >> held & 1) != 0 && penalties[held] == 0) {
+        if (staysOn(held, tiers)) {
             return held;
         }
         int best = PARKED;
@@ -150,6 +163,11 @@ public final class Preference {
             }
         }
         return best;
+    }
+
+    /** Whether a tier will do, and is among the best of these. */
+    public boolean staysOn(int tier, int tiers) {
+        return tier >= 0 && ((tiers & usable) >> tier & 1) != 0 && (betterThan[tier] & tiers) == 0;
     }
 
     /** See {@link Tastes}. */
@@ -170,6 +188,16 @@ public final class Preference {
         int tiers = 0;
         for (int tier = 0; tier < penalties.length; tier++) {
             tiers |= penalties[tier] < limit ? 1 << tier : 0;
+        }
+        return tiers;
+    }
+
+    private static int worthwhileOf(long[] penalties) {
+        int tiers = 0;
+        long least = LAST_RESORT;
+        for (int tier = 0; tier < penalties.length; tier++) {
+            tiers |= penalties[tier] < least ? 1 << tier : 0;
+            least = Math.min(least, penalties[tier]);
         }
         return tiers;
     }

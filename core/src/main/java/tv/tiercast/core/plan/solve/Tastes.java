@@ -19,6 +19,7 @@ final class Tastes {
     private long[] rows = new long[0];
     private int width;
     private int size;
+    private int narrowest;
 
     /** Starts afresh. Viewers without options are left out, as they never count. */
     void sum(Census census, int tiers) {
@@ -30,16 +31,24 @@ final class Tastes {
                 add(rowOf(preference), preference, census.viewers(entry));
             }
         }
+        narrowest = Integer.MAX_VALUE;
         for (int taste = size - 1; taste >= 0; taste--) {
             if (rows[taste * width + VIEWERS] == 0) {
                 examples[taste] = examples[--size];
                 System.arraycopy(rows, size * width, rows, taste * width, width);
+            } else {
+                narrowest = Math.min(narrowest, examples[taste].usable());
             }
         }
     }
 
     int size() {
         return size;
+    }
+
+    /** The usable tiers of a taste that has the lowest ceiling. */
+    int narrowest() {
+        return narrowest;
     }
 
     int rank(int taste) {
