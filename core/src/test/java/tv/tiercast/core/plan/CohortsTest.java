@@ -1,5 +1,13 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.core.plan.hold.SilentViewerClaims;
+import tv.tiercast.core.plan.solve.Preference;
+import tv.tiercast.core.plan.draft.ChannelAudience;
+import tv.tiercast.core.plan.draft.Seat;
+import tv.tiercast.core.plan.draft.Draft;
+import tv.tiercast.core.plan.draft.Roster;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.Lineup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -50,12 +58,59 @@ class CohortsTest {
         assertThat(crowdsMoved.sum()).isGreaterThan(5 * SEEDS);
     }
 
+    /** Few mistakes in a roster change a decision at once, so another one follows the site and is checked slot by slot. */
+    private static final class RosterWatch {
+        final Measurements measurements = new Measurements();
+        final Roster roster;
+        private final Lineup lineup;
+
+        RosterWatch(Lineup lineup) {
+            this.lineup = lineup;
+            roster = new Roster(lineup, true);
+        }
+
+        void check(Ledger ledger) {
+            roster.noteChanges(ledger, measurements.takeChanges());
+            Draft kept = new Draft(ledger, lineup, measurements.asSource(true, 0), roster);
+            Draft fresh = new Draft(ledger, lineup, measurements.asSource(true, 0), new Roster(lineup, false));
+            int viewers = 0;
+            for (Ladder ladder : lineup.ladders()) {
+                ChannelAudience audience = new ChannelAudience(kept, ladder);
+                for (int i = 0; i < audience.size(); i++) {
+                    viewers += audience.seat(i).viewers();
+                }
+            }
+            assertThat(viewers).isEqualTo(ledger.size());
+            kept = new Draft(ledger, lineup, measurements.asSource(true, 0), roster);
+            for (int slot = 0; slot < ledger.size(); slot++) {
+                assertThat(traitsOf(kept, kept.standInAt(slot)))
+                        .isEqualTo(traitsOf(fresh, fresh.seatOf(ledger.viewer(slot))));
+            }
+        }
+
+        private List<?> traitsOf(Draft draft, Seat seat) {
+            Ladder ladder = lineup.ladder(seat.channel);
+            Preference preference = draft.classify(seat, ladder);
+            boolean claims = SilentViewerClaims.keepsClaim(draft, seat);
+            return List.of(
+                    seat.channel,
+                    seat.rank,
+                    seat.kbps(),
+                    seat.knowsGoal(),
+                    preference.usable(),
+                    seat.wish().usable(),
+                    seat.wish().penalty(seat.heldTier()),
+                    claims ? draft.wishWithoutCeiling(seat, ladder).options() : -1);
+        }
+    }
+
     private static final class Twins {
         private final SplittableRandom random;
         private final FuzzMix mix;
         private final TestSite site;
         private final SitePlanner twin = new SitePlanner(SitePlanner.Shortcuts.NO_COHORTS);
         private final Measurements twinsMeasurements = new Measurements();
+        private final RosterWatch watch;
         private final int crowd;
         private final Digest.Builder digest = Digest.newBuilder().setSeq(1).setFull(true);
         private long nextViewer = 1;
@@ -66,6 +121,7 @@ class CohortsTest {
             crowd = 30 + random.nextInt(150);
             site = new TestSite(mix.lineup(seed), 1_000_000);
             site.planner = new SitePlanner();
+            watch = new RosterWatch(site.lineup);
             survey();
         }
 
@@ -101,6 +157,7 @@ class CohortsTest {
                 Ledger delivered = new Ledger(site.ledger);
                 plan(Work.of(requests()));
                 site.voidTo(delivered);
+                watch.roster.noteChanges(site.ledger, null);
             }
         }
 
@@ -112,12 +169,20 @@ class CohortsTest {
                     .setSurveyedVersion(Math.max(0, site.ledger.version() - behind));
             site.measurements.accept(0, digest.build());
             twinsMeasurements.accept(0, digest.build());
+            watch.measurements.accept(0, digest.build());
             digest.clearFull().clearViewer().clearLink();
         }
 
         private void plan(Work work) {
             SiteRecord.Builder expected = twin.plan(site.ledger, site.lineup, twinsMeasurements, work, site.nowMs);
+            if (random.nextBoolean()) {
+                watch.check(site.ledger);
+            }
+            Ledger before = new Ledger(site.ledger);
             SiteRecord record = site.commit(work);
+            if (record != null) {
+                watch.roster.noteRecord(before, record);
+            }
             assertThat(contentOf(record == null ? null : record.toBuilder())).isEqualTo(contentOf(expected));
             if (!site.unsettled(work).isEmpty()) {
                 plan(Work.of(site.unsettled(work)));
