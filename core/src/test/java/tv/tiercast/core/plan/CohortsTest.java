@@ -1,13 +1,5 @@
 package tv.tiercast.core.plan;
 
-import tv.tiercast.core.plan.hold.SilentViewerClaims;
-import tv.tiercast.core.plan.solve.Preference;
-import tv.tiercast.core.plan.draft.ChannelAudience;
-import tv.tiercast.core.plan.draft.Seat;
-import tv.tiercast.core.plan.draft.Draft;
-import tv.tiercast.core.plan.draft.Roster;
-import tv.tiercast.core.lineup.Ladder;
-import tv.tiercast.core.lineup.Lineup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -19,7 +11,15 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.core.Seeds;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.draft.ChannelAudience;
+import tv.tiercast.core.plan.draft.Draft;
+import tv.tiercast.core.plan.draft.Roster;
+import tv.tiercast.core.plan.draft.Seat;
+import tv.tiercast.core.plan.hold.SilentViewerClaims;
+import tv.tiercast.core.plan.solve.Preference;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Digest;
