@@ -113,6 +113,11 @@ public final class Chain {
         return copy;
     }
 
+    /** A cut of the base, with a change for each viewer. */
+    SiteRecord inRows(SiteRecord cut) {
+        return CutRecord.applyTo(baseBefore(cut.getVersion()), cut).inRows(base);
+    }
+
     /** A record follows the end, or voids the tail and follows the base. */
     Ledger parentOf(SiteRecord record) {
         if (record.getParent() != end.version() && record.getParent() != base.version()) {

@@ -171,6 +171,9 @@ final class ChainWriter implements Tenure {
                 .setParent(parent)
                 .setWallMs(world.wallMs())
                 .build());
+        if (record.getEarly()) {
+            installer.sendEarly(step.getRecord());
+        }
         chain.add(step, null);
         appender.add(step);
         owesRecord = false;

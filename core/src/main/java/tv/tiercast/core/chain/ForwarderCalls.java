@@ -86,8 +86,9 @@ final class ForwarderCalls {
             saved = !event.hasSavedVersion();
             diskUnknown = false;
         }
-        // Another agent's install comes without a word of the disk, and an early cut may have no other copy.
-        diskUnknown |= event.getApplied().getRecordsList().stream().anyMatch(SiteRecord::getEarly);
+        // Another agent's install may come without a word of the disk, and an early cut may have no other copy.
+        diskUnknown |= !event.getApplied().getDurable()
+                && event.getApplied().getRecordsList().stream().anyMatch(SiteRecord::getEarly);
         if (event.hasTable()) {
             savedNote = event.getTable().getNote();
             readings = event.getTable().getCapacity().getAll();

@@ -32,6 +32,7 @@ final class TableCopy {
     private int reads;
     private boolean refilled;
     private boolean readsCohorts;
+    private boolean readsCohortRecords;
     private boolean mayLackFallback;
 
     /** The forwarder has not restarted since an owner last installed a record or an opening. */
@@ -89,6 +90,10 @@ final class TableCopy {
     /** Whether the forwarder goes on doubting its table until it has taken a record. */
     boolean staysDoubted() {
         return mayLackFallback;
+    }
+
+    boolean forwarderReadsCohortRecords() {
+        return readsCohortRecords;
     }
 
     long knownEpoch() {
@@ -167,7 +172,7 @@ final class TableCopy {
     }
 
     private boolean follow(Applied applied) {
-        table.applyAll(applied.getRecordsList());
+        table.applyInstalled(applied.getRecordsList());
         if (applied.getRecordsCount() > 0) {
             fallback = null;
             unbroken = true;
@@ -184,7 +189,12 @@ final class TableCopy {
         match = Match.UNKNOWN;
         reads++;
         calls.read(
-                Open.newBuilder().setFollow(true).setReadsCohorts(true).setHaveVersion(table.version()), this::onTable);
+                Open.newBuilder()
+                        .setFollow(true)
+                        .setReadsCohorts(true)
+                        .setReadsCohortRecords(true)
+                        .setHaveVersion(table.version()),
+                this::onTable);
     }
 
     private void onTable(ForwarderEvent answer) {
@@ -194,6 +204,7 @@ final class TableCopy {
         Table theirs = answer.getTable();
         forwardersEpoch = theirs.getEpoch();
         readsCohorts = theirs.getReadsCohorts();
+        readsCohortRecords = theirs.getReadsCohortRecords();
         mayLackFallback = theirs.getMayLackFallback();
         boolean lacking = isNewerThan(theirs);
         if (!lacking) {

@@ -3,7 +3,6 @@ package tv.tiercast.core.chain;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.Tenure.Outcome;
-import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
@@ -69,7 +68,16 @@ final class TailInstaller {
         return broken || overloaded || holdsEndedCut();
     }
 
-    /** The tail is now the one record that voided it. An early cut goes to the forwarder at once. */
+    /** Viewers wait for an early cut, so it goes even before the chain has taken it. */
+    void sendEarly(SiteRecord cut) {
+        Install.Builder install =
+                Install.newBuilder().setDeadlineUs(parts.limits().leaseEndUs());
+        boolean byRules = parts.copy().forwarderReadsCohortRecords();
+        add(install, byRules ? cut : chain.inRows(cut));
+        call(install, true);
+    }
+
+    /** The tail is now the one record that voided it.  */
     void onVoided(long loadBeforeKbps) {
         if (aged) {
             parts.world().onExpired();
@@ -80,7 +88,7 @@ final class TailInstaller {
         uncutLoadKbps = loadBeforeKbps;
         lastVoid = chain.entries().get(0);
         if (lastVoid.step().getRecord().getEarly()) {
-            send(chain.entries());
+
             parts.world().onCutSent(chain.end());
         }
     }
@@ -127,27 +135,32 @@ final class TailInstaller {
     }
 
     private void send(List<Chain.Entry> entries) {
-        Ledger delivered = chain.base();
-        Install.Builder install =
-                Install.newBuilder().setEpoch(appender.owner().getEpoch()).setChained(true);
+        Install.Builder install = Install.newBuilder();
+        boolean byRules = entries.size() == 1 && parts.copy().forwarderReadsCohortRecords();
         long expiryMs = Long.MAX_VALUE;
         for (Chain.Entry entry : entries) {
-            while (++sentVersion < entry.version()) {
-                install.addRecords(Steps.skipping(delivered.site(), sentVersion));
-            }
             SiteRecord record = entry.step().getRecord();
             // A cut is planned on the delivered ledger, which therefore supplies its viewers.
-            install.addRecords(entry.cut() == null ? record : entry.cut().inRows(delivered));
+            add(install, entry.cut() == null || byRules ? record : entry.cut().inRows(chain.base()));
             expiryMs = Math.min(expiryMs, expiryMs(record));
         }
-        boolean early = entries.get(0).step().getRecord().getEarly();
-        if (early) {
-            install.setDeadlineUs(parts.limits().leaseEndUs());
-        } else if (expiryMs != Long.MAX_VALUE) {
+        if (expiryMs != Long.MAX_VALUE) {
             install.setDeadlineUs(parts.world().forwarderUs(expiryMs));
         }
+        call(install, false);
+    }
+
+    private void add(Install.Builder install, SiteRecord record) {
+        while (++sentVersion < record.getVersion()) {
+            install.addRecords(Steps.skipping(record.getSite(), sentVersion));
+        }
+        install.addRecords(record);
+    }
+
+    private void call(Install.Builder install, boolean early) {
         long version = sentVersion;
         underWay++;
+        install.setEpoch(appender.owner().getEpoch()).setChained(true);
         parts.calls().install(install, answer -> onAnswer(answer, version, early));
     }
 

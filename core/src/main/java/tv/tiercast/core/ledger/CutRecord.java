@@ -1,5 +1,6 @@
 package tv.tiercast.core.ledger;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -24,6 +25,22 @@ public final class CutRecord {
         }
         ledger.apply(record);
         return new CutRecord(record, null);
+    }
+
+    /** Whether the last of these moves viewers by rules for cohorts. In an install, no other may. */
+    public static boolean endWithRules(List<SiteRecord> records) {
+        return !records.isEmpty() && records.get(records.size() - 1).hasCohorts();
+    }
+
+    /** As {@link #applyTo(Ledger, SiteRecord)}, for a cut that follows the empty records of the versions that it skips. */
+    public static CutRecord applyTo(Ledger ledger, List<SiteRecord> records) {
+        for (SiteRecord skipped : records.subList(0, records.size() - 1)) {
+            if (skipped.getChangesCount() > 0) {
+                throw RecordCheck.malformed(ledger.site(), "rules for cohorts follow only records that move nobody");
+            }
+            ledger.apply(skipped);
+        }
+        return applyTo(ledger, records.get(records.size() - 1));
     }
 
     /**

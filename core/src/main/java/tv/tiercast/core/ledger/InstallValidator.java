@@ -27,13 +27,25 @@ public final class InstallValidator {
      * @param table what the records follow, if that is not what is being delivered
      * @param fallback what stands after the install
      * @param result a copy of {@code table} with the records applied, if judging the install took one
+     * @param cut the last record, if it has rules for cohorts
      */
     public record Accepted(
             @Nullable Ledger table,
             List<SiteRecord> records,
             @Nullable Ledger result,
-            @Nullable FallbackOverlay fallback)
-            implements Outcome {}
+            @Nullable FallbackOverlay fallback,
+            @Nullable CutRecord cut)
+            implements Outcome {
+        /** The records with a change for each viewer. Call it before any later install has been applied. */
+        public List<SiteRecord> inRows() {
+            if (cut == null || table == null) {
+                return records;
+            }
+            List<SiteRecord> rows = new ArrayList<>(records);
+            rows.set(rows.size() - 1, cut.inRows(table));
+            return rows;
+        }
+    }
 
     public record Refused(Rejected rejected) implements Outcome {}
 
@@ -156,6 +168,9 @@ public final class InstallValidator {
 
     private Outcome offerRecords(Install install) {
         Ledger table = install.hasSnapshot() ? Ledger.fromSnapshot(install.getSnapshot()) : null;
+        if (CutRecord.endWithRules(install.getRecordsList())) {
+            return offerCut(install);
+        }
         if (fallback == null || (table == null && install.getRecordsCount() == 0)) {
             return accept(install, table, fallback);
         }
@@ -170,7 +185,24 @@ public final class InstallValidator {
             return refuse(Rejected.Cause.FALLEN_BACK, "the records do not end fallback " + fallback.number());
         }
         startFrom(next);
-        return note(install, new Accepted(start, install.getRecordsList(), next, null));
+        return note(install, new Accepted(start, install.getRecordsList(), next, null, null));
+    }
+
+    private Outcome offerCut(Install install) {
+        if (install.hasSnapshot()) {
+            return refuse(Rejected.Cause.MALFORMED, "rules for cohorts come without a snapshot");
+        }
+        if (fallback != null) {
+            return refuse(Rejected.Cause.FALLEN_BACK, "the cut was not planned on fallback " + fallback.number());
+        }
+        if (!unsaved.isEmpty()) {
+            return refuse(Rejected.Cause.WRONG_VERSION, "the cut was not planned on what is delivered");
+        }
+        Ledger start = base;
+        Ledger next = new Ledger(start);
+        CutRecord cut = CutRecord.applyTo(next, install.getRecordsList());
+        startFrom(next);
+        return note(install, new Accepted(start, install.getRecordsList(), next, null, cut));
     }
 
     private Accepted accept(Install install, @Nullable Ledger table, @Nullable FallbackOverlay standing) {
@@ -182,7 +214,7 @@ public final class InstallValidator {
             checkAfterUnsaved(records);
         }
         unsaved.addAll(records);
-        return note(install, new Accepted(table, records, null, standing));
+        return note(install, new Accepted(table, records, null, standing, null));
     }
 
     private void startFrom(Ledger table) {

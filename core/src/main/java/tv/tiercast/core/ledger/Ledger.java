@@ -137,6 +137,15 @@ public final class Ledger {
         records.forEach(this::applyChecked);
     }
 
+    /** Applies the records of an install that a forwarder has accepted. */
+    public void applyInstalled(List<SiteRecord> records) {
+        if (CutRecord.endWithRules(records)) {
+            CutRecord.applyTo(this, records);
+        } else {
+            applyAll(records);
+        }
+    }
+
     /** A copy to plan from, with these changes made under the same version. It alone may be over its budget. */
     public Ledger amendedBy(List<Change> changes) {
         Ledger copy = new Ledger(this);

@@ -289,7 +289,7 @@ final class ChainJudge {
             Map<Long, Place> earlier = Contents.of(ledger).places;
             boolean cuts = record.hasBudget() && Budgets.effectiveKbps(record.getBudget()) < ledger.loadKbps();
             count(record.getEarly() ? Case.EARLY_CUT : Case.STORED_CUT, cuts);
-            ledger.apply(record);
+            ledger.applyInstalled(List.of(record));
             boolean fresh = record.hasOldestMeasurementMs()
                     && from.siteMs(acceptedMs) - record.getOldestMeasurementMs() <= 5_000;
             require(fresh || !record.hasOldestMeasurementMs(), "a measurement was too old", record.getVersion());

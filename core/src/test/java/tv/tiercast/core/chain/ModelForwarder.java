@@ -166,6 +166,7 @@ final class ModelForwarder {
                 .setEpoch(epoch)
                 .setSnapshot(snapshot)
                 .setReadsCohorts(true)
+                .setReadsCohortRecords(epoch % 3 != 0) // as if one of 0.5.0 ran at times
                 .setReloaded(reloaded)
                 .setMayLackFallback(mayLackFallback);
         return fallback == null ? answer : answer.setFallback(fallback.message());

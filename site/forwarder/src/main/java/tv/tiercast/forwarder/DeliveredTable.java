@@ -66,6 +66,9 @@ final class DeliveredTable {
     /** What an install that is about to be delivered holds. The list is made only when it is asked for. */
     Supplier<List<Decision>> decisions(Install sent, InstallValidator.Accepted install, boolean byCohorts) {
         Ledger table = install.table();
+        if (install.cut() != null && table != null) {
+            return () -> Readouts.decisions(table, false, install.inRows());
+        }
         List<Decision> decisions =
                 Readouts.decisions(table == null ? committed : table, sent.hasSnapshot(), install.records());
         FallbackOverlay next = install.fallback();
@@ -91,7 +94,10 @@ final class DeliveredTable {
                 install.records().forEach(table::apply);
             }
             fallback = next;
-            return released ? fanout.replace(ledger(), nowUs) : LongList.of();
+            if (!released) {
+                return LongList.of();
+            }
+            return install.cut() == null ? fanout.replace(ledger(), nowUs) : fanout.fallBack(committed, nowUs);
         }
         if (sent.hasFallback() && next != null) {
             fallback = next;

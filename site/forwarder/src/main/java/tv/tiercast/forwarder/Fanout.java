@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.forwarder.Handoffs.Handoff;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.forwarder.plane.Feed;
@@ -94,7 +95,7 @@ final class Fanout implements Holdings {
         return deliver(changed, nowUs);
     }
 
-    /** Swaps in what a fallback makes of the present ledger. It starts no handoffs, as the link has just run short. */
+    /** Swaps in what a cut makes of the present ledger. It starts no handoffs, as the link has just run short. */
     LongList fallBack(Ledger lowered, long nowUs) {
         traffic.advance(nowUs);
         long versionBefore = ledger.version();

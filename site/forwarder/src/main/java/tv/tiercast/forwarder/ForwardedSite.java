@@ -130,7 +130,7 @@ final class ForwardedSite {
                         .setInstalled(Installed.newBuilder()
                                 .setVersion(version)
                                 .setFallbackNumber(delivered.fallbackNumber())));
-        colleagues.onSaved(from, sent, version, delivered.fallback());
+        colleagues.onSaved(from, sent, install, version, savedVersion >= version);
         if (InstallValidator.isEarlyCut(sent)) {
             colleagues.sendNowToOthers(from); // so that a second copy is on its way before any viewer hears of it
             outbox.sendNow(from); // viewers are waiting to be told
@@ -187,7 +187,7 @@ final class ForwardedSite {
         metNewAgent |= open.getHaveVersion() == 0;
         newestHeardOf = Math.max(newestHeardOf, open.getHaveVersion());
         if (open.getFollow()) {
-            colleagues.follow(agent, open.getReadsCohorts());
+            colleagues.follow(agent, open);
         }
         if (!agents.contains(agent)) {
             agents.add(agent);
@@ -209,6 +209,7 @@ final class ForwardedSite {
                 .setMaxFallbackRecords(FallbackOverlay.MAX_RECORDS)
                 .setTellsBudgets(true)
                 .setReadsCohorts(true)
+                .setReadsCohortRecords(true)
                 .setSteersVideo(fanout.plane().steersVideo())
                 .setMayLackFallback(mayLackFallback)
                 .setReloaded(reloaded);

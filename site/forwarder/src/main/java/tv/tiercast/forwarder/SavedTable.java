@@ -48,7 +48,7 @@ record SavedTable(
     /** The table after a logged install, which may change this one's ledger. */
     SavedTable after(Install install) {
         Ledger next = install.hasSnapshot() ? Ledger.fromSnapshot(install.getSnapshot()) : ledger;
-        install.getRecordsList().forEach(next::apply);
+        next.applyInstalled(install.getRecordsList());
         FallbackOverlay standing = install.hasSavedFallback() || install.hasFallback()
                 ? new FallbackOverlay(next, install.hasFallback() ? install.getFallback() : install.getSavedFallback())
                 : install.hasSnapshot() || install.getRecordsCount() > 0 ? null : fallback;

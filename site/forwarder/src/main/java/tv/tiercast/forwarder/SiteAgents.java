@@ -4,11 +4,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.core.ledger.InstallValidator;
 import tv.tiercast.forwarder.PulsePatience.Verdict;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.forwarder.Open;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.standby.AgentRoster;
 import tv.tiercast.protocol.standby.Applied;
@@ -21,8 +22,8 @@ final class SiteAgents {
     private final int site;
     private final ForwarderOutbox outbox;
     private final Pulses pulses;
-    /** With whether each reads rules for cohorts. */
-    private final Map<Link, Boolean> followers = new LinkedHashMap<>();
+    /** With what each has said that it reads. */
+    private final Map<Link, Open> followers = new LinkedHashMap<>();
 
     private final Set<Link> rosterReaders = new LinkedHashSet<>();
     private final Map<Link, Attendance> attending = new LinkedHashMap<>();
@@ -42,8 +43,8 @@ final class SiteAgents {
     }
 
     /** The link gets the other agents' installs and briefings too. */
-    void follow(Link agent, boolean readsCohorts) {
-        followers.put(agent, readsCohorts);
+    void follow(Link agent, Open open) {
+        followers.put(agent, open);
         showRoster(agent);
     }
 
@@ -77,14 +78,18 @@ final class SiteAgents {
     }
 
     /** The install is saved, and has brought the table to this version. */
-    void onSaved(Link from, Install install, long version, @Nullable FallbackOverlay standing) {
+    void onSaved(Link from, Install install, InstallValidator.Accepted accepted, long version, boolean durable) {
+        FallbackOverlay standing = accepted.fallback();
         if (followers.size() > (followers.containsKey(from) ? 1 : 0)) {
-            Applied.Builder applied = Applied.newBuilder().setVersion(version);
+            Applied.Builder applied = Applied.newBuilder().setVersion(version).setDurable(durable);
             if (!install.hasSnapshot()) {
-                applied.addAllRecords(install.getRecordsList());
+                boolean asSent =
+                        accepted.cut() == null || followers.values().stream().allMatch(Open::getReadsCohortRecords);
+                applied.addAllRecords(asSent ? install.getRecordsList() : accepted.inRows());
             }
             if (install.hasFallback() && standing != null) {
-                applied.setFallback(standing.messageFor(!followers.containsValue(false)));
+                applied.setFallback(
+                        standing.messageFor(followers.values().stream().allMatch(Open::getReadsCohorts)));
             }
             if (install.hasNote()) {
                 applied.setNote(install.getNote());

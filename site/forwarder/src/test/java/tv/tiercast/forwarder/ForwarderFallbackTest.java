@@ -262,6 +262,43 @@ class ForwarderFallbackTest {
     }
 
     @Test
+    void aCutThatIsARecordMayHaveRulesToo() {
+        ForwarderRig.Peer old = rig.connect(Role.AGENT, "all");
+        old.call(
+                0,
+                ForwarderCall.newBuilder()
+                        .setOpen(Open.newBuilder().setFollow(true).setReadsCohorts(true)));
+        assertRefused(install(1, byRules(rules().setToKbps(0, 4_500))), Cause.MALFORMED);
+        assertRefused(install(1, FIRST_BY_RULES).setSnapshot(agent.open(0).getSnapshot()), Cause.MALFORMED);
+
+        agent.install(install(1, FIRST_BY_RULES));
+
+        assertDelivers(2, 0, 1_500, 4_500);
+        assertThat(old.last(ForwarderEvent::hasApplied, ForwarderEvent::getApplied)
+                        .getRecordsList())
+                .containsExactly(FIRST);
+    }
+
+    @Test
+    void aRecordThatIsRightBehindSuchACutFollowsItThroughACrash() {
+        agent.send(0, ForwarderCall.newBuilder().setInstall(install(1, FIRST_BY_RULES)));
+        agent.install(install(1, SECOND));
+        assertDelivers(3, 0, 1_500, 400);
+
+        rig.forwarder.powerLoss();
+        restart();
+        assertDelivers(3, 0, 1_500, 400);
+    }
+
+    @Test
+    void suchACutIsRefusedOverAFallback() {
+        agent.install(fallback(FIRST, SECOND));
+
+        assertRefused(install(1, FIRST_BY_RULES), Cause.FALLEN_BACK);
+        assertDelivers(1, 3, 1_500, 400);
+    }
+
+    @Test
     void theLogHoldsItWhereTheReleaseBeforeDoesNotLook() throws InvalidProtocolBufferException {
         byte[] entry = TableEntry.of(0, fallback(FIRST_BY_RULES).build()).bytes();
         Install saved =

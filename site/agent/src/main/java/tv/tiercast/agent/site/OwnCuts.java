@@ -41,7 +41,7 @@ final class OwnCuts {
     }
 
     void onSent(Ledger cut) {
-        CutStage.PLANNED.reachedBy(cut.site());
+
         unprepared = cut;
         awaitedVersion = cut.version();
     }

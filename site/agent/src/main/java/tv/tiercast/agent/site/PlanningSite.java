@@ -252,7 +252,6 @@ final class PlanningSite extends AgentSite {
 
     void onCutSent(Ledger cut) {
         cuts.onSent(cut);
-        lane.forwarder().sendNow(lane.clock().nowMs());
     }
 
     void onOpened(Ledger opened) {

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.core.chain.SiteWorld;
+import tv.tiercast.core.ledger.InstallValidator;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.plan.Measurements;
@@ -17,6 +18,7 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.FallbackObstacle;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.runtime.CutStage;
 
 /** The agent as its {@link SiteSteward} sees it. */
 final class StewardsWorld implements SiteWorld {
@@ -136,6 +138,10 @@ final class StewardsWorld implements SiteWorld {
     @Override
     public void send(ForwarderCall call) {
         lane.forwarder().send(call);
+        if (InstallValidator.isEarlyCut(call.getInstall())) {
+            CutStage.PLANNED.reachedBy(site.id);
+            lane.forwarder().sendNow(nowMs());
+        }
         List<SiteRecord> records = call.getInstall().getRecordsList();
         if (!records.isEmpty()) {
             site.fitness.onSent(records.get(records.size() - 1).getVersion(), nowMs());
