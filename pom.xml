@@ -26,6 +26,7 @@
     <module>central/api</module>
     <module>site/agent</module>
     <module>site/forwarder</module>
+    <module>site/relay</module>
     <module>client</module>
     <module>testing/support</module>
     <module>testing/simulator</module>

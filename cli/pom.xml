@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>tv.tiercast</groupId>
+      <artifactId>tiercast-relay</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tv.tiercast</groupId>
       <artifactId>tiercast-lab</artifactId>
       <version>${project.version}</version>
     </dependency>

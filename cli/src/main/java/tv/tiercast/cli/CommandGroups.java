@@ -18,6 +18,7 @@ import tv.tiercast.cli.monitor.MonitorCommand;
 import tv.tiercast.cli.node.AgentCommand;
 import tv.tiercast.cli.node.ControllerCommand;
 import tv.tiercast.cli.node.ForwarderCommand;
+import tv.tiercast.cli.node.RelayCommand;
 import tv.tiercast.cli.node.UnbridgeCommand;
 import tv.tiercast.cli.offline.PlanCommand;
 import tv.tiercast.cli.offline.ScoreCommand;
@@ -61,6 +62,7 @@ final class CommandGroups {
                             ControllerCommand.class,
                             AgentCommand.class,
                             ForwarderCommand.class,
+                            RelayCommand.class,
                             UnbridgeCommand.class,
                             MonitorCommand.class,
                             ConfigCommand.class,

@@ -30,9 +30,11 @@ class ArchitectureTest {
                         "tv.tiercast.replication..",
                         "tv.tiercast.controller..",
                         "tv.tiercast.forwarder..",
+                        "tv.tiercast.relay..",
                         "tv.tiercast.agent..")
                 .and()
-                .resideOutsideOfPackages("tv.tiercast.agent.web..", "tv.tiercast.forwarder.linux..")
+                .resideOutsideOfPackages(
+                        "tv.tiercast.agent.web..", "tv.tiercast.forwarder.linux..", "tv.tiercast.relay.linux..")
                 .should()
                 .callMethod(System.class, "nanoTime")
                 .orShould()

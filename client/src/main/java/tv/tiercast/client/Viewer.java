@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Answer;
@@ -20,29 +19,28 @@ import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
-import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SleepWatch;
 
-/** A viewer with its own UDP port. Any thread may call it. It reports until its platform is closed. */
+/** One viewer of a site. Any thread may call it. It reports until it or its platform is closed. */
 public final class Viewer {
     private static final int MAX_CHANNEL = 65_535;
-    private static final int MAX_DEVICE_CHARS = 64;
+    public static final int MAX_DEVICE_CHARS = 64;
     private static final long LOOK_UP_EVERY_S = 5;
     private static final Answer SUPERSEDED = Answer.newBuilder()
             .setOutcome(Answer.Outcome.REFUSED)
             .setReason(Reason.SUPERSEDED)
             .build();
 
-    private final Platform platform;
+    private final long number;
     private final Loop loop;
     private final ViewerListener listener;
     private final SleepWatch sleepWatch;
     private final ViewerSession session;
-    private final DatagramPort port;
-    private final byte[] buffer = new byte[Datagrams.MAX_BYTES];
+    private final ViewerPort port;
+    private final List<Loop.Timer> timers;
     /** The open request, then at most one that waits for it. */
     private final List<Wish> wishes = new ArrayList<>();
 
@@ -87,32 +85,34 @@ public final class Viewer {
             String device,
             ViewerListener listener,
             Function<Address, List<InetSocketAddress>> resolver) {
+        this(
+                new ViewerPort(platform, () -> platform.newLoop("viewer"), agent, standby, resolver),
+                ticket,
+                device,
+                listener);
+    }
+
+    /** One of the viewers that share a port and its loop. */
+    public Viewer(ViewerPort port, Ticket ticket, String device, ViewerListener listener) {
         if (device.length() > MAX_DEVICE_CHARS) {
             throw new BadInputException("a device's name has at most " + MAX_DEVICE_CHARS + " characters");
         }
-        List<InetSocketAddress> found = resolver.apply(agent);
-        if (found.isEmpty()) {
-            throw new BadInputException("the agent's host '" + agent.host() + "' is not known");
-        }
-        InetSocketAddress first = found.get(0);
-        this.agents = new KnownAgents(first);
-        this.agentName = agent;
-        this.formerName = agent;
-        this.standbyNames = standby == null ? List.of() : List.of(standby);
-        this.platform = platform;
+        ViewerPort.Whereabouts start = port.whereabouts;
+        this.agents = start.agents();
+        this.agentName = start.agentName();
+        this.formerName = agentName;
+        this.standbyNames = start.standbyNames();
+        this.port = port;
+        this.number = ticket.viewer();
         this.listener = new GuardedListener(listener);
-        this.loop = platform.newLoop("viewer");
-        this.book = new FoundNames(platform, loop, resolver, this::onFound);
-        book.note(agent, found);
-        this.sleepWatch = new SleepWatch(platform, loop);
+        this.loop = port.loop;
+        this.book = port.book;
+        this.sleepWatch = new SleepWatch(port.platform, loop);
         this.session = new ViewerSession(ticket, device, new Host());
-        this.port =
-                platform.network().bind(localAddressFor(first), loop, (from, data, length) -> onDatagram(data, length));
+        port.add(number, this);
         loop.execute(this::followStandbys);
         loop.execute(this::report);
-        loop.every(1, SECONDS, this::report);
-        loop.every(LOOK_UP_EVERY_S, SECONDS, this::lookUpNames);
-        platform.onStop(this::abandon);
+        timers = List.of(loop.every(1, SECONDS, this::report), loop.every(LOOK_UP_EVERY_S, SECONDS, this::lookUpNames));
     }
 
     /** Any free port, on loopback unless the agent is elsewhere. */
@@ -141,6 +141,18 @@ public final class Viewer {
         return ask(0);
     }
 
+    /** Says Hello without asking for anything. If the viewer has a place from before, the listener is told of it. */
+    public void greet() {
+        loop.execute(() -> session.onAgentFound(nowUs()));
+    }
+
+    /** Falls silent without leaving. What has no answer yet fails, as when the platform stops. */
+    public void close() {
+        port.remove(number, this);
+        timers.forEach(Loop.Timer::cancel);
+        abandon();
+    }
+
     private CompletableFuture<Answer> ask(int channel) {
         Wish wish = new Wish(channel, new CompletableFuture<>());
         owed.add(wish);
@@ -163,12 +175,12 @@ public final class Viewer {
         wish.answer().complete(answer);
     }
 
-    private void abandon() {
+    void abandon() {
         stopped = true;
         for (Wish wish = owed.poll(); wish != null; wish = owed.poll()) {
             wish.answer()
                     .completeExceptionally(new OperationFailedException(
-                            "the viewer's platform has stopped, so the outcome is unknown"));
+                            "the viewer or its platform has stopped, so the outcome is unknown"));
         }
     }
 
@@ -189,13 +201,13 @@ public final class Viewer {
         noticeSleep();
         Measurement link = listener.measure();
         session.measured(nowUs(), link.bandwidthKbps(), link.receivedKbps(), link.lossPpm(), link.burstPackets());
-        int length = session.writeReport(buffer);
+        int length = session.writeReport(port.buffer);
         if (length > 0) {
             sendToAgent(length);
         }
     }
 
-    private void onDatagram(byte[] data, int length) {
+    void onDatagram(byte[] data, int length) {
         session.onDatagram(data, length, nowUs());
         if (!session.isMoving() && !isAgentFound()) {
             agentName = formerName; // it has the site again
@@ -209,7 +221,7 @@ public final class Viewer {
     /** A redirect's look-up gets a head start, since a Welcome from the agent that was left would end the move. */
     private void sendToAgent(int length) {
         if (isAgentFound() || session.hasLostAgent(nowUs())) {
-            port.send(agents.agent(), buffer, length);
+            port.socket.send(agents.agent(), port.buffer, length);
         }
     }
 
@@ -220,7 +232,7 @@ public final class Viewer {
     }
 
     /** The name may have moved ahead of the site, so an unredirected viewer follows only if its agent no longer answers. */
-    private void onFound(Address name) {
+    void onFound(Address name) {
         if (name.equals(agentName) && !book.addressesOf(name).contains(agents.agent())) {
             InetSocketAddress before = agents.agent();
             if (session.isMoving()) {
@@ -274,7 +286,7 @@ public final class Viewer {
     private final class Host implements SessionHost {
         @Override
         public byte[] buffer() {
-            return buffer;
+            return port.buffer;
         }
 
         @Override
@@ -284,12 +296,16 @@ public final class Viewer {
 
         @Override
         public long nonce() {
-            return platform.randomLong();
+            return port.platform.randomLong();
         }
 
         @Override
         public void wakeAt(long atUs) {
-            loop.schedule(atUs - nowUs(), MICROSECONDS, () -> session.onTimer(Math.max(atUs, nowUs())));
+            loop.schedule(atUs - nowUs(), MICROSECONDS, () -> {
+                if (!stopped) {
+                    session.onTimer(Math.max(atUs, nowUs()));
+                }
+            });
         }
 
         @Override
@@ -299,6 +315,7 @@ public final class Viewer {
 
         @Override
         public void onSettled(Answer answer) {
+            port.whereabouts = new ViewerPort.Whereabouts(agentName, standbyNames, agents);
             Wish settled = wishes.remove(0);
             askNext();
             grant(settled, answer);
@@ -331,7 +348,7 @@ public final class Viewer {
 
         @Override
         public void sendToStandbys(int count, int length) {
-            agents.standbys(count).forEach(standby -> port.send(standby, buffer, length));
+            agents.standbys(count).forEach(standby -> port.socket.send(standby, port.buffer, length));
         }
 
         @Override

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -72,7 +71,7 @@ final class BridgeOptions {
         }
         Duration leaveTime = leaveTime();
         Set<Flow> others = passed.stream().map(BridgeOptions::flowOf).collect(toSet());
-        LiveFiles<Map<Long, String>> table = PortTable.open(ports, dataFolder, platform.newLoop("ports-copy"));
+        LiveFiles<PortTable.Rows> table = PortTable.open(ports, dataFolder, platform.newLoop("ports-copy"));
         platform.follow(table);
         Map<Integer, LinuxBridge> bridges = new HashMap<>();
         for (int site : sites.stream().toArray()) {
@@ -80,10 +79,14 @@ final class BridgeOptions {
             bridges.put(site, new LinuxBridge(bridge.replace(SITE, number), uplink.replace(SITE, number), others));
         }
         MulticastDrill.rehearse();
-        // A saved table may be that of a site which is no longer hosted here.
-        return (site, loop, clockUs) -> sites.contains(site)
-                ? new MulticastPlane(Objects.requireNonNull(bridges.get(site)), leaveTime, table, loop, clockUs)
-                : new ByteCounters();
+        return (site, loop, clockUs) -> {
+            // A saved table may be that of a site which is no longer hosted here.
+            LinuxBridge own = bridges.get(site);
+            return own == null
+                    ? new ByteCounters()
+                    : new MulticastPlane(own, leaveTime, () -> table.get().ports(), loop, clockUs)
+                            .withBoxes(() -> table.get().boxesAt(own::hasPort));
+        };
     }
 
     @Nullable

@@ -38,7 +38,8 @@ public final class KeysCommand {
     enum NodeRole {
         AGENT,
         FORWARDER,
-        MONITOR
+        MONITOR,
+        RELAY
     }
 
     @Command(
@@ -67,10 +68,11 @@ public final class KeysCommand {
     @Command(
             name = "enrol",
             aliases = "enroll",
-            description = "Makes the keys of an agent, a forwarder or a link monitor.")
+            description = "Makes the keys of an agent, a forwarder, a link monitor or a relay.")
     void enrol(
             @Parameters(index = "0", paramLabel = "DIR", description = FOLDER) Path folder,
-            @Parameters(index = "1", paramLabel = "ROLE", description = "agent, forwarder or monitor.") NodeRole role,
+            @Parameters(index = "1", paramLabel = "ROLE", description = "agent, forwarder, monitor or relay.")
+                    NodeRole role,
             @Parameters(index = "2", paramLabel = "NAME", description = "The node's name, and its subfolder's.")
                     String name,
             @Option(

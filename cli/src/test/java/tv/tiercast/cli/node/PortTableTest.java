@@ -22,15 +22,15 @@ class PortTableTest {
 
     @Test
     void aChangeIsTakenOnceItStandsStillAndABadOneNever() throws Exception {
-        LiveFiles<Map<Long, String>> table = start("\uFEFFName;Port;Viewer\r\nAda;p1;9007199254740991\r\n");
+        LiveFiles<PortTable.Rows> table = start("\uFEFFName;Port;Viewer\r\nAda;p1;9007199254740991\r\n");
         write("viewer,port\n9007199254740991,p2\n2,p1\n");
         table.look();
-        assertThat(table.get()).isEqualTo(Map.of(9_007_199_254_740_991L, "p1"));
+        assertThat(table.get().ports()).isEqualTo(Map.of(9_007_199_254_740_991L, "p1"));
         table.look();
-        assertThat(table.get()).isEqualTo(Map.of(9_007_199_254_740_991L, "p2", 2L, "p1"));
+        assertThat(table.get().ports()).isEqualTo(Map.of(9_007_199_254_740_991L, "p2", 2L, "p1"));
 
         replace(table, "viewer,port\n1,p1\nv2,p2\n");
-        assertThat(table.get()).hasSize(2);
+        assertThat(table.get().ports()).hasSize(2);
         assertThat(table.refusal()).contains("ports.csv:3");
         replace(table, "viewer,port\n1,p1\n2,p1\n");
         assertThat(table.refusal()).isNull();
@@ -47,11 +47,11 @@ class PortTableTest {
                 "viewer,port\n1,p1\n1,p2\n"
             })
     void aFailedExportTakesNoPortAwayEvenAtTheNextStart(String export) throws Exception {
-        LiveFiles<Map<Long, String>> running = start(THREE);
+        LiveFiles<PortTable.Rows> running = start(THREE);
         replace(running, export);
 
-        for (LiveFiles<Map<Long, String>> table : List.of(running, start(export))) {
-            assertThat(table.get()).hasSize(3);
+        for (LiveFiles<PortTable.Rows> table : List.of(running, start(export))) {
+            assertThat(table.get().ports()).hasSize(3);
             assertThat(table.refusal()).contains("ports.csv");
         }
     }
@@ -63,28 +63,29 @@ class PortTableTest {
         assertThat(start("viewer,port\n1,p1\n").refusal()).isNull();
 
         Files.delete(folder.resolve("ports.csv"));
-        LiveFiles<Map<Long, String>> table = open();
-        assertThat(table.get()).isEqualTo(Map.of(1L, "p1"));
+        LiveFiles<PortTable.Rows> table = open();
+        assertThat(table.get().ports()).isEqualTo(Map.of(1L, "p1"));
         assertThat(table.refusal()).contains("ports.csv");
     }
 
     @Test
     void mostLinesGoOnceTheOperatorHasConfirmedIt() throws Exception {
-        LiveFiles<Map<Long, String>> table = start(THREE);
+        LiveFiles<PortTable.Rows> table = start(THREE);
         replace(table, "viewer,port\n");
         assertThat(table.refusal()).contains(copy().toString());
 
         Files.copy(folder.resolve("ports.csv"), copy(), StandardCopyOption.REPLACE_EXISTING);
         table.look();
 
-        assertThat(table.get()).isEmpty();
+        assertThat(table.get().ports()).isEmpty();
         assertThat(table.refusal()).isNull();
     }
 
     @Test
     void anExportMayHaveSpareLinesRepeatsAndASpreadsheetsNumbers() throws Exception {
         assertThat(start("viewer;port\n1001.0;p1\n1 002,00;p2\n1001;p1\n1003;\n;p4\n")
-                        .get())
+                        .get()
+                        .ports())
                 .isEqualTo(Map.of(1001L, "p1", 1002L, "p2"));
     }
 
@@ -98,12 +99,12 @@ class PortTableTest {
         }
     }
 
-    private LiveFiles<Map<Long, String>> start(String text) throws Exception {
+    private LiveFiles<PortTable.Rows> start(String text) throws Exception {
         write(text);
         return open();
     }
 
-    private LiveFiles<Map<Long, String>> open() {
+    private LiveFiles<PortTable.Rows> open() {
         return PortTable.open(folder.resolve("ports.csv"), folder.resolve("data"), Runnable::run);
     }
 

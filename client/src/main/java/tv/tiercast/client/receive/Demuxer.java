@@ -18,7 +18,7 @@ import tv.tiercast.protocol.ts.PacketReader;
 import tv.tiercast.protocol.ts.TsPackets;
 
 /** Takes one group's datagrams apart into the pieces of one program, and of the tables that belong to no program. */
-final class Demuxer {
+final class Demuxer implements PieceSource {
     /** A second and a half of 16 Mbit/s. */
     private static final int MAX_EARLY_PACKETS = 16_000;
 
@@ -47,6 +47,7 @@ final class Demuxer {
     private final Deque<ClockReading> heldClocks = new ArrayDeque<>();
 
     private @Nullable TsProgram program;
+    private @Nullable ClockReading lastClock;
     private boolean scrambled;
     private long heardMs;
 
@@ -60,12 +61,18 @@ final class Demuxer {
         reader.onDatagram(data, length);
     }
 
-    long heardMs() {
+    @Override
+    public Deque<StreamPiece> pieces() {
+        return pieces;
+    }
+
+    @Override
+    public long heardMs() {
         return heardMs;
     }
 
-    /** Call when nothing more will come. */
-    void flush() {
+    @Override
+    public void flush() {
         framesByPid.values().forEach(FrameAssembler::flush);
     }
 
@@ -124,7 +131,8 @@ final class Demuxer {
             }
         }
         if (pid == known.clockPid() && TsPackets.clock(data, at) != TsPackets.NO_TIME) {
-            heldClocks.add(new ClockReading(known, TsPackets.clock(data, at), heardMs));
+            lastClock = new ClockReading(known, TsPackets.clock(data, at), heardMs);
+            heldClocks.add(lastClock);
         }
         releaseClocks(lead != null && lead.isInsideFrame() ? HOLD_CLOCK_MS : 0);
         if (!TsPackets.hasContent(data, at) || TsPackets.isScrambled(data, at)) {
@@ -151,8 +159,8 @@ final class Demuxer {
                         .computeIfAbsent(
                                 pid,
                                 unused -> new FrameAssembler(
-                                        track.isVideo(), (bytes, marked) -> give(pid, bytes, marked)))
-                        .onPacket(data, at);
+                                        track.isVideo(), (bytes, marked, beganMs) -> give(pid, bytes, marked, beganMs)))
+                        .onPacket(data, at, heardMs);
             }
         } else if (track.type() == ProgramTrack.CUES) {
             for (byte[] section :
@@ -164,9 +172,13 @@ final class Demuxer {
         }
     }
 
-    private void give(int pid, byte[] bytes, boolean marked) {
+    private void give(int pid, byte[] bytes, boolean marked, long beganMs) {
         TsProgram known = Objects.requireNonNull(program);
-        pieces.add(new MediaFrame(known, Objects.requireNonNull(known.trackOn(pid)), bytes, marked, heardMs));
+        long clockTicks = lastClock == null
+                ? TsPackets.NO_TIME
+                : MediaFrame.wrapped(lastClock.ticks() + (heardMs - lastClock.arrivedMs()) * MediaFrame.TICKS_PER_MS);
+        MediaFrame.Arrival arrival = new MediaFrame.Arrival(beganMs, heardMs, clockTicks);
+        pieces.add(new MediaFrame(known, Objects.requireNonNull(known.trackOn(pid)), bytes, marked, arrival));
     }
 
     private void passOn(TsProgram known, byte[] data, int at) {

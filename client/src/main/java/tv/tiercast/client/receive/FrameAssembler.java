@@ -1,21 +1,22 @@
 package tv.tiercast.client.receive;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ts.TsPackets;
 
 /** Gathers the PES packets of one PID. One that never ends is never given out. */
 final class FrameAssembler {
     private static final int MAX_FRAME_BYTES = 8 << 20;
 
-    /** Is told of each whole PES packet, and whether it came with the random access indicator. */
+    /** Is told of each whole PES packet, whether it came with the random access indicator, and when it began. */
     interface Listener {
-        void onFrame(byte[] bytes, boolean marked);
+        void onFrame(byte[] bytes, boolean marked, long beganMs);
     }
 
     private final boolean video;
     private final Listener listener;
-    private byte @Nullable [] bytes;
+    private byte[] bytes = new byte[4 * TsPackets.BYTES];
+    private boolean open;
+    private long beganMs;
     private int length;
     private boolean marked;
     private boolean stuffed;
@@ -26,17 +27,18 @@ final class FrameAssembler {
     }
 
     boolean isInsideFrame() {
-        return bytes != null;
+        return open;
     }
 
-    void onPacket(byte[] data, int at) {
+    void onPacket(byte[] data, int at, long nowMs) {
         if (TsPackets.startsUnit(data, at)) {
             finish();
-            bytes = new byte[4 * TsPackets.BYTES];
+            open = true;
+            beganMs = nowMs;
             length = 0;
             marked = TsPackets.isRandomAccess(data, at);
         }
-        if (bytes == null) {
+        if (!open) {
             return;
         }
         int from = TsPackets.payloadAt(data, at);
@@ -51,7 +53,7 @@ final class FrameAssembler {
         if (video ? stuffed && length == statedLength() : length >= statedLength()) {
             finish();
         } else if (length > MAX_FRAME_BYTES) {
-            bytes = null;
+            open = false;
         }
     }
 
@@ -63,16 +65,16 @@ final class FrameAssembler {
     }
 
     private int statedLength() {
-        int stated = bytes == null || length < MediaFrame.PREFIX_BYTES ? 0 : (bytes[4] & 0xFF) << 8 | (bytes[5] & 0xFF);
+        int stated = !open || length < MediaFrame.PREFIX_BYTES ? 0 : (bytes[4] & 0xFF) << 8 | (bytes[5] & 0xFF);
         return stated == 0 ? Integer.MAX_VALUE : MediaFrame.PREFIX_BYTES + stated;
     }
 
     /** The next frame begins, so the one that is open is whole. */
     void finish() {
-        byte[] frame = bytes;
-        bytes = null;
-        if (frame != null && length >= MediaFrame.PREFIX_BYTES && frame[0] == 0 && frame[1] == 0 && frame[2] == 1) {
-            listener.onFrame(Arrays.copyOf(frame, length), marked);
+        boolean wasOpen = open;
+        open = false;
+        if (wasOpen && length >= MediaFrame.PREFIX_BYTES && bytes[0] == 0 && bytes[1] == 0 && bytes[2] == 1) {
+            listener.onFrame(Arrays.copyOf(bytes, length), marked, beganMs);
         }
     }
 }

@@ -1,5 +1,7 @@
 package tv.tiercast.client.receive;
 
+import java.util.Arrays;
+import tv.tiercast.protocol.ts.TsPackets;
 import tv.tiercast.protocol.ts.VideoSyntax;
 
 /** One whole PES packet: a picture, some sound, or subtitles. Timestamps are ticks of 90 kHz that wrap at 33 bits. */
@@ -9,8 +11,14 @@ final class MediaFrame implements StreamPiece {
     /** The start code, stream id and length. */
     static final int PREFIX_BYTES = 6;
 
+    static final int PTS_AT = 9;
+
+    /** H.264 lets a picture wait for 10 s in the decoder. A sloppy sender may be a little late with it. */
+    private static final long MOST_AHEAD_TICKS = 10_000 * TICKS_PER_MS;
+
+    private static final long LEAST_AHEAD_TICKS = -200 * TICKS_PER_MS;
+    private static final long USUAL_AHEAD_TICKS = 400 * TICKS_PER_MS;
     private static final long WRAP = (1L << 33) - 1;
-    private static final int PTS_AT = 9;
     private static final int DTS_AT = 14;
     private static final int STAMP_BYTES = 5;
 
@@ -20,18 +28,51 @@ final class MediaFrame implements StreamPiece {
     /** Whether a decoder can start here. */
     final boolean key;
 
+    /** Where its timestamps are: {@link #bytes} itself, or a copy of their start that one output may change. */
+    final byte[] header;
+
     private final TsProgram program;
-    private final long arrivedMs;
+    private final Arrival arrival;
+
+    /** @param clockTicks the sender's clock at the end, or {@code NO_TIME} */
+    record Arrival(long beganMs, long endedMs, long clockTicks) {}
+
+    MediaFrame(TsProgram program, ProgramTrack track, byte[] bytes, boolean marked, long arrivedMs) {
+        this(program, track, bytes, marked, new Arrival(arrivedMs, arrivedMs, TsPackets.NO_TIME));
+    }
 
     /** @param marked whether it came with the random access indicator */
-    MediaFrame(TsProgram program, ProgramTrack track, byte[] bytes, boolean marked, long arrivedMs) {
+    MediaFrame(TsProgram program, ProgramTrack track, byte[] bytes, boolean marked, Arrival arrival) {
         this.program = program;
         this.track = track;
         this.bytes = bytes;
-        this.arrivedMs = arrivedMs;
+        this.header = bytes;
+        this.arrival = arrival;
         VideoSyntax syntax = track.syntax();
         boolean isPicture = track.isVideo() || (bytes[3] & 0xF0) == 0xE0;
         this.key = syntax == null ? marked || !isPicture : syntax.isKeyFrame(bytes, 0, bytes.length, marked);
+    }
+
+    private MediaFrame(MediaFrame original, TsProgram program, ProgramTrack track, Arrival arrival) {
+        this.program = program;
+        this.track = track;
+        this.bytes = original.bytes;
+        this.header = Arrays.copyOf(original.header, Math.min(bytes.length, DTS_AT + STAMP_BYTES));
+        this.arrival = arrival;
+        this.key = original.key;
+    }
+
+    /** A copy that can be restamped, and shares all else. */
+    MediaFrame withOwnStamps() {
+        return new MediaFrame(this, program, track, arrival);
+    }
+
+    /** A copy as it would have come on another track, at another time, from a sender whose clock is this far ahead. */
+    MediaFrame movedTo(TsProgram otherProgram, ProgramTrack otherTrack, long ticks, long endedMs) {
+        Arrival moved = new Arrival(endedMs - (arrivedMs() - beganMs()), endedMs, wrapped(sentTicks() + ticks));
+        MediaFrame copy = new MediaFrame(this, otherProgram, otherTrack, moved);
+        copy.restamp(wrapped(pts() + ticks), wrapped(dts() + ticks));
+        return copy;
     }
 
     @Override
@@ -41,7 +82,26 @@ final class MediaFrame implements StreamPiece {
 
     @Override
     public long arrivedMs() {
-        return arrivedMs;
+        return arrival.endedMs;
+    }
+
+    @Override
+    public long beganMs() {
+        return arrival.beganMs;
+    }
+
+    /** The sender's clock when it had sent this frame, which {@link #hasPts}. It is guessed if the two do not fit. */
+    long sentTicks() {
+        long ahead = since(arrival.clockTicks, pts());
+        if (arrival.clockTicks != TsPackets.NO_TIME && ahead >= LEAST_AHEAD_TICKS && ahead <= MOST_AHEAD_TICKS) {
+            return arrival.clockTicks;
+        }
+        return wrapped((Math.abs(since(dts(), pts())) < USUAL_AHEAD_TICKS ? dts() : pts()) - USUAL_AHEAD_TICKS);
+    }
+
+    /** The same for when it began to send it. */
+    long beganTicks() {
+        return wrapped(sentTicks() - (arrivedMs() - beganMs()) * TICKS_PER_MS);
     }
 
     /** How far one timestamp is after another, across a wrap too. */
@@ -63,11 +123,11 @@ final class MediaFrame implements StreamPiece {
     }
 
     boolean hasPts() {
-        return bytes.length >= PTS_AT + STAMP_BYTES && (bytes[6] & 0xC0) == 0x80 && (bytes[7] & 0x80) != 0;
+        return header.length >= PTS_AT + STAMP_BYTES && (header[6] & 0xC0) == 0x80 && (header[7] & 0x80) != 0;
     }
 
     boolean hasDts() {
-        return hasPts() && bytes.length >= DTS_AT + STAMP_BYTES && (bytes[7] & 0x40) != 0;
+        return hasPts() && header.length >= DTS_AT + STAMP_BYTES && (header[7] & 0x40) != 0;
     }
 
     /** When it is shown. */
@@ -88,18 +148,18 @@ final class MediaFrame implements StreamPiece {
     }
 
     private long read(int at) {
-        return (bytes[at] & 0x0EL) << 29
-                | (bytes[at + 1] & 0xFFL) << 22
-                | (bytes[at + 2] & 0xFEL) << 14
-                | (bytes[at + 3] & 0xFFL) << 7
-                | (bytes[at + 4] & 0xFFL) >> 1;
+        return (header[at] & 0x0EL) << 29
+                | (header[at + 1] & 0xFFL) << 22
+                | (header[at + 2] & 0xFEL) << 14
+                | (header[at + 3] & 0xFFL) << 7
+                | (header[at + 4] & 0xFFL) >> 1;
     }
 
     private void write(int at, long ticks) {
-        bytes[at] = (byte) ((bytes[at] & 0xF1) | (ticks >> 29 & 0x0E));
-        bytes[at + 1] = (byte) (ticks >> 22);
-        bytes[at + 2] = (byte) (ticks >> 14 | 1);
-        bytes[at + 3] = (byte) (ticks >> 7);
-        bytes[at + 4] = (byte) (ticks << 1 | 1);
+        header[at] = (byte) ((header[at] & 0xF1) | (ticks >> 29 & 0x0E));
+        header[at + 1] = (byte) (ticks >> 22);
+        header[at + 2] = (byte) (ticks >> 14 | 1);
+        header[at + 3] = (byte) (ticks >> 7);
+        header[at + 4] = (byte) (ticks << 1 | 1);
     }
 }

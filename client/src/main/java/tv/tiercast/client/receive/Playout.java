@@ -1,11 +1,13 @@
 package tv.tiercast.client.receive;
 
-import java.util.function.Consumer;
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.client.receive.OutputPids.Change;
 import tv.tiercast.client.receive.StreamPiece.ClockReading;
 import tv.tiercast.client.receive.StreamPiece.Cue;
 import tv.tiercast.client.receive.StreamPiece.Opaque;
+import tv.tiercast.protocol.relay.PlayPosition;
 import tv.tiercast.protocol.ts.TsPackets;
 import tv.tiercast.protocol.ts.VideoSyntax;
 
@@ -14,10 +16,12 @@ final class Playout {
     /** DVB wants them twice a second. They also come before each key frame. */
     private static final long TABLES_EVERY_MS = 400;
 
+    private final Outlet outlet;
     private final Muxer muxer;
     private final TimeLine time = new TimeLine();
     private final OutputPids pids = new OutputPids();
     private @Nullable TsProgram program;
+    private @Nullable TsProgram lastProgram;
     private Change nextChange = Change.CHANNEL;
     private int channel = -1;
     private int streamId;
@@ -30,8 +34,59 @@ final class Playout {
     /** The sound has led so far, and the picture has just begun. */
     private boolean awaitsKey;
 
-    Playout(Consumer<byte[]> sink) {
-        this.muxer = new Muxer(sink);
+    /** The frame at which a group was entered, until it has been played. */
+    private @Nullable MediaFrame entry;
+
+    /** How far the sender's clock, on the output's time line, is ahead of the times of arrival. */
+    private long senderAheadTicks;
+
+    Playout(Outlet outlet) {
+        this.outlet = outlet;
+        this.muxer = new Muxer(outlet);
+    }
+
+    /** As its sender has it. Null if nothing has been played. */
+    @Nullable
+    TsProgram lastProgram() {
+        return lastProgram;
+    }
+
+    long pictureMs() {
+        return time.shownMs();
+    }
+
+    /** Whether this frame of another tier comes just after what has been played. */
+    boolean isNext(MediaFrame frame) {
+        return time.isNext(frame);
+    }
+
+    PlayPosition.Builder position() {
+        return muxer.tables().setShiftTicks(time.shift());
+    }
+
+    /** Takes over another playout's {@link #position}, before anything is played. */
+    void resume(PlayPosition position, int itsChannel) {
+        streamId = Sections.subjectOf(position.getAssociation().toByteArray());
+        lastProgram = requireNonNull(TsProgram.parse(streamId, position.getMap().toByteArray()));
+        programNumber = lastProgram.number();
+        channel = itsChannel;
+        hasEntered = true;
+        nextChange = Change.TIER;
+        pids.adopt(lastProgram, Change.CHANNEL);
+        muxer.resume(position);
+        time.resume(position.getShiftTicks());
+    }
+
+    /** After {@link #resume}: the player has had this group's frames up to this one. */
+    void goOnAt(MediaFrame frame) {
+        time.enterAt(frame, TsPackets.NO_TIME);
+    }
+
+    /** As {@link #enterGroupAt}, for a slate that has taken on the tracks of the last program. */
+    void enterSlateAt(MediaFrame key) {
+        nextChange = hasEntered ? Change.TIER : Change.CHANNEL;
+        program = null;
+        enterAt(key);
     }
 
     /** Call with a group's first key frame, before any of its pieces is played. */
@@ -43,6 +98,8 @@ final class Playout {
     }
 
     void play(StreamPiece piece) {
+        // Sound that came during a first key frame is played ahead of it, and its tables must still be sent first.
+        setSpan(entry == null ? piece.beganMs() : entry.beganMs());
         if (!piece.program().equals(program)) {
             adopt(piece.program());
             tablesMs = piece.arrivedMs();
@@ -53,7 +110,7 @@ final class Playout {
             tablesMs = piece.arrivedMs();
         }
         if (piece instanceof MediaFrame frame) {
-            playFrame(frame);
+            playFrame(frame.withOwnStamps());
         } else if (piece instanceof ClockReading reading) {
             long ticks = time.place(reading);
             if (ticks != TsPackets.NO_TIME) {
@@ -83,6 +140,8 @@ final class Playout {
                 && (awaitsKey || !program.lead().isVideo())
                 && next.lead().isVideo();
         program = next;
+        lastProgram = next;
+        outlet.setClockPid(pids.of(next.lead().pid()));
         muxer.describe(streamId, programNumber, next.mapBody(pids::of));
     }
 
@@ -94,19 +153,46 @@ final class Playout {
         if (frame.leads() && time.jumpsAt(frame)) {
             enterAt(frame);
         }
+        if (frame.leads()) {
+            followSender(frame);
+        }
+        byte[] bytes = entry != null && frame.leads() ? unlinked(frame) : frame.bytes;
+        entry = frame.leads() ? null : entry;
         int pid = pids.of(frame.track.pid());
         if (!frame.hasPts() || time.place(frame, pid)) {
             boolean renumbered = frame.isOfLead() && frame.track.syntax() == VideoSyntax.H264;
-            muxer.writeUnit(pid, restart != null && renumbered ? restart.rewrite(frame.bytes) : frame.bytes, frame.key);
+            outlet.setSpan(ticksAt(frame.beganMs()), ticksAt(frame.arrivedMs()));
+            muxer.writeFrame(
+                    pid, restart != null && renumbered ? restart.rewrite(bytes) : bytes, frame.key, frame.header);
         }
     }
 
-    private void enterAt(MediaFrame first) {
-        time.enterAt(first);
+    private static byte[] unlinked(MediaFrame first) {
+        byte[] own = first.bytes.clone();
         VideoSyntax syntax = first.track.syntax();
         if (syntax != null) {
-            syntax.breakLink(first.bytes);
+            syntax.breakLink(own);
         }
+        return own;
+    }
+
+    private void followSender(MediaFrame lead) {
+        senderAheadTicks = lead.sentTicks() + time.shift() - lead.arrivedMs() * MediaFrame.TICKS_PER_MS;
+    }
+
+    private void setSpan(long instantMs) {
+        outlet.setSpan(ticksAt(instantMs), ticksAt(instantMs));
+    }
+
+    private long ticksAt(long arrivalMs) {
+        return MediaFrame.wrapped(arrivalMs * MediaFrame.TICKS_PER_MS + senderAheadTicks);
+    }
+
+    private void enterAt(MediaFrame first) {
+        time.enterAt(first, outlet.earliestTicks(first.beganMs()));
+        followSender(first);
+        entry = first;
+        VideoSyntax syntax = first.track.syntax();
         restart = hasEntered && syntax == VideoSyntax.H264 ? new H264Restart() : null;
         hasEntered = true;
     }

@@ -58,6 +58,11 @@ record ProgramTrack(int type, int pid, ByteBuffer descriptors) {
                 .orElse("registered " + startOf(REGISTRATION));
     }
 
+    /** Equal for tracks whose frames can stand in for each other. DVB and ATSC list the same AC-3 in different ways. */
+    String coding() {
+        return type == 0x81 ? "descriptor " + 0x6A : type == 0x87 ? "descriptor " + 0x7A : codec();
+    }
+
     /** With the byte that says whom it is for, such as the hard of hearing. Empty if it is not stated. */
     String language() {
         return Stream.of(LANGUAGE, SUBTITLES, TELETEXT)

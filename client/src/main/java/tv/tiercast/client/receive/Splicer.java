@@ -20,27 +20,61 @@ final class Splicer {
     private static final long KEEP_SOUND_MS = 500;
 
     private final Playout playout;
-    private @Nullable Demuxer playing;
-    private @Nullable Demuxer awaited;
+    private @Nullable PieceSource playing;
+    private @Nullable PieceSource awaited;
+    private @Nullable SlateRun slate;
     private int awaitedChannel;
 
     Splicer(Consumer<byte[]> sink) {
-        this.playout = new Playout(sink);
+        this(new Playout(new ImmediateOutlet(sink)));
+    }
+
+    Splicer(Playout playout) {
+        this.playout = playout;
     }
 
     /** Goes over to this group at its next key frame; to none, if null. Naming the present group calls a switch off. */
-    void switchTo(@Nullable Demuxer next, int channel) {
+    void switchTo(@Nullable PieceSource next, int channel) {
         awaitedChannel = channel;
         awaited = Objects.equals(next, playing) ? null : next;
     }
 
     /** No more will come of this group. If it is the one that is playing, what is left of it is played. */
-    void end(Demuxer group) {
+    void end(PieceSource group) {
         if (group.equals(playing)) {
             group.flush();
-            playAll(group.pieces);
+            playAll(group.pieces());
             playing = null;
         }
+    }
+
+    /**
+     * Ends the present group, and plays the slate from this time until the awaited group has a key frame.
+     *
+     * @param likely the program whose tracks the slate takes, if none has been played
+     */
+    void showSlate(Slate loop, @Nullable TsProgram likely, long fromMs) {
+        if (playing != null) {
+            end(playing);
+        }
+        if (slate == null) {
+            slate = new SlateRun(loop, playout.lastProgram() != null ? playout.lastProgram() : likely, fromMs);
+        }
+    }
+
+    boolean showsSlate() {
+        return slate != null;
+    }
+
+    /** Plays a group from its first piece, which is a picture that follows what the player got from another splicer. */
+    void goOnWith(PieceSource group) {
+        playing = group;
+        playout.goOnAt((MediaFrame) group.pieces().element());
+    }
+
+    @Nullable
+    PieceSource playing() {
+        return playing;
     }
 
     boolean isSwitching() {
@@ -49,26 +83,30 @@ final class Splicer {
 
     /** Call after each datagram, and often while a switch is under way. */
     void advance(long nowMs) {
+        if (slate != null) {
+            slate.playUntil(nowMs, playout);
+        }
         if (awaited == null) {
             if (playing != null) {
-                playAll(playing.pieces);
+                playAll(playing.pieces());
             }
             return;
         }
-        MediaFrame key = keyFrameOf(awaited.pieces, nowMs);
+        MediaFrame key = keyFrameOf(awaited.pieces(), nowMs);
         boolean reached = true;
         if (playing != null) {
             boolean takenAway = key != null && nowMs - playing.heardMs() >= SILENT_MS;
             if (takenAway) {
                 playing.flush();
             }
-            reached = playUpTo(key, playing.pieces, nowMs) || takenAway;
+            reached = playUpTo(key, playing.pieces(), nowMs) || takenAway;
         }
         if (key != null && (reached || nowMs - key.arrivedMs() >= WAIT_MS)) {
             playing = awaited;
             awaited = null;
+            slate = null;
             playout.enterGroupAt(key, awaitedChannel);
-            playAll(playing.pieces);
+            playAll(playing.pieces());
         }
     }
 

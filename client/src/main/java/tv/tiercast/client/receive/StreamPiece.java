@@ -10,6 +10,11 @@ sealed interface StreamPiece permits MediaFrame, StreamPiece.ClockReading, Strea
     /** When its last packet came. */
     long arrivedMs();
 
+    /** When its first packet came. */
+    default long beganMs() {
+        return arrivedMs();
+    }
+
     /** The sender's clock, in ticks of 90 kHz. */
     record ClockReading(TsProgram program, long ticks, long arrivedMs) implements StreamPiece {}
 

@@ -36,13 +36,35 @@ final class TimeLine {
         return shift;
     }
 
-    /** Call with the lead's first frame of another group or time, before anything else of it is placed. */
-    void enterAt(MediaFrame first) {
-        if (leadPts != NO_TIME) {
-            long step = since(leadPts, first.pts() + shift);
-            if (step <= 0 || step > mostStepTo(first)) {
-                shift = leadPts + Math.max(LEAST_GAP_MS, first.arrivedMs() - shownMs) * TICKS_PER_MS - first.pts();
+    /** Takes over another time line's {@link #shift}. */
+    void resume(long itsShift) {
+        shift = itsShift;
+    }
+
+    /** When the lead's newest frame arrived. */
+    long shownMs() {
+        return shownMs;
+    }
+
+    /** Whether this frame of another group can follow what has been placed, under the same shift. */
+    boolean isNext(MediaFrame frame) {
+        long step = since(leadPts, frame.pts() + shift);
+        return leadPts != NO_TIME && step > 0 && step <= mostStepTo(frame);
+    }
+
+    /**
+     * Call with the lead's first frame of another group or time, before anything else of it is placed.
+     *
+     * @param earliestTicks see {@link Outlet#earliestTicks}
+     */
+    void enterAt(MediaFrame first, long earliestTicks) {
+        if (earliestTicks != NO_TIME && !isNext(first)) {
+            shift = earliestTicks - first.beganTicks();
+            if (leadPts != NO_TIME) {
+                shift += Math.max(0, since(first.pts() + shift, leadPts + LEAST_GAP_MS * TICKS_PER_MS));
             }
+        } else if (leadPts != NO_TIME && !isNext(first)) {
+            shift = leadPts + Math.max(LEAST_GAP_MS, first.arrivedMs() - shownMs) * TICKS_PER_MS - first.pts();
         }
         enteredMs = first.arrivedMs();
         shownMs = enteredMs;

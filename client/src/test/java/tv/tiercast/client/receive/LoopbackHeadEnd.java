@@ -18,7 +18,7 @@ final class LoopbackHeadEnd {
     static final ProgramTrack VIDEO = track(0x1B, 0x100, "");
 
     private final ByteArrayOutputStream stream = new ByteArrayOutputStream();
-    final Muxer muxer = new Muxer(stream::writeBytes);
+    final Muxer muxer = new Muxer(new ImmediateOutlet(stream::writeBytes));
 
     /** Eight seconds, with the clock on {@link #VIDEO}'s PID. {@code step} writes each 40 ms, given by its number. */
     Broadcast send(long firstPts, IntConsumer step) {

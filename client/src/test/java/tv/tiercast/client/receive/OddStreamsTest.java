@@ -43,7 +43,7 @@ class OddStreamsTest {
             MediaFrame frame = frame(VIDEO, "000001e0 0000 80c00a 3100000000 1100000000", true);
             frame.restamp((i + 1) * FRAME_TICKS, i * FRAME_TICKS + (i == 4 ? HOUR_TICKS : 0));
             if (i == 1) {
-                time.enterAt(frame);
+                time.enterAt(frame, TsPackets.NO_TIME);
             }
             time.place(frame, VIDEO.pid());
             assertThat(frame.dts()).isBetween((i - 1) * FRAME_TICKS, i * FRAME_TICKS);

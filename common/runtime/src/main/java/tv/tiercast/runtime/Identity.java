@@ -6,7 +6,7 @@ import java.util.Locale;
 /**
  * What a node's certificate says of it.
  *
- * @param sites limits agents, forwarders and monitors
+ * @param sites limits agents, forwarders, monitors and relays
  * @param serial in hex; empty, with no dates, until a certificate has been issued
  */
 public record Identity(Role role, String name, SiteSet sites, String serial, Instant issued, Instant expires) {
@@ -20,7 +20,9 @@ public record Identity(Role role, String name, SiteSet sites, String serial, Ins
         AGENT,
         FORWARDER,
         /** Watches a forwarder's deliveries and feeds it link readings. */
-        MONITOR
+        MONITOR,
+        /** Speaks for the IGMP boxes of a forwarder's ports table, with the tickets that the forwarder gives it. */
+        RELAY
     }
 
     /** Names the node and this very certificate, for logs and alarms. */

@@ -17,6 +17,7 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.relay.RelayOrders;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.CutStage;
 import tv.tiercast.runtime.Link;
@@ -44,6 +45,9 @@ final class ForwarderLane {
     private final ForwarderOutbox outbox;
     private final Int2ObjectOpenHashMap<ForwardedSite> byId = new Int2ObjectOpenHashMap<>();
     private final List<ForwardedSite> sites = new ArrayList<>();
+    /** Only of the sites that have boxes or a relay. */
+    private final Int2ObjectOpenHashMap<SiteRelays> relays = new Int2ObjectOpenHashMap<>();
+
     /** The sites of which the present log holds the whole table, so that an install can be saved as it is. */
     private final IntSet wholeInLog = new IntOpenHashSet();
 
@@ -126,6 +130,8 @@ final class ForwarderLane {
                 case BRIEF -> answers.add(() -> site.colleagues().brief(link, call.getBrief()));
                 case SET_CAPACITY -> read(link, site, call.getSetCapacity(), entries, answers);
                 case SET_LOSS -> site.plane().assumeLoss(call.getSetLoss());
+                case RELAY_BEAT ->
+                    order(link, site.id(), relaysOf(site).onBeat(link, call.getRelayBeat(), clockUs.getAsLong()));
                 case BODY_NOT_SET -> throw new IllegalArgumentException("a call without a body was let through");
             }
         }
@@ -142,6 +148,8 @@ final class ForwarderLane {
     }
 
     void onClose(Link link) {
+        relays.forEach((site, known) -> known.onClose(link, clockUs.getAsLong())
+                .ifPresent(next -> order(next.getKey(), site, next.getValue())));
         afterSaving(List.of(), List.of(() -> sites.forEach(site -> site.forget(link, clockUs.getAsLong()))));
     }
 
@@ -162,6 +170,25 @@ final class ForwarderLane {
         Runnable more = () -> loop.schedule(CHECKPOINT_PAUSE_MS, MILLISECONDS, () -> checkpoint(next, whenSaved));
         answers.add(next < sites.size() ? more : whenSaved);
         afterSaving(entries, answers);
+    }
+
+    private SiteRelays relaysOf(ForwardedSite site) {
+        return relays.computeIfAbsent(
+                site.id(),
+                id -> new SiteRelays(
+                        site.id(), site.plane()::boxes, () -> site.validator().note(), clockUs.getAsLong()));
+    }
+
+    private void order(Link relay, int site, RelayOrders orders) {
+        outbox.add(relay, ForwarderEvent.newBuilder().setSite(site).setRelayOrders(orders));
+    }
+
+    private NodeVitals vitalsOf(ForwardedSite site, long nowUs) {
+        return site.plane().boxes().isEmpty()
+                ? vitals
+                : vitals.toBuilder()
+                        .addAllConcerns(relaysOf(site).concerns(nowUs))
+                        .build();
     }
 
     private Runnable install(Link link, ForwardedSite site, ForwarderCall call, List<TableEntry> entries) {
@@ -277,7 +304,7 @@ final class ForwarderLane {
             site.endDueHandoffs(nowUs);
             site.sendLoss();
             if (i % TICKS_PER_COUNTERS == tick) {
-                site.sendCounters(() -> nowAt(site), vitals);
+                site.sendCounters(() -> nowAt(site), vitalsOf(site, nowUs));
                 // Not at each change, or a cut's fallback would wait behind that sync.
                 if (!site.readings().isSaved()) {
                     followLog();

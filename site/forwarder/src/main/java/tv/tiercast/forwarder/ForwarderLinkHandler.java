@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,7 @@ final class ForwarderLinkHandler implements LinkHandler {
 
     @Override
     public void onOpen(Link link) {
-        if (link.peer().role() == Role.AGENT || link.peer().role() == Role.MONITOR) {
+        if (Set.of(Role.AGENT, Role.MONITOR, Role.RELAY).contains(link.peer().role())) {
             fence.onOpen(link);
             heartbeats.put(link, new Heartbeat(link));
             if (link.peer().role() == Role.AGENT) {
@@ -77,7 +78,7 @@ final class ForwarderLinkHandler implements LinkHandler {
             }
         } else {
             LOG.warn(
-                    "Closing the link from {}: only agents and monitors may connect",
+                    "Closing the link from {}: only agents, monitors and relays may connect",
                     link.peer().name());
             link.close();
         }
@@ -134,6 +135,8 @@ final class ForwarderLinkHandler implements LinkHandler {
         for (ForwarderCall call : frame.getCallsList()) {
             if (call.hasAttend()) {
                 fence.identify(link, LinkFence.Use.LANE, call.getAttend().getLaneId());
+            } else if (call.hasRelayBeat()) {
+                fence.identify(link, LinkFence.Use.RELAY, call.getRelayBeat().getRun());
             } else if (call.getSetCapacity().getRun() != 0) {
                 fence.identify(
                         link, LinkFence.Use.MONITOR, call.getSetCapacity().getRun());
@@ -185,7 +188,9 @@ final class ForwarderLinkHandler implements LinkHandler {
         if (call.getBodyCase() == ForwarderCall.BodyCase.BODY_NOT_SET) {
             return rejection(Rejected.Cause.MALFORMED, "this forwarder does not know the call");
         }
-        Role needed = call.hasWatch() || call.hasSetCapacity() || call.hasSetLoss() ? Role.MONITOR : Role.AGENT;
+        Role needed = call.hasRelayBeat()
+                ? Role.RELAY
+                : call.hasWatch() || call.hasSetCapacity() || call.hasSetLoss() ? Role.MONITOR : Role.AGENT;
         if (peer.is(needed, site) || (call.hasWatch() && peer.is(Role.AGENT, site))) {
             return null;
         }

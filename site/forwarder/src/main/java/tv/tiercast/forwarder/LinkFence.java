@@ -13,6 +13,7 @@ final class LinkFence {
     enum Use {
         LANE,
         PULSE,
+        RELAY,
         MONITOR,
         /** A monitor that names no run is known by its site. */
         MONITOR_OF_SITE

@@ -13,6 +13,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import tv.tiercast.config.field.Written;
 import tv.tiercast.config.yaml.YamlValue;
@@ -68,14 +70,23 @@ final class ChannelList {
         return file.toString().toLowerCase(Locale.ROOT).matches(".*\\.m3u8?");
     }
 
-    /** Entries with one number are tiers of one channel. One without a number takes the next that the list leaves free. */
-    List<Channel> read() {
-        Map<ListEntry, GroupAddress> entries = entries();
-        Set<Integer> taken = entries.keySet().stream().map(ChannelList::number).collect(Collectors.toSet());
+    /** Each usable entry's channel. One without a number takes the next that the list leaves free. */
+    Map<ListEntry, Integer> numbered() {
+        Map<ListEntry, Integer> numbers = new LinkedHashMap<>();
+        Set<Integer> given = new HashSet<>();
+        numberEach(given::contains, (entry, number) -> {
+            numbers.put(entry, number);
+            given.add(number);
+        });
+        return numbers;
+    }
+
+    private void numberEach(IntPredicate isUsed, ObjIntConsumer<ListEntry> user) {
+        List<ListEntry> entries = entries();
+        Set<Integer> taken = entries.stream().map(ChannelList::number).collect(Collectors.toSet());
         int free = 1;
-        for (Map.Entry<ListEntry, GroupAddress> each : entries.entrySet()) {
-            ListEntry entry = each.getKey();
-            while (taken.contains(free) || byNumber.containsKey(free)) {
+        for (ListEntry entry : entries) {
+            while (taken.contains(free) || isUsed.test(free)) {
                 free++;
             }
             if (number(entry) == 0 && !entry.number().isEmpty()) {
@@ -84,14 +95,19 @@ final class ChannelList {
                         Written.quoted(entry.name()) + " gets number " + free + ", as " + Written.quoted(entry.number())
                                 + " is not from 1 to " + Ledger.MAX_CHANNEL);
             }
-            add(entry, number(entry) == 0 ? free : number(entry), each.getValue());
-        }
-        if (byNumber.isEmpty()) {
-            throw error(1, "the list has no multicast channel that can be used");
+            user.accept(entry, number(entry) == 0 ? free : number(entry));
         }
         if (taken.contains(0)) {
             warnings.accept(
                     file + ": entries without tvg-chno are numbered in order, so a new one renumbers those after it");
+        }
+    }
+
+    /** Entries with one number are tiers of one channel. */
+    List<Channel> read() {
+        numberEach(byNumber::containsKey, (entry, number) -> add(entry, number, GroupAddress.parse(entry.address())));
+        if (byNumber.isEmpty()) {
+            throw error(1, "the list has no multicast channel that can be used");
         }
         Set<String> names = new HashSet<>();
         List<Channel> channels = new ArrayList<>();
@@ -142,8 +158,8 @@ final class ChannelList {
     }
 
     /** Those that have a multicast address, in their order. */
-    private Map<ListEntry, GroupAddress> entries() {
-        Map<ListEntry, GroupAddress> entries = new LinkedHashMap<>();
+    private List<ListEntry> entries() {
+        List<ListEntry> entries = new ArrayList<>();
         String info = "";
         String group = "";
         int line = 0;
@@ -162,7 +178,8 @@ final class ChannelList {
             } else if (!text.isEmpty() && !text.startsWith("#")) {
                 ListEntry entry = ListEntry.parse(line, info, group, text);
                 try {
-                    entries.put(entry, GroupAddress.parse(entry.address()));
+                    GroupAddress unused = GroupAddress.parse(entry.address());
+                    entries.add(entry);
                 } catch (BadInputException e) {
                     // The address is not quoted: that of a unicast stream often holds a password.
                     leaveOut(entry, "its address is not a multicast IPv4 group and port, such as rtp://239.1.2.3:5004");

@@ -24,6 +24,10 @@ public record ViewerTable(List<String> names, List<Offline.Viewer> viewers) {
             .mapToObj(rank -> Priorities.label(Priorities.ofRank(rank)))
             .toList();
 
+    public static Priority priorityIn(Row row) {
+        return Priority.valueOf(row.oneOf("priority", PRIORITIES).toUpperCase(Locale.ROOT));
+    }
+
     /** A tier is an option for a viewer whose bandwidth is at least {@code headroom} times its rate. */
     public static ViewerTable read(Path file, Lineup lineup, double headroom, Consumer<String> warnings) {
         Map<String, Ladder> ladders = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -51,7 +55,7 @@ public record ViewerTable(List<String> names, List<Offline.Viewer> viewers) {
             read.viewers.add(new Offline.Viewer(
                     ladder.number(),
                     device,
-                    Priority.valueOf(row.oneOf("priority", PRIORITIES).toUpperCase(Locale.ROOT)),
+                    priorityIn(row),
                     (int) (row.quantity("bandwidth_kbps", 0, 1e9) / headroom + 1e-6),
                     (int) Math.round(row.number("loss_percent", 0, 0, 100) * 1e4)));
         });

@@ -1,6 +1,7 @@
 package tv.tiercast.forwarder.linux;
 
 import static java.util.stream.Collectors.toSet;
+import static tv.tiercast.forwarder.linux.IgmpPackets.IP_HEADER_BYTES;
 
 import com.sun.jna.LastErrorException;
 import java.nio.ByteBuffer;
@@ -18,8 +19,6 @@ import tv.tiercast.forwarder.plane.Flow;
  */
 final class IgmpReporter {
     private static final Logger LOG = LoggerFactory.getLogger(IgmpReporter.class);
-    private static final int IP_HEADER_BYTES = 24;
-    private static final int ROUTER_ALERT = 0x94040000;
     private static final int ALL_ROUTERS = 0xE0000002;
     private static final int ALL_V3_ROUTERS = 0xE0000016;
     private static final int V2_REPORT = 0x16;
@@ -137,25 +136,12 @@ final class IgmpReporter {
     }
 
     private void send(int to) {
-        int length = packet.position();
-        packet.putInt(0, 0x46C00000 | length).putInt(4, 0x4000).putInt(8, 0x01020000);
-        packet.putInt(12, ownAddress).putInt(16, to).putInt(20, ROUTER_ALERT);
-        packet.putShort(10, checksum(0, IP_HEADER_BYTES));
-        packet.putShort(IP_HEADER_BYTES + 2, checksum(IP_HEADER_BYTES, length));
+        IgmpPackets.seal(packet, ownAddress, to);
         try {
             socket.send(packet, to);
         } catch (LastErrorException e) {
             // As good as lost on the way, and repeated like one that was.
             LOG.debug("cannot send an IGMP report", e);
         }
-    }
-
-    private short checksum(int from, int until) {
-        int sum = 0;
-        for (int at = from; at < until; at += 2) {
-            sum += Short.toUnsignedInt(packet.getShort(at));
-        }
-        sum = (sum & 0xFFFF) + (sum >>> 16);
-        return (short) ~(sum + (sum >>> 16));
     }
 }

@@ -12,8 +12,8 @@ import tv.tiercast.runtime.real.NativeCalls;
 
 /** A socket of a family that Java lacks. A call that fails throws {@link LastErrorException}. */
 @SuppressWarnings("ByteBufferBackingArray") // those buffers come from struct()
-final class KernelSocket implements AutoCloseable {
-    static final int SOL_SOCKET = 1;
+public final class KernelSocket implements AutoCloseable {
+    public static final int SOL_SOCKET = 1;
 
     private static final int SOCK_CLOEXEC = 0x80000;
     private static final int MSG_DONTWAIT = 0x40;
@@ -47,7 +47,13 @@ final class KernelSocket implements AutoCloseable {
         static native NativeLong sendto(int fd, ByteBuffer data, NativeLong size, int flags, byte[] to, int length)
                 throws LastErrorException;
 
-        static native NativeLong recv(int fd, ByteBuffer into, NativeLong size, int flags);
+        static native int connect(int fd, byte[] address, int length) throws LastErrorException;
+
+        // Plain longs, which need a 64-bit machine, spare JNA a conversion that costs more than the call.
+        static native long send(int fd, long data, long size, int flags);
+
+        static native NativeLong recvfrom(
+                int fd, ByteBuffer into, NativeLong size, int flags, byte @Nullable [] from, int @Nullable [] length);
 
         static native int close(int fd);
     }
@@ -55,27 +61,31 @@ final class KernelSocket implements AutoCloseable {
     private final int fd;
     private @Nullable ByteBuffer mapped;
 
-    KernelSocket(int family, int type, int protocol) {
+    public KernelSocket(int family, int type, int protocol) {
         try {
             fd = LibC.socket(family, type | SOCK_CLOEXEC, protocol);
         } catch (LastErrorException e) {
             throw new OperationFailedException(
                     "cannot open a kernel socket: " + e.getMessage()
-                            + (e.getErrorCode() == EPERM ? "; the forwarder needs CAP_NET_RAW and CAP_NET_ADMIN" : ""),
+                            + (e.getErrorCode() == EPERM ? "; this node needs CAP_NET_RAW and CAP_NET_ADMIN" : ""),
                     e);
         }
     }
 
     /** A C structure, in the machine's byte order. */
-    static ByteBuffer struct(int bytes) {
+    public static ByteBuffer struct(int bytes) {
         return ByteBuffer.allocate(bytes).order(ByteOrder.nativeOrder());
     }
 
-    void bind(ByteBuffer address) {
+    public void bind(ByteBuffer address) {
         LibC.bind(fd, address.array(), address.capacity());
     }
 
-    void setOption(int level, int name, ByteBuffer value) {
+    public void connect(ByteBuffer address) {
+        LibC.connect(fd, address.array(), address.capacity());
+    }
+
+    public void setOption(int level, int name, ByteBuffer value) {
         LibC.setsockopt(fd, level, name, value.array(), value.capacity());
     }
 
@@ -101,10 +111,21 @@ final class KernelSocket implements AutoCloseable {
         LibC.sendto(fd, data.flip(), size, MSG_DONTWAIT, to.array(), to.capacity());
     }
 
+    /** Sends native memory on a connected socket, without waiting. Returns the errno, or 0. */
+    public int trySend(long memory, int bytes) {
+        return LibC.send(fd, memory, bytes, MSG_DONTWAIT) < 0 ? Native.getLastError() : 0;
+    }
+
     /** Fills a direct buffer with one message. Returns false if there is none. */
     boolean receive(ByteBuffer into, boolean waits) {
+        return receive(into, waits, null);
+    }
+
+    boolean receive(ByteBuffer into, boolean waits, byte @Nullable [] sender) {
         into.clear();
-        int size = LibC.recv(fd, into, new NativeLong(into.capacity()), waits ? 0 : MSG_DONTWAIT)
+        int[] senderBytes = sender == null ? null : new int[] {sender.length};
+        int size = LibC.recvfrom(
+                        fd, into, new NativeLong(into.capacity()), waits ? 0 : MSG_DONTWAIT, sender, senderBytes)
                 .intValue();
         int error = size < 0 ? Native.getLastError() : 0;
         if (size < 0 && error != EAGAIN && error != EINTR && error != ENETDOWN) {

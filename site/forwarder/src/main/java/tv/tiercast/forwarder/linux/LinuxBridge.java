@@ -225,10 +225,19 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
         tap.reporter.join(passed, false);
     }
 
-    private static BridgeKeeper keeperOf(String bridge, String uplink, Set<Flow> passed) {
+    /** Whether the bridge had this port, other than its uplink, within the last second. Any thread may call it. */
+    public boolean hasPort(String name) {
+        return survey.ports().containsKey(name);
+    }
+
+    static void requireLinux() {
         if (!Platform.isLinux() || !Platform.is64Bit()) {
             throw new BadInputException("a bridge can be steered only on 64-bit Linux");
         }
+    }
+
+    private static BridgeKeeper keeperOf(String bridge, String uplink, Set<Flow> passed) {
+        requireLinux();
         return new BridgeKeeper(requireName(bridge), requireName(uplink), passed);
     }
 

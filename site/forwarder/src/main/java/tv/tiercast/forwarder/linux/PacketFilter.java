@@ -1,11 +1,14 @@
 package tv.tiercast.forwarder.linux;
 
 import java.nio.ByteBuffer;
+import java.util.Set;
 import tv.tiercast.protocol.ts.TsPackets;
 
 /** A classic BPF program over IP packets, so that the kernel copies out only the few that matter. */
 public final class PacketFilter {
     private static final int PACKET_TYPE = -0x1000 + 4;
+    private static final int INTERFACE = -0x1000 + 8;
+    private static final int LOAD_WORD = 0x20;
     private static final int OUTGOING = 4;
     private static final int PIM = 103;
     private static final int LOAD_BYTE = 0x30;
@@ -29,7 +32,7 @@ public final class PacketFilter {
     private static final int PLAIN_RTP = 0x80;
     private static final int MOST_TS_PACKETS = 7;
 
-    private final ByteBuffer code = KernelSocket.struct(1_024);
+    private final ByteBuffer code = KernelSocket.struct(20 << 10);
 
     final boolean seesOutgoing;
 
@@ -49,11 +52,32 @@ public final class PacketFilter {
         return new PacketFilter().op(KEEP, 20);
     }
 
-    /** UDP, without the fragments that have no header. RTP numbers whole datagrams, so only its start is kept. */
-    static PacketFilter datagrams() {
+    /** IGMP, except from these interfaces, or as many of them as a bridge can have. */
+    public static PacketFilter igmpExceptFrom(Set<Integer> interfaces) {
+        PacketFilter filter = new PacketFilter();
+        filter.op(LOAD_BYTE, 9).dropUnless(2);
+        filter.op(LOAD_WORD, INTERFACE);
+        interfaces.stream()
+                .limit(1_024)
+                .forEach(index -> filter.skipUnless(IF_EQUAL, index, 1).op(KEEP, 0));
+        return filter.op(KEEP, WHOLE);
+    }
+
+    public static PacketFilter wholeDatagrams() {
+        return udp().op(KEEP, WHOLE);
+    }
+
+    /** Without the fragments that have no header. */
+    private static PacketFilter udp() {
         PacketFilter filter = new PacketFilter();
         filter.op(LOAD_BYTE, 9).dropUnless(17);
         filter.op(LOAD_HALF, 6).op(AND, 0x1FFF).dropUnless(0);
+        return filter;
+    }
+
+    /** RTP numbers whole datagrams, so only its start is kept. */
+    static PacketFilter datagrams() {
+        PacketFilter filter = udp();
         filter.op(HEADER_LENGTH_TO_X, 0).op(LOAD_HALF_PAST_X, 4).op(MODULO, TS_BYTES);
         filter.skipUnless(IF_EQUAL, UDP_AND_RTP_BYTES, 5);
         filter.op(LOAD_BYTE_PAST_X, 8).skipUnless(IF_EQUAL, PLAIN_RTP, 3);

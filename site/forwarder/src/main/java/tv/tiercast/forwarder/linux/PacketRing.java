@@ -15,7 +15,7 @@ import tv.tiercast.runtime.OperationFailedException;
  * Shows a {@link Tap} every multicast datagram of an uplink, on a thread of its own. The kernel copies them into blocks
  * of shared memory (TPACKET_V3), so a packet costs no system call. If the thread falls behind, it skips to the present.
  */
-final class PacketRing implements AutoCloseable {
+public final class PacketRing implements AutoCloseable {
     private static final int PACKET_RX_RING = 5;
     private static final int PACKET_STATISTICS = 6;
     private static final int PACKET_VERSION = 10;
@@ -57,7 +57,12 @@ final class PacketRing implements AutoCloseable {
     private int block;
 
     PacketRing(int uplinkIndex) {
-        packets = new PacketSocket(uplinkIndex, PacketFilter.datagrams());
+        this(uplinkIndex, PacketFilter.datagrams());
+    }
+
+    /** @param filter it must keep only UDP */
+    public PacketRing(int uplinkIndex, PacketFilter filter) {
+        packets = new PacketSocket(uplinkIndex, filter);
         socket = packets.socket;
         try {
             socket.setOption(
@@ -85,12 +90,12 @@ final class PacketRing implements AutoCloseable {
         thread.start();
     }
 
-    void showTo(Tap next) {
+    public void showTo(Tap next) {
         tap = next;
     }
 
     /** Follows an uplink that has vanished and returned. */
-    void bindTo(int uplinkIndex) {
+    public void bindTo(int uplinkIndex) {
         packets.bindTo(uplinkIndex);
     }
 

@@ -4,6 +4,7 @@ import com.google.common.primitives.Shorts;
 import com.sun.jna.Memory;
 import com.sun.jna.Pointer;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 
@@ -26,13 +27,9 @@ public final class PacketSocket implements AutoCloseable {
     final KernelSocket socket = new KernelSocket(AF_PACKET, SOCK_DGRAM, 0);
     private volatile int interfaceIndex;
 
+    /** @param interfaceIndex 0 for all */
     public PacketSocket(int interfaceIndex, PacketFilter filter) {
-        byte[] program = filter.code();
-        try (Memory code = new Memory(program.length)) {
-            code.write(0, program, 0, program.length);
-            ByteBuffer fprog = KernelSocket.struct(16).putShort((short) (program.length / 8));
-            socket.setOption(KernelSocket.SOL_SOCKET, SO_ATTACH_FILTER, fprog.putLong(8, Pointer.nativeValue(code)));
-        }
+        setFilter(filter);
         socket.setOption(
                 SOL_PACKET, PACKET_IGNORE_OUTGOING, KernelSocket.struct(4).putInt(filter.seesOutgoing ? 0 : 1));
         socket.setOption(
@@ -40,6 +37,15 @@ public final class PacketSocket implements AutoCloseable {
         socket.setOption(
                 KernelSocket.SOL_SOCKET, SO_RCVTIMEO, KernelSocket.struct(16).putLong(8, WAIT_US));
         bindTo(interfaceIndex);
+    }
+
+    public void setFilter(PacketFilter filter) {
+        byte[] program = filter.code();
+        try (Memory code = new Memory(program.length)) {
+            code.write(0, program, 0, program.length);
+            ByteBuffer fprog = KernelSocket.struct(16).putShort((short) (program.length / 8));
+            socket.setOption(KernelSocket.SOL_SOCKET, SO_ATTACH_FILTER, fprog.putLong(8, Pointer.nativeValue(code)));
+        }
     }
 
     /** A socket is deaf for good once its interface has vanished, even if that returns. Binding again costs nothing. */
@@ -51,6 +57,14 @@ public final class PacketSocket implements AutoCloseable {
     /** Fills a direct buffer with a packet, from its IP header on. Returns false if none came for a while. */
     public boolean receive(ByteBuffer packet) {
         return socket.receive(packet, true);
+    }
+
+    /** The same, but returns the index of the packet's interface, or 0 if none came. */
+    public int receiveFromAny(ByteBuffer packet) {
+        byte[] sender = new byte[20];
+        return socket.receive(packet, true, sender)
+                ? ByteBuffer.wrap(sender).order(ByteOrder.nativeOrder()).getInt(4)
+                : 0;
     }
 
     /** Whether any packet has come since the last call. */
@@ -72,8 +86,17 @@ public final class PacketSocket implements AutoCloseable {
 
     /** Sends the IP packet in a direct buffer, from its start to its position. */
     void send(ByteBuffer packet, int group) {
+        send(packet, group, interfaceIndex);
+    }
+
+    public void send(ByteBuffer packet, int group, int byInterface) {
         byte[] mac = {1, 0, 0x5E, (byte) (group >> 16 & 0x7F), (byte) (group >> 8), (byte) group};
-        socket.send(packet, address(ETH_P_IP).put(11, (byte) mac.length).put(12, mac));
+        socket.send(
+                packet,
+                address(ETH_P_IP)
+                        .putInt(4, byInterface)
+                        .put(11, (byte) mac.length)
+                        .put(12, mac));
     }
 
     @Override

@@ -78,6 +78,11 @@ public interface DataPlane {
         return null;
     }
 
+    /** The viewers whose pictures a relay sends. */
+    default List<BoxScreen> boxes() {
+        return List.of();
+    }
+
     /** What an operator must mend. */
     default List<Concern> concerns() {
         return List.of();

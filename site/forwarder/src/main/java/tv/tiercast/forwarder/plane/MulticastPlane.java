@@ -49,6 +49,7 @@ public final class MulticastPlane implements DataPlane {
     private @Nullable Holdings holdings;
     private Loop.@Nullable Timer timer;
     private Map<Long, Feed> recalled = Map.of();
+    private Supplier<List<BoxScreen>> boxes = List::of;
     private long handoffsTaken;
     private boolean started;
     private List<Concern> concerns = List.of();
@@ -76,6 +77,17 @@ public final class MulticastPlane implements DataPlane {
         tuners = new Tuners(upstream, entries);
         deadlines = new HandoffDeadlines(device, tuners, entries);
         switcher = new KeyFrameSwitcher(tuners, upstream);
+    }
+
+    /** Names the viewers whose port is {@link BoxScreen#RELAYED}. */
+    public MulticastPlane withBoxes(Supplier<List<BoxScreen>> relayed) {
+        boxes = relayed;
+        return this;
+    }
+
+    @Override
+    public List<BoxScreen> boxes() {
+        return boxes.get();
     }
 
     /** A forwarder without a table leaves the switch as it found it, so that pictures outlive a lost disk. */

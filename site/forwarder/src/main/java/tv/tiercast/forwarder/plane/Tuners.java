@@ -197,9 +197,12 @@ final class Tuners {
     }
 
     private void countOnPort(@Nullable String port, Feed feed, boolean in) {
-        if (port != null && in) {
+        if (port == null || port.equals(BoxScreen.RELAYED)) {
+            return;
+        }
+        if (in) {
             entries.add(new Entry(port, feed.flow()));
-        } else if (port != null) {
+        } else {
             entries.remove(new Entry(port, feed.flow()));
         }
     }

@@ -1,0 +1,129 @@
+package tv.tiercast.cli.node;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tv.tiercast.cli.HeapHeadroom;
+import tv.tiercast.client.receive.Slate;
+import tv.tiercast.config.network.BoxAddresses;
+import tv.tiercast.relay.RelayNode;
+import tv.tiercast.relay.RelaySettings;
+import tv.tiercast.relay.linux.BridgeLines;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.LiveFiles;
+import tv.tiercast.runtime.keys.Credentials;
+import tv.tiercast.runtime.real.RealPlatform;
+
+@Command(
+        name = "relay",
+        description = {
+            "Runs a relay, which serves set-top boxes that know only IGMP.",
+            "",
+            "Run two on the forwarder's machine, with the same flags. One serves, and the other stands by."
+        })
+public final class RelayCommand implements Runnable {
+    private static final Logger LOG = LoggerFactory.getLogger(RelayCommand.class);
+
+    /** The rest of the heap is for the frames that wait to be sent, and for the collector. */
+    private static final int HEAP_PARTS_PER_CACHE = 3;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Option(
+            names = "--keys",
+            required = true,
+            paramLabel = "DIR",
+            description = "The relay's folder from 'tiercast keys enrol'.")
+    private Path keys;
+
+    @Option(
+            names = "--bridge",
+            required = true,
+            paramLabel = "NAME",
+            description = "The bridge that the forwarder steers.")
+    private String bridge;
+
+    @Option(
+            names = "--uplink",
+            required = true,
+            paramLabel = "NAME",
+            description = "The bridge's port towards the head-end.")
+    private String uplink;
+
+    @Option(
+            names = "--channels",
+            required = true,
+            paramLabel = "FILE",
+            description = "The addresses that boxes join: an M3U list, or a table with the columns number and address.")
+    private Path channels;
+
+    @Option(
+            names = "--slate",
+            paramLabel = "FILE",
+            description = "A loop in MPEG-TS, in place of the built-in 'Back shortly'.")
+    private @Nullable Path slate;
+
+    @Option(names = "--site", paramLabel = "N", description = "Its site, if its certificate has several.")
+    private @Nullable Integer site;
+
+    @Option(names = "--forwarder", paramLabel = "HOST:PORT", description = "The site's forwarder.")
+    private Address forwarder = Address.loopback(7600);
+
+    @Option(names = "--agent", paramLabel = "HOST:PORT", description = "The site's agent.")
+    private Address agent = Address.loopback(7500);
+
+    @Option(names = "--standby", paramLabel = "HOST:PORT", description = "The site's standby agent.")
+    private @Nullable Address standby;
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // it only prints
+    public void run() {
+        HeapHeadroom.keep();
+        Credentials credentials = Credentials.load(keys);
+        int number = siteOf(credentials.identity());
+        try (RealPlatform platform = RealPlatform.startNode(credentials)) {
+            Slate builtIn = Slate.builtIn();
+            RelaySettings settings = new RelaySettings(
+                    number,
+                    forwarder,
+                    agent,
+                    standby,
+                    follow(platform, "channel list", channels, file -> BoxAddresses.read(file, LOG::info)),
+                    slate == null ? () -> builtIn : follow(platform, "slate", slate, Slate::read),
+                    Runtime.getRuntime().maxMemory() / HEAP_PARTS_PER_CACHE);
+            RelayNode relay =
+                    new RelayNode(platform, settings, new BridgeLines(bridge, uplink, platform.newLoop("survey")));
+            relay.ready.thenRun(() -> spec.commandLine().getOut().println("relay ready: on " + bridge));
+            platform.awaitFailure();
+        }
+    }
+
+    private int siteOf(Identity identity) {
+        if (identity.role() == Identity.Role.RELAY
+                && site == null
+                && identity.sites().size() != 1) {
+            throw new BadInputException("the certificate in " + keys + " has several sites; name one with --site");
+        }
+        int number = site != null ? site : identity.sites().stream().findFirst().orElse(0);
+        if (!identity.is(Identity.Role.RELAY, number)) {
+            throw new BadInputException("the certificate in " + keys + " is not that of a relay of site " + number);
+        }
+        return number;
+    }
+
+    private static <T> LiveFiles<T> follow(RealPlatform platform, String what, Path file, Function<Path, T> reader) {
+        LiveFiles<T> live = LiveFiles.read(what, List.of(file), () -> reader.apply(file), last -> reader.apply(file));
+        platform.follow(live);
+        return live;
+    }
+}

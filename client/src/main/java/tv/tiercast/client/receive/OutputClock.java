@@ -1,0 +1,81 @@
+package tv.tiercast.client.receive;
+
+import static tv.tiercast.client.receive.MediaFrame.TICKS_PER_MS;
+
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Longs;
+
+/**
+ * The clock of a paced stream. It runs evenly with the machine's, whichever tier is played, and some way behind the
+ * sender's. It is slewed if that delay drifts out of bounds, and jumps only if the sender's time has.
+ */
+final class OutputClock {
+    /** A frame is sent only once it is whole, and a key frame takes about this long to arrive. */
+    static final long LEAST_DELAY_MS = 300;
+
+    /** What a start from a cached key frame can lead to. */
+    static final long MOST_DELAY_MS = 2_600;
+
+    private static final long HOPELESS_DELAY_MS = 5_000;
+
+    /** Longer than one tier waits for another, or a network holds a stream up. */
+    private static final long LATE_FOR_MS = 1_500;
+
+    /** A delay that is 10 ms out of bounds changes the rate by 50 in a million. */
+    private static final double SLEW_PER_MS = 5e-6;
+
+    private static final double MOST_SLEW = 500e-6;
+
+    private boolean running;
+    private boolean jumped;
+    private double aheadTicks;
+    private long followedMs;
+    private long punctualMs;
+
+    boolean isRunning() {
+        return running;
+    }
+
+    void set(long ticks, long atMs) {
+        running = true;
+        aheadTicks = (double) (ticks - atMs * TICKS_PER_MS);
+        followedMs = atMs;
+        punctualMs = atMs;
+    }
+
+    long ticksAt(long atMs) {
+        return MediaFrame.wrapped(atMs * TICKS_PER_MS + (long) aheadTicks);
+    }
+
+    /** When it reads this, but within seconds of now, so that a damaged time holds nothing up for long. */
+    long timeOf(long ticks, long nowMs) {
+        return nowMs + Longs.constrainToRange(delayMs(ticks, nowMs), -HOPELESS_DELAY_MS, HOPELESS_DELAY_MS);
+    }
+
+    /** Takes note of a picture that has just come, and is to be sent by this reading. Returns whether the clock jumps. */
+    boolean follow(long ticks, long nowMs) {
+        long delayMs = delayMs(ticks, nowMs);
+        punctualMs = delayMs >= 0 || nowMs - followedMs > LATE_FOR_MS ? nowMs : punctualMs;
+        if (delayMs > HOPELESS_DELAY_MS || nowMs - punctualMs > LATE_FOR_MS) {
+            set(ticks - LEAST_DELAY_MS * TICKS_PER_MS, nowMs);
+            jumped = true;
+            return true;
+        }
+        long excessMs = delayMs - Longs.constrainToRange(delayMs, LEAST_DELAY_MS / 2, MOST_DELAY_MS);
+        double slew = Doubles.constrainToRange(excessMs * SLEW_PER_MS, -MOST_SLEW, MOST_SLEW);
+        aheadTicks += slew * Math.max(0, nowMs - followedMs) * TICKS_PER_MS;
+        followedMs = nowMs;
+        return false;
+    }
+
+    /** Whether it has jumped since the last call. */
+    boolean takeJump() {
+        boolean has = jumped;
+        jumped = false;
+        return has;
+    }
+
+    private long delayMs(long ticks, long nowMs) {
+        return MediaFrame.since(ticksAt(nowMs), ticks) / TICKS_PER_MS;
+    }
+}

@@ -1,0 +1,114 @@
+package tv.tiercast.client.receive;
+
+import static tv.tiercast.client.receive.MediaFrame.TICKS_PER_MS;
+import static tv.tiercast.client.receive.OutputClock.LEAST_DELAY_MS;
+import static tv.tiercast.client.receive.OutputClock.MOST_DELAY_MS;
+
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.relay.PlayPosition;
+
+/**
+ * Makes one viewer's continuous stream of cached tiers and the slate, at the pace at which a line must carry it. It
+ * splices as a {@link GroupReceiver} does. One thread uses it, with times from the machine's monotonic clock.
+ */
+public final class PacedPlayer {
+    /** About how long before a takeover the last relay sent its last packets. */
+    private static final long TAKEOVER_MS = 20;
+
+    private final PacedOutlet outlet = new PacedOutlet();
+    private final Playout playout = new Playout(outlet);
+    private final Splicer splicer = new Splicer(playout);
+    private final int channel;
+    private boolean resumes;
+
+    public PacedPlayer(int channel) {
+        this.channel = channel;
+    }
+
+    /** Goes on with another player's stream, under its clock and on its PIDs. */
+    public PacedPlayer(int channel, PlayPosition position, long nowMs) {
+        this(channel);
+        resumes = true;
+        outlet.clock.set(position.getClockAheadTicks() + nowMs * TICKS_PER_MS, nowMs);
+        playout.resume(position, channel);
+    }
+
+    /** Null until something has been played. */
+    public @Nullable PlayPosition position() {
+        return outlet.clock.isRunning()
+                ? playout.position().setClockAheadTicks(outlet.clock.ticksAt(0)).build()
+                : null;
+    }
+
+    /**
+     * Goes over to this tier at its next key frame. With no picture to go on from, it starts at once from a cached one,
+     * and stays that far behind.
+     *
+     * @param assignedMs since when the viewer has been meant to have it
+     */
+    public void play(TierCache tier, long assignedMs, long nowMs) {
+        outlet.setTime(nowMs);
+        TierCache.Cursor next;
+        if (splicer.playing() instanceof TierCache.Cursor playing) {
+            next = playing.tier().equals(tier) ? playing : tier.readFrom(frame -> frame.key && playout.isNext(frame));
+        } else if (resumes && goOnWith(tier, nowMs)) {
+            return;
+        } else {
+            next = tier.readFrom(frame -> isKeyAged(frame, LEAST_DELAY_MS, nowMs));
+            next = next != null ? next : tier.readFrom(frame -> isKeyAged(frame, 0, nowMs));
+        }
+        splicer.switchTo(next != null ? next : tier.readSince(assignedMs), channel);
+    }
+
+    /** Plays on what it plays, but goes over to no other tier. */
+    public void awaitNothing() {
+        splicer.switchTo(null, channel);
+    }
+
+    /**
+     * Ends the present tier. The slate follows what is left of it, until the tier last given to {@link #play} has a key frame.
+     *
+     * @param example a tier whose codecs the channel is likely to have, in case nothing has been played yet
+     */
+    public void showSlate(Slate slate, @Nullable TierCache example, long nowMs) {
+        outlet.setTime(nowMs);
+        resumes = false;
+        splicer.showSlate(
+                slate, example == null ? null : example.program(), nowMs + outlet.backlogMs() - LEAST_DELAY_MS);
+    }
+
+    public boolean showsSlate() {
+        return splicer.showsSlate();
+    }
+
+    /** When the newest picture that it has played arrived. */
+    public long pictureMs() {
+        return playout.pictureMs();
+    }
+
+    /** Call it every 10 ms. Writes the packets that are due, as far as there is room, and returns their bytes. */
+    public int take(byte[] into, long nowMs) {
+        outlet.setTime(nowMs);
+        splicer.advance(nowMs);
+        return outlet.take(into);
+    }
+
+    /** The decoder has the pictures before the one that was being sent, so no key frame is needed. */
+    private boolean goOnWith(TierCache tier, long nowMs) {
+        resumes = false;
+        long reached =
+                outlet.clock.ticksAt(nowMs - TAKEOVER_MS) - playout.position().getShiftTicks();
+        TierCache.Cursor rest = tier.readFrom(frame -> {
+            long agoMs = MediaFrame.since(frame.beganTicks(), reached) / TICKS_PER_MS;
+            return agoMs >= 0 && agoMs < MOST_DELAY_MS;
+        });
+        if (rest != null) {
+            splicer.goOnWith(rest);
+        }
+        return rest != null;
+    }
+
+    private static boolean isKeyAged(MediaFrame frame, long leastMs, long nowMs) {
+        return frame.key && nowMs - frame.beganMs() >= leastMs && nowMs - frame.beganMs() <= MOST_DELAY_MS;
+    }
+}

@@ -1,0 +1,157 @@
+package tv.tiercast.client.receive;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's last few seconds, taken apart once for any number of {@link PacedPlayer}s. One thread gives it datagrams,
+ * and players may be on others.
+ */
+public final class TierCache {
+    /** Enough to reach back past the key frame before the last, or to where another relay's box has got. */
+    public static final long KEEP_MS = OutputClock.MOST_DELAY_MS + 400;
+
+    /** Each piece is work for every player. A rich program has 500 a second. */
+    private static final int MOST_PIECES_PER_S = 2_000;
+
+    private static final class Link {
+        final @Nullable StreamPiece piece;
+        volatile @Nullable Link next;
+
+        Link(@Nullable StreamPiece piece) {
+            this.piece = piece;
+        }
+    }
+
+    private final Demuxer demuxer;
+
+    /** The link before the first piece that is kept. */
+    private volatile Link oldest = new Link(null);
+
+    private volatile Link newest = oldest;
+    private volatile long heardMs;
+    private long countedSecond;
+    private int piecesInSecond;
+
+    public TierCache(long nowMs) {
+        demuxer = new Demuxer(nowMs);
+        heardMs = nowMs;
+    }
+
+    /** @param keepMs up to {@link #KEEP_MS} */
+    public synchronized void onDatagram(byte[] data, int length, long nowMs, long keepMs) {
+        if (heardMs != nowMs) {
+            heardMs = nowMs;
+        }
+        demuxer.onDatagram(data, length, nowMs);
+        if (!demuxer.pieces.isEmpty()) {
+            publish();
+            for (Link next = oldest.next;
+                    next != null && nowMs - requireNonNull(next.piece).arrivedMs() > keepMs;
+                    next = next.next) {
+                oldest = next;
+            }
+        }
+    }
+
+    public long heardMs() {
+        return heardMs;
+    }
+
+    /** Why it gives no picture, supposing that it gives none: such as "it is scrambled". */
+    public synchronized String obstacle() {
+        return demuxer.obstacle();
+    }
+
+    /** Whether its tables have been read, and list a picture. */
+    public boolean hasPictures() {
+        TsProgram program = program();
+        return program != null && program.lead().isVideo();
+    }
+
+    @Nullable
+    TsProgram program() {
+        StreamPiece last = newest.piece;
+        return last == null ? null : last.program();
+    }
+
+    /** Reads from the newest picture that passes the test. Null if none does. */
+    @Nullable
+    Cursor readFrom(Predicate<MediaFrame> test) {
+        Link found = null;
+        Link before = oldest;
+        for (Link link = before.next; link != null; before = link, link = link.next) {
+            if (link.piece instanceof MediaFrame frame && frame.leads() && test.test(frame)) {
+                found = before;
+            }
+        }
+        return found == null ? null : new Cursor(found, Long.MIN_VALUE);
+    }
+
+    /** Reads what a socket would get that joined the group at this time. */
+    Cursor readSince(long joinedMs) {
+        return new Cursor(oldest, joinedMs);
+    }
+
+    private void publish() {
+        if (heardMs / 1_000 != countedSecond) {
+            countedSecond = heardMs / 1_000;
+            piecesInSecond = 0;
+        }
+        for (StreamPiece piece = demuxer.pieces.poll(); piece != null; piece = demuxer.pieces.poll()) {
+            // Half is kept for frames, so that a flood of tables leaves the picture alone.
+            if (piecesInSecond < (piece instanceof MediaFrame ? MOST_PIECES_PER_S : MOST_PIECES_PER_S / 2)) {
+                piecesInSecond++;
+                Link link = new Link(piece);
+                newest.next = link;
+                newest = link;
+            }
+        }
+    }
+
+    private synchronized void flush() {
+        demuxer.flush();
+        publish();
+    }
+
+    /** One player's place in the group. */
+    final class Cursor implements PieceSource {
+        private final Deque<StreamPiece> pieces = new ArrayDeque<>();
+        private final long joinedMs;
+        private Link last;
+
+        private Cursor(Link before, long joinedMs) {
+            this.last = before;
+            this.joinedMs = joinedMs;
+        }
+
+        TierCache tier() {
+            return TierCache.this;
+        }
+
+        @Override
+        public Deque<StreamPiece> pieces() {
+            for (Link next = last.next; next != null; next = next.next) {
+                last = next;
+                if (requireNonNull(next.piece).beganMs() >= joinedMs) {
+                    pieces.add(next.piece);
+                }
+            }
+            return pieces;
+        }
+
+        @Override
+        public long heardMs() {
+            return heardMs;
+        }
+
+        @Override
+        public void flush() {
+            TierCache.this.flush();
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package tv.tiercast.forwarder;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.forwarder.plane.BoxScreen;
+import tv.tiercast.protocol.Concerns;
+import tv.tiercast.protocol.config.TicketKey;
+import tv.tiercast.protocol.ledger.TicketTerm;
+import tv.tiercast.protocol.relay.BoxList;
+import tv.tiercast.protocol.relay.RelayBeat;
+import tv.tiercast.protocol.relay.RelayOrders;
+import tv.tiercast.protocol.site.SiteKeys;
+import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.runtime.Link;
+
+/**
+ * A site's relays. It lets one of them serve, and hands that one's notes to the next. It makes the boxes' tickets, so
+ * that a relay, which reads whatever subscribers send, has no key and can speak only for the rows of the ports table.
+ */
+final class SiteRelays {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteRelays.class);
+    private static final String ALARM = "relay";
+
+    /** Six beats. A relay that has stood still for less than this sends nothing until it has asked again. */
+    private static final long SILENT_US = 600_000;
+
+    /** A relay that served under the last forwarder has dialled again by now. */
+    private static final long RETURN_US = 1_000_000;
+
+    private static final long ALARM_AFTER_US = 5_000_000;
+    private static final int MAX_NOTE_BYTES = 8 << 20;
+    private static final int MAX_FAULT_CHARS = 2_000;
+
+    private static final class KnownRelay {
+        Link link;
+        long heardUs;
+        /** Since when it has been heard without a gap. A gap may have been our own, and so says nothing of the others. */
+        long steadySinceUs;
+
+        @Nullable
+        BoxList told;
+
+        KnownRelay(Link link) {
+            this.link = link;
+        }
+    }
+
+    private final int site;
+    private final Supplier<List<BoxScreen>> table;
+    private final Supplier<ByteString> agentsNote;
+    private final Map<Long, KnownRelay> byRun = new HashMap<>();
+    private final long openedUs;
+    private @Nullable KnownRelay serving;
+    private long servedUs;
+    private long backedUs;
+    private ByteString notes = ByteString.EMPTY;
+    private String faults = "";
+    private ByteString readNote = ByteString.EMPTY;
+    private @Nullable TicketKey key;
+    private List<BoxScreen> listed = List.of();
+    private BoxList boxes = BoxList.getDefaultInstance();
+
+    /** @param agentsNote it holds the site's ticket keys */
+    SiteRelays(int site, Supplier<List<BoxScreen>> table, Supplier<ByteString> agentsNote, long nowUs) {
+        this.site = site;
+        this.table = table;
+        this.agentsNote = agentsNote;
+        openedUs = nowUs;
+        servedUs = nowUs;
+        backedUs = nowUs;
+    }
+
+    RelayOrders onBeat(Link link, RelayBeat beat, long nowUs) {
+        KnownRelay relay = byRun.computeIfAbsent(beat.getRun(), run -> new KnownRelay(link));
+        byRun.values().removeIf(other -> other.link.equals(link) && !other.equals(relay));
+        relay.told = relay.link.equals(link) ? relay.told : null;
+        relay.link = link;
+        relay.steadySinceUs = nowUs - relay.heardUs > SILENT_US / 2 ? nowUs : relay.steadySinceUs;
+        relay.heardUs = nowUs;
+        if (!relay.equals(serving) && mayTakeOver(relay, beat, nowUs)) {
+            LOG.info("Site {}: relay {} serves the boxes", site, link.peer().name());
+            serving = relay;
+        }
+        RelayOrders.Builder orders = RelayOrders.newBuilder().setServe(relay.equals(serving));
+        if (!orders.getServe()) {
+            backedUs = nowUs;
+        } else if (beat.getServing()) {
+            servedUs = nowUs;
+            faults = Ascii.truncate(String.join("; ", beat.getFaultsList()), MAX_FAULT_CHARS, "...");
+            notes = beat.hasNotes() && beat.getNotes().size() <= MAX_NOTE_BYTES ? beat.getNotes() : notes;
+        } else {
+            orders.setNotes(notes);
+        }
+        if (issueTickets() && !boxes.equals(relay.told)) {
+            relay.told = boxes;
+            orders.setBoxes(boxes);
+        }
+        return orders.build();
+    }
+
+    /** Returns the link of a relay that is to take over at once, with its orders. */
+    Optional<Map.Entry<Link, RelayOrders>> onClose(Link link, long nowUs) {
+        byRun.values().removeIf(relay -> relay.link.equals(link));
+        if (serving == null || !serving.link.equals(link)) {
+            return Optional.empty();
+        }
+        serving = null;
+        return byRun.entrySet().stream()
+                .filter(each -> nowUs - each.getValue().heardUs < SILENT_US)
+                .findFirst()
+                .map(next -> Map.entry(
+                        next.getValue().link,
+                        onBeat(
+                                next.getValue().link,
+                                RelayBeat.newBuilder().setRun(next.getKey()).build(),
+                                nowUs)));
+    }
+
+    List<Concern> concerns(long nowUs) {
+        Concern.Builder concern = Concern.newBuilder().setName(ALARM);
+        if (table.get().isEmpty()) {
+            return List.of();
+        } else if (nowUs - servedUs > ALARM_AFTER_US) {
+            table.get().stream().limit(Concerns.MOST_DARK).forEach(box -> concern.addDarkViewers(box.viewer()));
+            concern.setCritical(true).setDetail("no relay serves the IGMP boxes: run 'tiercast relay'");
+        } else if (!faults.isEmpty()) {
+            concern.setDetail(faults);
+        } else if (nowUs - backedUs > ALARM_AFTER_US) {
+            concern.setAdvice(true).setDetail("no relay stands by: run a second 'tiercast relay'");
+        }
+        return concern.getDetail().isEmpty() ? List.of() : List.of(concern.build());
+    }
+
+    private boolean mayTakeOver(KnownRelay relay, RelayBeat beat, long nowUs) {
+        return serving == null
+                ? beat.getServing() || nowUs - openedUs >= RETURN_US
+                : nowUs - Math.max(serving.heardUs, relay.steadySinceUs) >= SILENT_US;
+    }
+
+    /** Returns false while no agent has left a key here. */
+    private boolean issueTickets() {
+        TicketKey before = key;
+        if (!agentsNote.get().equals(readNote)) {
+            readNote = agentsNote.get();
+            key = newestKeyIn(readNote).orElse(key);
+        }
+        if (key != null && !(key.equals(before) && table.get().equals(listed))) {
+            listed = table.get();
+            SiteKey signer = new SiteKey(site, key);
+            BoxList.Builder list = BoxList.newBuilder();
+            for (BoxScreen box : listed) {
+                Ticket ticket = signer.issue(box.viewer(), box.priority(), TicketTerm.getDefaultInstance(), box.port());
+                list.addRowsBuilder()
+                        .setTicket(ticket.toText())
+                        .setDevice(box.device())
+                        .setLineKbps(box.lineKbps());
+            }
+            boxes = list.build();
+        }
+        return key != null;
+    }
+
+    private static Optional<TicketKey> newestKeyIn(ByteString note) {
+        try {
+            return SiteKeys.parseFrom(note).getKeysList().stream()
+                    .filter(each -> !each.getSecret().isEmpty())
+                    .max(Comparator.comparingInt(TicketKey::getId));
+        } catch (InvalidProtocolBufferException e) {
+            return Optional.empty(); // the agent finds the same, and writes another
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package tv.tiercast.forwarder.linux;
+
+import com.google.common.collect.ImmutableBiMap;
+import com.google.common.collect.Maps;
+
+/** Looks at a bridge for a program that does not steer it. One thread uses it. */
+public final class BridgeView {
+    /**
+     * @param uplink its interface index, or 0 if it is not a port of the bridge
+     * @param lines the interface index of each other port that has a carrier
+     */
+    public record Indexes(int uplink, ImmutableBiMap<String, Integer> lines) {}
+
+    private final String bridge;
+    private final String uplink;
+    private final Netlink netlink;
+
+    public BridgeView(String bridge, String uplink) {
+        LinuxBridge.requireLinux();
+        this.bridge = LinuxBridge.requireName(bridge);
+        this.uplink = LinuxBridge.requireName(uplink);
+        this.netlink = new Netlink(Netlink.ROUTE);
+    }
+
+    public Indexes look() {
+        BridgeSurvey survey = BridgeSurvey.take(netlink, bridge, uplink);
+        return new Indexes(
+                survey.uplinkIndex(), ImmutableBiMap.copyOf(Maps.filterValues(survey.ports(), survey::forwardsTo)));
+    }
+}

@@ -1,0 +1,175 @@
+package tv.tiercast.relay;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.client.ViewerPort;
+import tv.tiercast.forwarder.plane.MulticastSwitch;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.FromForwarder;
+import tv.tiercast.protocol.forwarder.ToForwarder;
+import tv.tiercast.protocol.relay.BoxList;
+import tv.tiercast.protocol.relay.RelayBeat;
+import tv.tiercast.protocol.relay.RelayNotes;
+import tv.tiercast.protocol.relay.RelayOrders;
+import tv.tiercast.relay.box.BoxLines;
+import tv.tiercast.relay.box.IgmpRecord;
+import tv.tiercast.relay.box.LinePorts;
+import tv.tiercast.relay.play.Showings;
+import tv.tiercast.relay.play.UplinkTiers;
+import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.LinkHandler;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.OperationFailedException;
+import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.Redialer;
+
+/**
+ * One of a site's relays. It always caches the uplink's tiers, and serves the boxes while the forwarder says so. Without
+ * a forwarder it goes on as it was.
+ */
+public final class RelayNode implements LinkHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(RelayNode.class);
+    private static final long BEAT_MS = 100;
+    private static final int BEATS_PER_NOTE = 5;
+    private static final long SILENCE_MS = 30_000;
+    private static final long BEHIND_FOR_MS = 60_000;
+
+    /** Completes with its first orders. */
+    public final CompletableFuture<Void> ready = new CompletableFuture<>();
+
+    private final Platform platform;
+    private final RelaySettings settings;
+    private final LinePorts ports;
+    private final Loop loop;
+    private final UplinkTiers tiers;
+    private final Showings showings;
+    private final ViewerPort agent;
+    private final long run;
+    private @Nullable Link forwarder;
+
+    /** Null while it stands by. */
+    private @Nullable BoxLines lines;
+
+    private BoxList boxes = BoxList.getDefaultInstance();
+    private List<String> faults = List.of();
+    private long beats;
+    private long skips;
+    private long behindUntilMs = Long.MIN_VALUE;
+
+    public RelayNode(Platform platform, RelaySettings settings, LinePorts ports) {
+        this.platform = platform;
+        this.settings = settings;
+        this.ports = ports;
+        loop = platform.newLoop("relay");
+        run = platform.randomLong();
+        tiers = new UplinkTiers(loop::nowMs, settings.cacheBytes());
+        showings = new Showings(platform, loop, tiers, settings.slate());
+        agent = new ViewerPort(platform, loop, settings.agent(), settings.standby());
+        ports.tapUplink(tiers);
+        ports.listen((port, records) -> loop.execute(() -> onReport(port, records)));
+        new Redialer(platform.network(), settings.forwarder(), loop, SILENCE_MS, this);
+        loop.every(BEAT_MS, MILLISECONDS, this::beat);
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        if (link.peer().is(Identity.Role.FORWARDER, settings.site())) {
+            forwarder = link;
+            beat();
+        } else {
+            refuse("is not the forwarder of site " + settings.site());
+        }
+    }
+
+    @Override
+    public void onFrame(Link link, byte[] frame) {
+        try {
+            for (ForwarderEvent event : FromForwarder.parseFrom(frame).getEventsList()) {
+                if (event.hasRejected()) {
+                    refuse("refuses this relay: " + event.getRejected().getDetail());
+                } else if (event.hasRelayOrders() && link.equals(forwarder)) {
+                    obey(event.getRelayOrders());
+                }
+            }
+        } catch (InvalidProtocolBufferException e) {
+            refuse("sent a malformed frame");
+        }
+    }
+
+    @Override
+    public void onClose(Link link) {
+        forwarder = null;
+    }
+
+    private void obey(RelayOrders orders) throws InvalidProtocolBufferException {
+        boxes = orders.hasBoxes() ? orders.getBoxes() : boxes;
+        if (orders.getServe() && lines == null) {
+            RelayNotes notes = RelayNotes.parseFrom(orders.getNotes());
+            lines = new BoxLines(loop, agent, ports, showings, settings.addresses());
+            lines.setRows(boxes);
+            lines.resume(notes);
+            LOG.info("Serves the boxes, and goes on with {} streams of the last relay", notes.getStreamsCount());
+        } else if (!orders.getServe() && lines != null) {
+            lines.close();
+            lines = null;
+            LOG.info("Stands by, since another relay serves the boxes");
+        } else if (lines != null && orders.hasBoxes()) {
+            lines.setRows(boxes);
+        }
+        ready.complete(null);
+    }
+
+    private void onReport(String port, List<IgmpRecord> records) {
+        if (lines != null) {
+            lines.onReport(port, records);
+        }
+    }
+
+    private void beat() {
+        RelayBeat.Builder beat = RelayBeat.newBuilder().setRun(run).setServing(lines != null);
+        if (lines != null) {
+            lines.tend();
+            if (++beats % BEATS_PER_NOTE == 0) {
+                beat.setNotes(lines.notes().toByteString());
+                reviewFaults();
+            }
+        }
+        if (forwarder != null) {
+            ForwarderCall.Builder call =
+                    ForwarderCall.newBuilder().setSite(settings.site()).setRelayBeat(beat.addAllFaults(faults));
+            forwarder.send(ToForwarder.newBuilder().addCalls(call).build().toByteArray());
+        }
+    }
+
+    private void reviewFaults() {
+        List<String> found = new ArrayList<>(platform.refusedFiles());
+        MulticastSwitch.name(found, "boxes get the slate in place of", showings.obstacles());
+        MulticastSwitch.name(
+                found,
+                "lines send too much IGMP, and cannot change channel",
+                ports.flooding().stream().sorted().toList());
+        if (tiers.skips() != skips) {
+            skips = tiers.skips();
+            behindUntilMs = loop.nowMs() + BEHIND_FOR_MS;
+        }
+        if (loop.nowMs() < behindUntilMs) {
+            found.add("the relay fell behind the uplink in the last minute, and lost pictures");
+        }
+        found.stream().filter(fault -> !faults.contains(fault)).forEach(LOG::warn);
+        faults = found;
+    }
+
+    private void refuse(String why) {
+        String cause = settings.forwarder() + " " + why;
+        platform.fail(cause, new OperationFailedException(cause));
+    }
+}

@@ -1,0 +1,247 @@
+package tv.tiercast.relay.box;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.protocol.BoxAddress;
+import tv.tiercast.protocol.relay.RelayNotes;
+import tv.tiercast.protocol.relay.StreamNote;
+import tv.tiercast.relay.play.ProxyViewer;
+import tv.tiercast.relay.play.Showing;
+import tv.tiercast.relay.play.Showings;
+import tv.tiercast.runtime.OperationFailedException;
+import tv.tiercast.runtime.RecentLines;
+
+/**
+ * One subscriber's line. Each of its rows in the ports table is a screen, and each address that its boxes join takes one.
+ * A join that finds none free waits on the slate.
+ */
+final class BoxLine {
+    static final long QUERY_EVERY_MS = 20_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(BoxLine.class);
+    private static final int ANSWER_WITHIN_MS = 2_000;
+    private static final int QUICK_ANSWER_MS = 200;
+    private static final int MOST_WAITING = 2;
+
+    /** Nobody changes channel faster. A join beyond this is found by the next query, a second later. */
+    private static final int JOINS_PER_S = 10;
+
+    private final String port;
+    private final LinePorts ports;
+    private final Showings showings;
+    private final RecentLines logged;
+    private final Map<Integer, LineMembership> byGroup = new LinkedHashMap<>();
+    private List<ProxyViewer> screens = List.of();
+    private int lineKbps;
+    private int index;
+    private long queryAtMs = Long.MIN_VALUE;
+    private int quickQueries;
+    private long joinSecond;
+    private int joinsInSecond;
+
+    BoxLine(String port, LinePorts ports, Showings showings, RecentLines logged) {
+        this.port = port;
+        this.ports = ports;
+        this.showings = showings;
+        this.logged = logged;
+    }
+
+    /** @param next in the table's order */
+    void setScreens(List<ProxyViewer> next, int kbps) {
+        screens = next;
+        lineKbps = kbps;
+        for (LineMembership each : byGroup.values()) {
+            if (each.showing.viewer() != null && !next.contains(each.showing.viewer())) {
+                each.showing.setViewer(null);
+            }
+        }
+    }
+
+    void onJoin(int host, BoxAddress address, long nowMs) {
+        LineMembership known = byGroup.get(address.address().group());
+        if (known != null) {
+            known.onReport(host, nowMs);
+        } else if (mayJoin(nowMs)) {
+            // A lost leave, or none at all, may be why there is no room.
+            if (byGroup.size() >= screens.size() && abandoned().isEmpty()) {
+                byGroup.values().forEach(each -> each.doubt(nowMs));
+            }
+            open(address, nowMs).ifPresent(opened -> opened.onReport(host, nowMs));
+            seatWaiting();
+            List<LineMembership> waiting = waiting();
+            waiting.subList(0, Math.max(0, waiting.size() - MOST_WAITING)).forEach(this::end);
+        }
+    }
+
+    void onLeave(int host, int group, long nowMs) {
+        LineMembership known = byGroup.get(group);
+        if (known != null) {
+            known.hosts.remove(host);
+            known.doubt(nowMs);
+            known.queryIfDue(ports, port, nowMs);
+            seatWaiting();
+        }
+    }
+
+    /** Goes on with a stream of the last relay. */
+    void resume(StreamNote note, BoxAddress address, ProxyViewer screen, long nowMs) {
+        followPort(nowMs);
+        open(address, nowMs).ifPresent(resumed -> {
+            note.getHostsList().forEach(host -> resumed.onReport(host, nowMs));
+            resumed.showing.setViewer(screen);
+            screen.inherit(note.getAssignment());
+            if (note.hasPosition()) {
+                resumed.showing.resume(note.getPosition());
+            }
+            if (resumed.hosts.isEmpty()) {
+                resumed.doubt(nowMs);
+            }
+        });
+    }
+
+    void writeNotes(RelayNotes.Builder notes) {
+        byGroup.forEach((group, each) -> {
+            ProxyViewer screen = each.showing.viewer();
+            if (screen != null) {
+                StreamNote.Builder note = StreamNote.newBuilder()
+                        .setViewer(screen.number())
+                        .setGroup(group)
+                        .addAllHosts(each.hosts)
+                        .setAssignment(screen.assignment());
+                Optional.ofNullable(each.showing.position()).ifPresent(note::setPosition);
+                notes.addStreams(note);
+            }
+        });
+    }
+
+    /** Call it ten times a second. */
+    void tend(Map<Integer, BoxAddress> addresses, long nowMs) {
+        followPort(nowMs);
+        if (ports.flooding().contains(port)) {
+            // Its answers would not be heard, so it keeps what it has, and is asked when the flood is over.
+            byGroup.values().forEach(each -> each.believe(nowMs));
+            askAt(nowMs);
+            return;
+        }
+        if (index != 0 && nowMs >= queryAtMs) {
+            ports.query(port, 0, quickQueries > 0 ? QUICK_ANSWER_MS : ANSWER_WITHIN_MS);
+            quickQueries = Math.max(0, quickQueries - 1);
+            queryAtMs = nowMs + (quickQueries > 0 ? 1_000 : QUERY_EVERY_MS);
+        }
+        for (LineMembership each : List.copyOf(byGroup.values())) {
+            if (each.hasEnded(nowMs)) {
+                end(each);
+            } else if (!each.address.isServedLike(
+                    addresses.get(each.address.address().group()))) {
+                end(each);
+                askAt(nowMs);
+            } else {
+                each.queryIfDue(ports, port, nowMs);
+                if (each.showing.viewer() == null) {
+                    tendWaiting(each, nowMs);
+                }
+            }
+        }
+    }
+
+    void endAll() {
+        List.copyOf(byGroup.values()).forEach(this::end);
+    }
+
+    private void tendWaiting(LineMembership waiting, long nowMs) {
+        seatWaiting();
+        if (waiting.showing.viewer() == null && waiting.showing.showsSlate() && logged.admit("full " + port, nowMs)) {
+            LOG.info(
+                    "{} was refused channel {}: its rows in the ports table allow {} at a time",
+                    port,
+                    waiting.address.channel(),
+                    screens.size());
+        }
+    }
+
+    private void followPort(long nowMs) {
+        if (ports.indexOf(port) != index) {
+            index = ports.indexOf(port);
+            endAll();
+            askAt(nowMs);
+        }
+    }
+
+    /** Twice, since a query may be lost. */
+    private void askAt(long atMs) {
+        queryAtMs = Math.min(queryAtMs, atMs);
+        quickQueries = 2;
+    }
+
+    private boolean mayJoin(long nowMs) {
+        followPort(nowMs);
+        joinsInSecond = nowMs / 1_000 == joinSecond ? joinsInSecond + 1 : 1;
+        joinSecond = nowMs / 1_000;
+        if (joinsInSecond > JOINS_PER_S + screens.size()) {
+            askAt(nowMs + 1_000);
+            return false;
+        }
+        return true;
+    }
+
+    private Optional<LineMembership> open(BoxAddress address, long nowMs) {
+        try {
+            Showing showing = showings.open(address.channel(), ports.open(port, address, () -> lineKbps));
+            LineMembership opened = new LineMembership(address, showing, nowMs);
+            byGroup.put(address.address().group(), opened);
+            return Optional.of(opened);
+        } catch (OperationFailedException e) {
+            if (logged.admit("unreachable " + port, nowMs)) {
+                LOG.warn("{}", e.getMessage());
+            }
+            return Optional.empty();
+        }
+    }
+
+    private void end(LineMembership ended) {
+        byGroup.values().remove(ended);
+        showings.close(ended.showing);
+    }
+
+    /** The newest join comes first, since a box that is zapping wants only that one. */
+    private void seatWaiting() {
+        for (LineMembership each : Lists.reverse(waiting())) {
+            if (each.hosts.isEmpty()) {
+                end(each);
+            } else {
+                abandoned().ifPresent(this::end);
+                freeScreenFor(each.address.channel()).ifPresent(each.showing::setViewer);
+            }
+        }
+    }
+
+    /** One that has the channel already, or else one whose session goes on, or else the first. */
+    private Optional<ProxyViewer> freeScreenFor(int channel) {
+        List<ProxyViewer> free = new ArrayList<>(screens);
+        byGroup.values().forEach(each -> free.remove(each.showing.viewer()));
+        return free.stream()
+                .min(Comparator.comparing(
+                                (ProxyViewer screen) -> screen.assignment().getChannel() != channel)
+                        .thenComparing(screen -> screen.assignment().getChannel() == 0));
+    }
+
+    /** One that has a screen, and that all its known hosts have left. */
+    private Optional<LineMembership> abandoned() {
+        return byGroup.values().stream()
+                .filter(each -> each.hosts.isEmpty() && each.showing.viewer() != null)
+                .findFirst();
+    }
+
+    private List<LineMembership> waiting() {
+        return byGroup.values().stream()
+                .filter(each -> each.showing.viewer() == null)
+                .toList();
+    }
+}

@@ -1,0 +1,134 @@
+package tv.tiercast.relay.box;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.client.ViewerPort;
+import tv.tiercast.protocol.BoxAddress;
+import tv.tiercast.protocol.relay.BoxList;
+import tv.tiercast.protocol.relay.BoxRow;
+import tv.tiercast.protocol.relay.RelayNotes;
+import tv.tiercast.protocol.relay.StreamNote;
+import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.relay.play.ProxyViewer;
+import tv.tiercast.relay.play.Showings;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.RecentLines;
+
+/** A site's lines with boxes, for as long as one relay serves them. Only the relay's loop may use it. */
+public final class BoxLines {
+    private static final Logger LOG = LoggerFactory.getLogger(BoxLines.class);
+
+    private final Loop loop;
+    private final ViewerPort agent;
+    private final LinePorts ports;
+    private final Showings showings;
+    private final Supplier<Map<Integer, BoxAddress>> addresses;
+    private final RecentLines logged = new RecentLines();
+    private final Map<String, BoxLine> lines = new LinkedHashMap<>();
+    private final Map<Long, BoxLine> lineOfViewer = new HashMap<>();
+
+    /** Also those whose rows are gone, until they have left. */
+    private final Map<Long, ProxyViewer> screens = new LinkedHashMap<>();
+
+    public BoxLines(
+            Loop loop,
+            ViewerPort agent,
+            LinePorts ports,
+            Showings showings,
+            Supplier<Map<Integer, BoxAddress>> addresses) {
+        this.loop = loop;
+        this.agent = agent;
+        this.ports = ports;
+        this.showings = showings;
+        this.addresses = addresses;
+    }
+
+    public void setRows(BoxList list) {
+        ListMultimap<String, ProxyViewer> byPort = LinkedListMultimap.create();
+        Map<String, Integer> rates = new HashMap<>();
+        for (BoxRow row : list.getRowsList()) {
+            Ticket ticket = Ticket.parse(row.getTicket());
+            byPort.put(ticket.claims().getPort(), screenFor(ticket, row.getDevice()));
+            rates.merge(ticket.claims().getPort(), row.getLineKbps(), Math::max);
+        }
+        Map<String, BoxLine> gone = Maps.filterKeys(lines, port -> !rates.containsKey(port));
+        gone.values().forEach(BoxLine::endAll);
+        gone.clear();
+        lineOfViewer.clear();
+        for (String port : byPort.keySet()) {
+            BoxLine line = lines.computeIfAbsent(port, added -> new BoxLine(port, ports, showings, logged));
+            line.setScreens(List.copyOf(byPort.get(port)), rates.getOrDefault(port, 0));
+            byPort.get(port).forEach(screen -> lineOfViewer.put(screen.number(), line));
+        }
+    }
+
+    /** Goes on with the last relay's streams. What has changed since its notes, the first queries find. */
+    public void resume(RelayNotes notes) {
+        for (StreamNote note : notes.getStreamsList()) {
+            BoxLine line = lineOfViewer.get(note.getViewer());
+            BoxAddress address = addresses.get().get(note.getGroup());
+            if (line != null && address != null) {
+                ProxyViewer screen = requireNonNull(screens.get(note.getViewer()));
+                line.resume(note, address, screen, loop.nowMs());
+            }
+        }
+    }
+
+    public RelayNotes notes() {
+        RelayNotes.Builder notes = RelayNotes.newBuilder();
+        lines.values().forEach(line -> line.writeNotes(notes));
+        return notes.build();
+    }
+
+    public void onReport(String port, List<IgmpRecord> records) {
+        BoxLine line = lines.get(port);
+        for (IgmpRecord record : records) {
+            BoxAddress address = addresses.get().get(record.group());
+            if (address == null) {
+                continue;
+            }
+            if (line != null && record.joins()) {
+                line.onJoin(record.host(), address, loop.nowMs());
+            } else if (line != null) {
+                line.onLeave(record.host(), record.group(), loop.nowMs());
+            } else if (record.joins() && logged.admit("unlisted " + port, loop.nowMs())) {
+                LOG.info("{} was refused channel {}: the ports table gives it no igmp_device", port, address.channel());
+            }
+        }
+    }
+
+    /** Call it ten times a second. */
+    public void tend() {
+        long nowMs = loop.nowMs();
+        lines.values().forEach(line -> line.tend(addresses.get(), nowMs));
+        screens.values().forEach(ProxyViewer::tend);
+        screens.values().removeIf(screen -> screen.isIdle() && !lineOfViewer.containsKey(screen.number()));
+    }
+
+    /** Stops sending, and leaves the sessions to the next relay. */
+    public void close() {
+        lines.values().forEach(BoxLine::endAll);
+        screens.values().forEach(ProxyViewer::close);
+    }
+
+    private ProxyViewer screenFor(Ticket ticket, String device) {
+        ProxyViewer screen = screens.get(ticket.viewer());
+        if (screen == null) {
+            screen = new ProxyViewer(agent, loop, ticket, device);
+            screens.put(ticket.viewer(), screen);
+            screen.recall();
+        }
+        screen.renew(ticket, device);
+        return screen;
+    }
+}

@@ -1,0 +1,33 @@
+package tv.tiercast.relay.box;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
+import tv.tiercast.forwarder.plane.MulticastSwitch;
+import tv.tiercast.protocol.BoxAddress;
+import tv.tiercast.relay.play.StreamSink;
+
+/** The ports of a site's switch, as the relay uses them. */
+public interface LinePorts {
+    /** Is told each IGMP report with its port, on any thread. A port's flood is cut off before it gets here. */
+    void listen(BiConsumer<String, List<IgmpRecord>> listener);
+
+    void tapUplink(MulticastSwitch.Tap tap);
+
+    /** 0 while the port is missing or has no carrier. It is another number if the port has been replaced. */
+    int indexOf(String port);
+
+    /** Asks who on the line wants this group or, for 0, which groups are wanted. */
+    void query(String port, int group, int answerWithinMs);
+
+    /**
+     * Throws {@link tv.tiercast.runtime.OperationFailedException} if the port cannot be sent to.
+     *
+     * @param lineKbps the line's rate, or 0 while that is not known
+     */
+    StreamSink open(String port, BoxAddress address, IntSupplier lineKbps);
+
+    /** The ports whose IGMP is dropped at present, because there is too much of it. */
+    Set<String> flooding();
+}

@@ -1,0 +1,104 @@
+package tv.tiercast.relay.linux;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Maps;
+import com.sun.jna.LastErrorException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.forwarder.linux.BridgeView;
+import tv.tiercast.forwarder.linux.PacketFilter;
+import tv.tiercast.forwarder.linux.PacketRing;
+import tv.tiercast.forwarder.plane.MulticastSwitch;
+import tv.tiercast.protocol.BoxAddress;
+import tv.tiercast.relay.box.IgmpRecord;
+import tv.tiercast.relay.box.LinePorts;
+import tv.tiercast.relay.play.StreamSink;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.OperationFailedException;
+
+/** The ports of a Linux bridge that a forwarder steers. It changes nothing in the kernel, and lasts as long as the process. */
+public final class BridgeLines implements LinePorts {
+    private static final Logger LOG = LoggerFactory.getLogger(BridgeLines.class);
+
+    private final BridgeView view;
+    private final PacketRing ring;
+    private final IgmpSocket igmp;
+    private final ByteBuffer scratch = ByteBuffer.allocateDirect(1 << 16);
+    private volatile BridgeView.Indexes indexes;
+
+    /** @param surveyor a loop that may be kept busy for milliseconds */
+    public BridgeLines(String bridge, String uplink, Loop surveyor) {
+        view = new BridgeView(bridge, uplink);
+        indexes = view.look();
+        if (indexes.uplink() == 0) {
+            throw new OperationFailedException("there is no bridge " + bridge + " with a port " + uplink);
+        }
+        ring = new PacketRing(indexes.uplink(), PacketFilter.wholeDatagrams());
+        igmp = new IgmpSocket();
+        surveyor.every(1, SECONDS, this::survey);
+    }
+
+    @Override
+    public void listen(BiConsumer<String, List<IgmpRecord>> listener) {
+        igmp.listen((index, records) -> {
+            String port = indexes.lines().inverse().get(index);
+            if (port != null) {
+                listener.accept(port, records);
+            }
+        });
+    }
+
+    @Override
+    public void tapUplink(MulticastSwitch.Tap tap) {
+        ring.showTo(tap);
+    }
+
+    @Override
+    public int indexOf(String port) {
+        return indexes.lines().getOrDefault(port, 0);
+    }
+
+    @Override
+    public void query(String port, int group, int answerWithinMs) {
+        igmp.query(indexOf(port), group, answerWithinMs);
+    }
+
+    @Override
+    public StreamSink open(String port, BoxAddress address, IntSupplier lineKbps) {
+        String failure = "cannot send " + address.address() + " to " + port + ": ";
+        int index = indexOf(port);
+        if (index == 0) {
+            throw new OperationFailedException(failure + "it has no carrier");
+        }
+        try {
+            return new LineSocket(index, address, lineKbps, scratch);
+        } catch (LastErrorException e) {
+            throw new OperationFailedException(failure + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public Set<String> flooding() {
+        Set<Integer> muted = igmp.muted();
+        return muted.isEmpty()
+                ? Set.of()
+                : Maps.filterValues(indexes.lines(), muted::contains).keySet();
+    }
+
+    private void survey() {
+        try {
+            indexes = view.look();
+            if (indexes.uplink() != 0) {
+                ring.bindTo(indexes.uplink());
+            }
+        } catch (OperationFailedException | LastErrorException e) {
+            LOG.debug("cannot look at the bridge, and keeps what it last saw", e);
+        }
+    }
+}

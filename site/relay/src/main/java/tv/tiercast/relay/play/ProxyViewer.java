@@ -1,0 +1,209 @@
+package tv.tiercast.relay.play;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.client.Measurement;
+import tv.tiercast.client.Viewer;
+import tv.tiercast.client.ViewerListener;
+import tv.tiercast.client.ViewerPort;
+import tv.tiercast.protocol.Reasons;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.protocol.viewer.Assignment;
+import tv.tiercast.runtime.Loop;
+
+/**
+ * Speaks to the agent for a device that cannot. It asks for the wanted channel until that is admitted, since the device
+ * would not hear a refusal, and leaves when none is wanted. It has a session only while it needs one.
+ */
+public final class ProxyViewer implements ViewerListener {
+    private static final Logger LOG = LoggerFactory.getLogger(ProxyViewer.class);
+
+    /** A device that leaves one channel is about to join another, and a change keeps what the site knows of its link. */
+    private static final long LINGER_MS = 1_000;
+
+    /** After a start, the devices have this long to say what they watch. */
+    private static final long ROLL_CALL_MS = 5_000;
+
+    /** The agent has said by then what the viewer holds, if it holds anything. */
+    private static final long GREETING_MS = 500;
+
+    private static final long FIRST_RETRY_MS = 1_000;
+
+    /** Within the 10 s for which a site keeps room for a refused priority. */
+    private static final long LONGEST_RETRY_MS = 4_000;
+
+    /** After a refused change it keeps the last channel this long, so that the device can go back to it. */
+    private static final long KEEP_LAST_MS = 10_000;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final ViewerPort port;
+    private final Loop loop;
+    private Ticket ticket;
+    private String device;
+    private @Nullable Viewer viewer;
+    private Supplier<Measurement> link = () -> Measurement.NOTHING;
+    private Assignment held = Assignment.getDefaultInstance();
+
+    /** Whether {@link #held} is from the agent, and not from the last relay. */
+    private boolean confirmed;
+
+    private @Nullable Reason refusal;
+    private int wanted;
+    private boolean asking;
+    private long askAtMs = Long.MIN_VALUE;
+    private long retryMs = FIRST_RETRY_MS;
+    private long releaseAtMs = NEVER;
+
+    /** Only the port's loop may use it. */
+    public ProxyViewer(ViewerPort port, Loop loop, Ticket ticket, String device) {
+        this.port = port;
+        this.loop = loop;
+        this.ticket = ticket;
+        this.device = device;
+    }
+
+    public long number() {
+        return ticket.viewer();
+    }
+
+    /** Its place, with channel 0 if it has none. That may still be on a channel that is no longer wanted. */
+    public Assignment assignment() {
+        return held;
+    }
+
+    /** Why the wanted channel was last refused, unless it has been admitted since. */
+    public @Nullable Reason refusal() {
+        return refusal;
+    }
+
+    /** Whether it has no session, and needs none. */
+    public boolean isIdle() {
+        return viewer == null && wanted == 0;
+    }
+
+    /** Finds out whether an earlier relay has left it a place. That is given up unless it is soon wanted. */
+    public void recall() {
+        connected().greet();
+        askAtMs = loop.nowMs() + (wanted == 0 ? ROLL_CALL_MS : GREETING_MS);
+    }
+
+    /** Takes the last relay's word for its place, until the agent has been heard. */
+    public void inherit(Assignment noted) {
+        held = confirmed ? held : noted;
+        askAtMs = loop.nowMs() + GREETING_MS;
+    }
+
+    /** @param measurements asked once a second */
+    public void want(int channel, Supplier<Measurement> measurements) {
+        link = measurements;
+        setWanted(channel, 0);
+    }
+
+    public void wantNothing() {
+        link = () -> Measurement.NOTHING;
+        setWanted(0, LINGER_MS);
+    }
+
+    /** Takes a new priority or key at once, and a new device with its next request. */
+    public void renew(Ticket newTicket, String newDevice) {
+        if (!newTicket.equals(ticket) || !newDevice.equals(device)) {
+            ticket = newTicket;
+            device = newDevice;
+            if (viewer != null) {
+                fallSilent();
+                recall();
+            }
+        }
+    }
+
+    /** Ends its part without leaving, so that another can go on with the session. */
+    public void close() {
+        wanted = 0;
+        fallSilent();
+    }
+
+    private void fallSilent() {
+        if (viewer != null) {
+            viewer.close();
+        }
+        viewer = null;
+        asking = false;
+        confirmed = false;
+    }
+
+    /** Call it ten times a second. */
+    public void tend() {
+        if (asking || isIdle() || loop.nowMs() < askAtMs) {
+            return;
+        }
+        if (wanted == 0 && held.getChannel() == 0) {
+            fallSilent();
+        } else if (held.getChannel() != wanted || !confirmed) {
+            boolean releases = loop.nowMs() >= releaseAtMs && held.getChannel() != 0 && held.getChannel() != wanted;
+            releaseAtMs = releases ? NEVER : releaseAtMs;
+            ask(releases ? 0 : wanted);
+        }
+    }
+
+    @Override
+    public void onAssignment(Assignment assignment) {
+        held = assignment;
+        confirmed = true;
+    }
+
+    @Override
+    public Measurement measure() {
+        return link.get();
+    }
+
+    private void setWanted(int channel, long pauseMs) {
+        wanted = channel;
+        refusal = null;
+        retryMs = FIRST_RETRY_MS;
+        releaseAtMs = NEVER;
+        askAtMs = loop.nowMs() + pauseMs;
+        loop.execute(this::tend);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // it fails only if the viewer has been closed
+    private void ask(int channel) {
+        asking = true;
+        Viewer asker = connected();
+        (channel == 0 ? asker.leave() : asker.tune(channel)).thenAccept(answer -> onSettled(channel, answer));
+    }
+
+    private void onSettled(int channel, Answer answer) {
+        asking = false;
+        if (answer.getOutcome() == Answer.Outcome.ADMITTED) {
+            refusal = channel == wanted ? null : refusal;
+            held = channel == 0 ? Assignment.getDefaultInstance() : held;
+        } else if (channel == wanted) {
+            if (channel != 0 && answer.getReason() != refusal) {
+                LOG.info(
+                        "Viewer {} was refused channel {}, and will go on asking: {}",
+                        number(),
+                        channel,
+                        Reasons.describe(answer.getReason()));
+            }
+            refusal = answer.getReason();
+            releaseAtMs = Math.min(releaseAtMs, loop.nowMs() + KEEP_LAST_MS);
+        }
+        if (channel == wanted && (held.getChannel() != wanted || !confirmed)) {
+            askAtMs = loop.nowMs() + retryMs;
+            retryMs = Math.min(LONGEST_RETRY_MS, 2 * retryMs);
+        }
+        loop.execute(this::tend);
+    }
+
+    private Viewer connected() {
+        if (viewer == null) {
+            viewer = new Viewer(port, ticket, device, this);
+        }
+        return viewer;
+    }
+}

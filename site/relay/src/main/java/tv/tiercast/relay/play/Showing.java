@@ -1,0 +1,127 @@
+package tv.tiercast.relay.play;
+
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.client.receive.PacedPlayer;
+import tv.tiercast.client.receive.Slate;
+import tv.tiercast.client.receive.TierCache;
+import tv.tiercast.protocol.relay.PlayPosition;
+import tv.tiercast.protocol.viewer.Assignment;
+import tv.tiercast.runtime.Loop;
+
+/** One device's stream of one channel: its viewer's tier, or the slate while there is none that gives a picture. */
+public final class Showing {
+    /** Longer than a first key frame can take. */
+    private static final long FIRST_PICTURE_MS = 3_000;
+
+    /** Longer than a move can take that waits for the upstream switch, and then for a key frame. */
+    private static final long STILL_MS = 5_500;
+
+    private final int channel;
+    private final StreamSink sink;
+    private final UplinkTiers tiers;
+    private final Supplier<Slate> slate;
+    private final Loop loop;
+    private PacedPlayer player;
+    private @Nullable ProxyViewer viewer;
+    private Assignment followed = Assignment.getDefaultInstance();
+    private @Nullable TierCache tier;
+    private long followedMs;
+    private long pictureMs;
+    private long slateAtMs;
+
+    Showing(int channel, StreamSink sink, UplinkTiers tiers, Supplier<Slate> slate, Loop loop) {
+        this.loop = loop;
+        this.channel = channel;
+        this.sink = sink;
+        this.tiers = tiers;
+        this.slate = slate;
+        this.player = new PacedPlayer(channel);
+        this.slateAtMs = loop.nowMs() + FIRST_PICTURE_MS;
+    }
+
+    /** Has this viewer ask for the channel, and follows its assignments. With null it gives its viewer up. */
+    public void setViewer(@Nullable ProxyViewer next) {
+        if (viewer != null) {
+            viewer.wantNothing();
+        }
+        viewer = next;
+        if (next != null) {
+            next.want(channel, sink::measure);
+        }
+    }
+
+    public @Nullable ProxyViewer viewer() {
+        return viewer;
+    }
+
+    public boolean showsSlate() {
+        return player.showsSlate();
+    }
+
+    /** Null until something has been sent. */
+    public @Nullable PlayPosition position() {
+        return player.position();
+    }
+
+    /** Goes on from another relay's {@link #position}. Call it before anything is sent. */
+    public void resume(PlayPosition position) {
+        player = new PacedPlayer(channel, position, loop.nowMs());
+    }
+
+    /** Why its tier gives no picture though it arrives, if that is so. */
+    Optional<String> obstacle(long nowMs) {
+        return player.showsSlate() && tier != null && nowMs - followedMs > STILL_MS
+                ? Optional.of("channel " + channel + " at " + followed.getKbps() + " kbit/s, as " + tier.obstacle())
+                : Optional.empty();
+    }
+
+    void sendDue(byte[] scratch, long nowMs) {
+        follow(nowMs);
+        int length = player.take(scratch, nowMs);
+        if (length > 0) {
+            sink.send(scratch, length);
+        }
+        if (player.pictureMs() != pictureMs) {
+            pictureMs = player.pictureMs();
+            slateAtMs = nowMs + STILL_MS;
+        }
+    }
+
+    /** Forgets what has been played, after the stream has made it fail. */
+    void restart() {
+        player = new PacedPlayer(channel);
+        tier = null;
+    }
+
+    void close() {
+        setViewer(null);
+        sink.close();
+    }
+
+    private void follow(long nowMs) {
+        boolean admitted = viewer != null && viewer.assignment().getChannel() == channel;
+        Assignment place = viewer != null && admitted ? viewer.assignment() : Assignment.getDefaultInstance();
+        boolean hadTier = followed.getKbps() > 0;
+        if (place.getKbps() != followed.getKbps()
+                || place.getAddress() != followed.getAddress()
+                || place.getSource() != followed.getSource()) {
+            followed = place;
+            followedMs = nowMs;
+            tier = null;
+            player.awaitNothing();
+        }
+        boolean denied = place.getKbps() == 0 && (admitted || hadTier || (viewer != null && viewer.refusal() != null));
+        if ((denied || nowMs >= slateAtMs) && !player.showsSlate()) {
+            player.showSlate(slate.get(), tier != null ? tier : tiers.example(), nowMs);
+            tier = null;
+        }
+        if (place.getKbps() > 0 && (tier == null || nowMs - tier.heardMs() >= UplinkTiers.GONE_MS)) {
+            tier = tiers.find(place, nowMs);
+            if (tier != null) {
+                player.play(tier, followedMs, nowMs);
+            }
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package tv.tiercast.relay.play;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import tv.tiercast.client.receive.Slate;
+import tv.tiercast.protocol.ts.TsPackets;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.RecentLines;
+
+/** All of a relay's streams. Each sends what is due every 10 ms, and one that fails leaves the others alone. */
+public final class Showings {
+    private static final long TICK_MS = 10;
+
+    /** 10 ms of 48 Mbit/s, and what the kernel takes in one call. */
+    public static final int MOST_PACKETS = 322;
+
+    private final Platform platform;
+    private final Loop loop;
+    private final UplinkTiers tiers;
+    private final Supplier<Slate> slate;
+    private final Set<Showing> all = new LinkedHashSet<>();
+    private final byte[] scratch = new byte[MOST_PACKETS * TsPackets.BYTES];
+    private final RecentLines failures = new RecentLines();
+
+    public Showings(Platform platform, Loop loop, UplinkTiers tiers, Supplier<Slate> slate) {
+        this.platform = platform;
+        this.loop = loop;
+        this.tiers = tiers;
+        this.slate = slate;
+        loop.execute(this::tick);
+    }
+
+    /** It shows the slate after a while, unless it is given a viewer. */
+    public Showing open(int channel, StreamSink sink) {
+        Showing showing = new Showing(channel, sink, tiers, slate, loop);
+        all.add(showing);
+        return showing;
+    }
+
+    /** Closes its sink, and gives its viewer up. A sink must not call this from {@link StreamSink#send}. */
+    public void close(Showing showing) {
+        if (all.remove(showing)) {
+            showing.close();
+        }
+    }
+
+    /** The tiers that arrive and cannot be shown, each with its reason. */
+    public List<String> obstacles() {
+        long nowMs = loop.nowMs();
+        return all.stream()
+                .flatMap(each -> each.obstacle(nowMs).stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private void tick() {
+        long startMs = loop.nowMs();
+        for (Showing showing : all) {
+            try {
+                showing.sendDue(scratch, loop.nowMs());
+            } catch (RuntimeException e) {
+                showing.restart();
+                if (failures.admit(e.toString(), startMs)) {
+                    platform.survive("a stream could not be played", e);
+                }
+            }
+        }
+        loop.schedule(Math.max(1, startMs + TICK_MS - loop.nowMs()), MILLISECONDS, this::tick);
+    }
+}

@@ -1,0 +1,155 @@
+package tv.tiercast.relay.play;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.client.receive.TierCache;
+import tv.tiercast.forwarder.plane.MulticastSwitch;
+import tv.tiercast.protocol.GroupAddress;
+import tv.tiercast.protocol.viewer.Assignment;
+import tv.tiercast.runtime.RecentLines;
+
+/** A cache for each group that the uplink brings, whoever watches it. One thread feeds it, and any may look tiers up. */
+public final class UplinkTiers implements MulticastSwitch.Tap {
+    /** A group that has brought nothing for this long has been left, or has died. */
+    static final long GONE_MS = 1_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(UplinkTiers.class);
+    private static final int MOST_GROUPS = 4_096;
+    private static final int MOST_SENDERS = 4;
+
+    /** No tier of television is faster. */
+    private static final int UNWATCHED_KBPS = 40_000;
+
+    /** A group may bring this many times its tier's rate, and this much more, in each period. The rest is dropped. */
+    private static final int MOST_TIMES_RATE = 3;
+
+    private static final int SPARE_KBPS = 2_000;
+    private static final long PERIOD_MS = 1_000;
+
+    /** One sender's datagrams to one group. */
+    private static final class Inflow {
+        final int source;
+        final TierCache cache;
+        volatile int kbps = UNWATCHED_KBPS;
+        long bytesInPeriod;
+
+        Inflow(int source, long nowMs) {
+            this.source = source;
+            this.cache = new TierCache(nowMs);
+        }
+    }
+
+    private final LongSupplier clockMs;
+    private final long mostBytes;
+    private final RecentLines failures = new RecentLines();
+
+    /** By address and port. The lists are replaced, and never changed. */
+    private final Map<Long, List<Inflow>> groups = new ConcurrentHashMap<>();
+
+    private long keepMs = TierCache.KEEP_MS;
+    private long periodMs;
+    private long arrivedMs = Long.MIN_VALUE;
+    private volatile long skips;
+
+    /** @param mostBytes for all caches. Past it they keep less, and fewer channel changes are quick. */
+    public UplinkTiers(LongSupplier clockMs, long mostBytes) {
+        this.clockMs = clockMs;
+        this.mostBytes = mostBytes;
+        this.periodMs = clockMs.getAsLong();
+    }
+
+    @Override
+    public void onDatagram(long address, int source, byte[] data, int length, boolean whole, long agoUs) {
+        long nowMs = Math.max(arrivedMs, clockMs.getAsLong() - agoUs / 1_000);
+        arrivedMs = nowMs;
+        if (nowMs - periodMs >= PERIOD_MS) {
+            beginPeriod(nowMs);
+        }
+        Inflow inflow = inflowOf(address, source, nowMs);
+        if (inflow == null
+                || inflow.bytesInPeriod * 8 > ((long) MOST_TIMES_RATE * inflow.kbps + SPARE_KBPS) * PERIOD_MS) {
+            return;
+        }
+        inflow.bytesInPeriod += length;
+        try {
+            inflow.cache.onDatagram(data, whole ? length : 0, nowMs, keepMs);
+        } catch (RuntimeException e) {
+            groups.remove(address);
+            if (failures.admit(GroupAddress.format(address), nowMs)) {
+                LOG.error("Cannot read {}, and starts it afresh", GroupAddress.format(address, source), e);
+            }
+        }
+    }
+
+    @Override
+    @SuppressWarnings("NonAtomicVolatileUpdate") // one thread writes it
+    public void onSkipped() {
+        skips++;
+    }
+
+    /** How often the reader has fallen behind the uplink. */
+    public long skips() {
+        return skips;
+    }
+
+    /** The assigned group, if it is arriving. Of several senders to a group without a source, the first counts. */
+    @Nullable
+    TierCache find(Assignment assignment, long nowMs) {
+        for (Inflow inflow : groups.getOrDefault(assignment.getAddress(), List.of())) {
+            if ((assignment.getSource() == 0 || assignment.getSource() == inflow.source)
+                    && nowMs - inflow.cache.heardMs() < GONE_MS) {
+                inflow.kbps = assignment.getKbps();
+                return inflow.cache;
+            }
+        }
+        return null;
+    }
+
+    /** Any tier whose program is known. An operator's channels mostly have the same codecs. */
+    @Nullable
+    TierCache example() {
+        return groups.values().stream()
+                .map(senders -> senders.get(0).cache)
+                .filter(TierCache::hasPictures)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private @Nullable Inflow inflowOf(long address, int source, long nowMs) {
+        List<Inflow> senders = groups.getOrDefault(address, List.of());
+        for (int i = 0; i < senders.size(); i++) {
+            if (senders.get(i).source == source) {
+                return senders.get(i);
+            }
+        }
+        if (senders.size() >= MOST_SENDERS || groups.size() >= MOST_GROUPS) {
+            return null;
+        }
+        Inflow added = new Inflow(source, nowMs);
+        groups.put(address, Stream.concat(senders.stream(), Stream.of(added)).toList());
+        return added;
+    }
+
+    private void beginPeriod(long nowMs) {
+        long bytes = 0;
+        for (Map.Entry<Long, List<Inflow>> group : groups.entrySet()) {
+            List<Inflow> live = new ArrayList<>(group.getValue());
+            if (live.removeIf(inflow -> nowMs - inflow.cache.heardMs() >= GONE_MS)) {
+                groups.compute(group.getKey(), (address, all) -> live.isEmpty() ? null : List.copyOf(live));
+            }
+            for (Inflow inflow : live) {
+                bytes += inflow.bytesInPeriod;
+                inflow.bytesInPeriod = 0;
+            }
+        }
+        keepMs = Math.min(TierCache.KEEP_MS, mostBytes * PERIOD_MS / Math.max(1, bytes));
+        periodMs = nowMs;
+    }
+}

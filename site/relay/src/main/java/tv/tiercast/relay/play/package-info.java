@@ -1,0 +1,2 @@
+/** What any relayed viewer needs, however its stream leaves. Start at {@code Showing}. */
+package tv.tiercast.relay.play;

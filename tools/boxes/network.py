@@ -1,0 +1,115 @@
+"""A site in a network namespace of its own: a head-end, an upstream switch, a bridge with lines, and Tiercast's nodes."""
+import json
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+LAUNCHER = os.environ.get("TIERCAST", str(Path(__file__).resolve().parents[2] / "cli/target/tiercast/bin/tiercast"))
+HEAD_END = "192.0.2.1"
+SWITCH = "type bridge mcast_igmp_version 3 mcast_hash_max 65536 mcast_query_response_interval 10"
+
+
+def enter_own_network() -> None:
+    """Starts this program again in new namespaces, so that all that it starts ends with it."""
+    if os.getpid() != 1:
+        os.environ["PATH"] += ":/usr/sbin:/sbin"
+        os.execvp("unshare", ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child",
+                              sys.executable, "-u", *sys.argv])
+
+
+def await_that(what: str, test: Callable[[], object], seconds: float = 60) -> None:
+    deadline = time.monotonic() + seconds
+    while not test():
+        if time.monotonic() > deadline:
+            raise SystemExit(f"FAILED: after {seconds} s it is still not true that {what}")
+        time.sleep(0.05)
+
+
+def ip(commands: Sequence[str]) -> None:
+    subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def set_kernel(setting: str, value: int) -> None:
+    file = Path("/proc/sys/net", setting)
+    if file.exists():
+        file.write_text(str(value))
+
+
+def host_of(line: int) -> str:
+    return f"10.1.{line // 250}.{line % 250 + 1}"
+
+
+def tier_group(channel: int, rung: int) -> str:
+    return f"232.{rung + 1}.{channel // 250}.{channel % 250}"
+
+
+def box_group(channel: int) -> str:
+    return f"239.9.{channel // 250}.{channel % 250}"
+
+
+class Site:
+    """Line N is the port lineN, with tvN at its far end. The line `plain` hangs on the upstream switch itself."""
+
+    def __init__(self, folder: Path, lines: int) -> None:
+        self.folder, self.lines, self.plain = folder, lines, lines + 1
+        self.nodes: dict[str, subprocess.Popen[bytes]] = {}
+        for setting, value in {"ipv4/conf/all/accept_local": 1, "ipv4/conf/all/rp_filter": 0,
+                               "ipv4/conf/default/rp_filter": 0, "ipv6/conf/default/disable_ipv6": 1,
+                               "bridge/bridge-nf-call-iptables": 0}.items():
+            set_kernel(setting, value)
+        commands = ["link set lo up", f"link add core {SWITCH}", "link set core up type bridge mcast_querier 1",
+                    f"link add br0 up {SWITCH}", "link add feed-in master core up type veth peer name feed",
+                    f"addr add {HEAD_END} dev feed", "link set feed up gso_max_segs 1",
+                    "link add down0 master core up type veth peer name up0", "link set up0 master br0 up"]
+        for line in range(1, self.plain + 1):
+            commands += [f"link add line{line} master {'core' if line == self.plain else 'br0'} up type veth peer name tv{line}",
+                         f"addr add {host_of(line)} dev tv{line}", f"link set tv{line} up"]
+        ip(commands + [f"link set {port} type bridge_slave mcast_flood off fastleave on" for port in ("down0", f"line{self.plain}")])
+
+    def write_ports(self, priority: Callable[[int], str] = lambda line: "standard", mbps: float = 50) -> None:
+        rows = [f"{line},line{line},tv,{priority(line)},{mbps}\n" for line in range(1, self.lines + 1)]
+        (self.folder / "ports.csv").write_text("viewer,port,igmp_device,priority,line_mbps\n" + "".join(rows))
+
+    def start(self, channels: int, tiers_kbps: Sequence[int], relays: int = 2, scheme: str = "udp://") -> None:
+        numbers = range(1, channels + 1)
+        catalog = [{"number": channel, "name": f"ch{channel}", "tiers": [
+            {"kbps": kbps, "height": 360 * (rung + 1), "fps": 25, "codec": "h264",
+             "address": f"{HEAD_END}@{tier_group(channel, rung)}:5004"} for rung, kbps in enumerate(tiers_kbps)]} for channel in numbers]
+        (self.folder / "network.yaml").write_text(json.dumps({"sites": [{"site": 0, "uplink_mbps": 10000}], "channels": catalog}, indent=1))
+        (self.folder / "channels.csv").write_text(
+            "number,address\n" + "".join(f"{channel},{scheme}{box_group(channel)}:5000\n" for channel in numbers))
+        self.run("keys create keys --controller 127.0.0.1:7100")
+        for role in ("forwarder", "agent", "relay"):
+            self.run(f"keys enrol keys {role} {role} --sites 0")
+        self.run("init --keys keys/controller-0 --data controller --network network.yaml")
+        self.spawn("controller", "controller --keys keys/controller-0 --data controller")
+        self.spawn("agent", "agent --keys keys/agent --controller 127.0.0.1:7101 --forwarder 127.0.0.1:7600")
+        self.spawn("forwarder", "forwarder --keys keys/forwarder --data forwarder --bridge br0 --uplink up0 --ports ports.csv --leave-ms 0")
+        for number in range(relays):
+            self.start_relay(f"relay-{number}")
+        await_that("the site admits viewers", lambda: self.run("watch --viewer 1 --for 0", check=False).returncode == 0)
+
+    def start_relay(self, name: str) -> None:
+        self.spawn(name, "relay --keys keys/relay --bridge br0 --uplink up0 --channels channels.csv")
+        await_that(f"{name} is ready", lambda: "relay ready" in self.log_of(name))
+
+    def spawn(self, name: str, command: str) -> None:
+        with (self.folder / f"{name}.log").open("wb") as log:
+            self.nodes[name] = subprocess.Popen([LAUNCHER, *command.split()], cwd=self.folder, stdout=log, stderr=log)
+
+    def log_of(self, name: str) -> str:
+        return (self.folder / f"{name}.log").read_text()
+
+    def run(self, command: str, check: bool = True) -> "subprocess.CompletedProcess[str]":
+        done = subprocess.run([LAUNCHER, *command.split()], cwd=self.folder, capture_output=True, text=True,
+                              env={**os.environ, "TIERCAST_CLUSTER": "keys/cluster.json"})
+        if check and done.returncode != 0:
+            raise SystemExit(f"FAILED: tiercast {command}: {done.stdout}{done.stderr}")
+        return done
+
+    def ask(self, command: str) -> Any:
+        return json.loads(self.run(command + " --json", check=False).stdout)
