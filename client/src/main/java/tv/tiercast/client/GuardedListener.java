@@ -1,5 +1,6 @@
 package tv.tiercast.client;
 
+import tv.tiercast.protocol.viewer.Answer;
 import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +17,15 @@ record GuardedListener(ViewerListener player) implements ViewerListener {
             player.onAssignment(assignment);
         } catch (Exception e) {
             LOG.error("The listener failed to take assignment {}", assignment.getNumber(), e);
+        }
+    }
+
+    @Override
+    public void onRefusal(Answer answer) {
+        try {
+            player.onRefusal(answer);
+        } catch (Exception e) {
+            LOG.error("The listener failed to take the refusal {}", answer.getReason(), e);
         }
     }
 

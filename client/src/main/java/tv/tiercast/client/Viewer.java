@@ -146,6 +146,11 @@ public final class Viewer {
         loop.execute(() -> session.onAgentFound(nowUs()));
     }
 
+    /** Measures and reports now, as for a link that has only just become known. */
+    public void reportNow() {
+        loop.execute(this::report);
+    }
+
     /** Falls silent without leaving. What has no answer yet fails, as when the platform stops. */
     public void close() {
         port.remove(number, this);
@@ -317,6 +322,9 @@ public final class Viewer {
         public void onSettled(Answer answer) {
             port.whereabouts = new ViewerPort.Whereabouts(agentName, standbyNames, agents);
             Wish settled = wishes.remove(0);
+            if (answer.getOutcome() == Answer.Outcome.REFUSED) {
+                listener.onRefusal(answer);
+            }
             askNext();
             grant(settled, answer);
         }

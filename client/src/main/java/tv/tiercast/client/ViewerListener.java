@@ -1,5 +1,6 @@
 package tv.tiercast.client;
 
+import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.Identify;
 
@@ -7,6 +8,9 @@ import tv.tiercast.protocol.viewer.Identify;
 public interface ViewerListener {
     /** Join this group and leave the last. Channel 0: the session has ended. Rate 0: show the slate. */
     void onAssignment(Assignment assignment);
+
+    /** A request was refused, and had no effect. A player that has no group may show the slate. */
+    default void onRefusal(Answer answer) {}
 
     /** Asked once a second. */
     default Measurement measure() {

@@ -1,5 +1,6 @@
 package tv.tiercast.cli.viewer;
 
+import tv.tiercast.client.receive.Slate;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -66,6 +67,13 @@ final class VideoOptions {
             paramLabel = "NAME",
             description = "Receive the video on this interface. Default: the one that leads to the agent.")
     private @Nullable String interfaceName;
+
+    @Option(names = "--slate", paramLabel = "FILE", description = "A loop in MPEG-TS, in place of the built-in 'Back shortly'.")
+    private @Nullable Path slate;
+
+    Slate slate() {
+        return slate == null ? Slate.builtIn() : Slate.read(slate);
+    }
 
     boolean isWanted() {
         return player != null || output != null || interfaceName != null;

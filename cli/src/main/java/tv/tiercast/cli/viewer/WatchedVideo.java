@@ -1,5 +1,6 @@
 package tv.tiercast.cli.viewer;
 
+import tv.tiercast.client.receive.Slate;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -35,11 +36,13 @@ final class WatchedVideo implements ViewerListener {
         this.bandwidthKbps = bandwidthKbps;
         this.toProgram = options.hasPlayer() || options.takesStandardOutput();
         this.via = options.findInterface(agent);
+        Slate slate = options.slate();
         this.pipe = new PlayerPipe(options.open());
         this.receiver = new GroupReceiver(via, packets -> {
             played = true;
             pipe.accept(packets);
         });
+        receiver.setSlate(slate);
     }
 
     /** Completes with null when the player has quit, or with a failure. */

@@ -1,5 +1,7 @@
 package tv.tiercast.cli.node;
 
+import tv.tiercast.forwarder.plane.BoxScreen;
+import tv.tiercast.protocol.ledger.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -87,6 +89,31 @@ class PortTableTest {
                         .get()
                         .ports())
                 .isEqualTo(Map.of(1001L, "p1", 1002L, "p2"));
+    }
+
+    @Test
+    void aRowWithAnIgmpDeviceIsABoxsScreen() throws Exception {
+        PortTable.Rows rows = start("Viewer;Port;IGMP device;Priority;Line Mbit/s\n1;p1;TV;Premium;12,5\n2;p1;tv;;\n3;p2;;gold;fast\n").get();
+
+        assertThat(rows.boxes())
+                .containsExactly(
+                        new BoxScreen(1, "p1", "tv", Priority.PREMIUM, 12_500),
+                        new BoxScreen(2, "p1", "tv", Priority.STANDARD, 0));
+        assertThat(rows.ports()).isEqualTo(Map.of(1L, BoxScreen.RELAYED, 2L, BoxScreen.RELAYED, 3L, "p2"));
+        assertThat(rows.boxesAt("p2"::equals)).isEmpty();
+    }
+
+    @Test
+    void anExportsOtherColumnsMakeNoBoxes() throws Exception {
+        assertThat(start("viewer,port,device,priority class\n1,p1,tv,gold\n").get().boxes()).isEmpty();
+    }
+
+    @Test
+    void errorsInABoxsRowNameTheLine() {
+        String heading = "viewer,port,igmp_device,priority,line_mbps\n";
+        assertThatThrownBy(() -> start(heading + "1,p1,tv,gold,8\n")).hasMessageContainingAll("ports.csv:2", "gold");
+        assertThatThrownBy(() -> start(heading + "1,p1,tv,basic,0\n")).hasMessageContainingAll("ports.csv:2", "line_mbps");
+        assertThatThrownBy(() -> start(heading + "1,p1,tv,,\n1,p1,,,\n")).hasMessageContainingAll("ports.csv:3", "twice");
     }
 
     @Test

@@ -70,6 +70,19 @@ class WatchVideoIT {
     }
 
     @Test
+    void aParkedViewerSeesTheSlateUntilItsPictureReturns() throws Exception {
+        Distribution.Command watch = tiercast.start("watch", "--site=1", "--channel=bars", "--output=-");
+        LocalCluster.eventually(() -> assertThat(widthsIn(watch.outFile())).contains("320"));
+
+        tiercast.run("budget", 1, 0.1);
+        LocalCluster.eventually(() -> assertThat(widthsIn(watch.outFile())).contains("1280"));
+        tiercast.run("budget", 1, 2);
+        LocalCluster.eventually(() -> assertThat(widthsIn(watch.outFile())).containsExactly("320", "1280", "160"));
+        watch.process().toHandle().destroy();
+        watch.process().waitFor();
+    }
+
+    @Test
     void itSaysWhyThereIsNoPicture() throws Exception {
         tiercast.start("watch", "--site=1", "--channel=off-air", "--interface=lo")
                 .says("Nothing of the group arrives on lo");

@@ -76,6 +76,11 @@ final class Demuxer implements PieceSource {
         framesByPid.values().forEach(FrameAssembler::flush);
     }
 
+    /** Call at the end of a file, whose last frames are whole. */
+    void finish() {
+        framesByPid.values().forEach(FrameAssembler::finish);
+    }
+
     /** Why there is no picture, supposing that datagrams come and there is none. */
     String obstacle() {
         if (program == null) {

@@ -1,5 +1,7 @@
 package tv.tiercast.client.receive;
 
+import java.util.function.Supplier;
+import tv.tiercast.protocol.viewer.Answer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.NetworkInterface;
@@ -36,6 +38,10 @@ public final class GroupReceiver implements ViewerListener, AutoCloseable {
     private @Nullable JoinedGroup former;
     private long formerUntilMs;
     private int channel;
+    private Supplier<Slate> slate = Slate::builtIn;
+
+    /** It is parked, or was refused while it had no group. */
+    private boolean denied;
 
     /**
      * @param via where the groups arrive
@@ -72,9 +78,20 @@ public final class GroupReceiver implements ViewerListener, AutoCloseable {
                 follow(address, next.getChannel());
             }
             channel = next.getChannel();
+            denied = address == null && channel != 0;
         } catch (IOException e) {
             stop(e);
         }
+    }
+
+    @Override
+    public synchronized void onRefusal(Answer answer) {
+        denied = assigned == null;
+    }
+
+    /** Shows this in place of the built-in slate, while the viewer is parked or its join is refused. */
+    public synchronized void setSlate(Slate own) {
+        slate = () -> own;
     }
 
     /** Of the assigned group. A paced stream cannot show what its link could carry, so that is left unknown. */
@@ -138,6 +155,11 @@ public final class GroupReceiver implements ViewerListener, AutoCloseable {
             if (!assigned.hasBegun()) {
                 formerUntilMs = Math.max(formerUntilMs, nowMs + KEY_FRAME_MS);
             }
+        }
+        if (denied) {
+            splicer.showSlate(slate.get(), null, nowMs);
+        } else if (assigned == null) {
+            splicer.endSlate();
         }
         splicer.advance(nowMs);
         if (former != null && (!splicer.isSwitching() || nowMs >= formerUntilMs)) {

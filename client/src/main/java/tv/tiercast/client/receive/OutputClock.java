@@ -52,14 +52,14 @@ final class OutputClock {
         return nowMs + Longs.constrainToRange(delayMs(ticks, nowMs), -HOPELESS_DELAY_MS, HOPELESS_DELAY_MS);
     }
 
-    /** Takes note of a picture that has just come, and is to be sent by this reading. Returns whether the clock jumps. */
+    /** Takes note of a picture that has just come, and is to be sent by this reading. Returns whether the clock jumps ahead. */
     boolean follow(long ticks, long nowMs) {
         long delayMs = delayMs(ticks, nowMs);
         punctualMs = delayMs >= 0 || nowMs - followedMs > LATE_FOR_MS ? nowMs : punctualMs;
         if (delayMs > HOPELESS_DELAY_MS || nowMs - punctualMs > LATE_FOR_MS) {
             set(ticks - LEAST_DELAY_MS * TICKS_PER_MS, nowMs);
             jumped = true;
-            return true;
+            return delayMs > 0;
         }
         long excessMs = delayMs - Longs.constrainToRange(delayMs, LEAST_DELAY_MS / 2, MOST_DELAY_MS);
         double slew = Doubles.constrainToRange(excessMs * SLEW_PER_MS, -MOST_SLEW, MOST_SLEW);

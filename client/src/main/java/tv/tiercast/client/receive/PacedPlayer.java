@@ -12,23 +12,18 @@ import tv.tiercast.protocol.relay.PlayPosition;
  * splices as a {@link GroupReceiver} does. One thread uses it, with times from the machine's monotonic clock.
  */
 public final class PacedPlayer {
-    /** About how long before a takeover the last relay sent its last packets. */
-    private static final long TAKEOVER_MS = 20;
-
     private final PacedOutlet outlet = new PacedOutlet();
     private final Playout playout = new Playout(outlet);
     private final Splicer splicer = new Splicer(playout);
     private final int channel;
-    private boolean resumes;
 
     public PacedPlayer(int channel) {
         this.channel = channel;
     }
 
-    /** Goes on with another player's stream, under its clock and on its PIDs. */
+    /** Goes on with another player's stream, under its clock and on its PIDs, from a cached key frame. */
     public PacedPlayer(int channel, PlayPosition position, long nowMs) {
         this(channel);
-        resumes = true;
         outlet.clock.set(position.getClockAheadTicks() + nowMs * TICKS_PER_MS, nowMs);
         playout.resume(position, channel);
     }
@@ -51,8 +46,6 @@ public final class PacedPlayer {
         TierCache.Cursor next;
         if (splicer.playing() instanceof TierCache.Cursor playing) {
             next = playing.tier().equals(tier) ? playing : tier.readFrom(frame -> frame.key && playout.isNext(frame));
-        } else if (resumes && goOnWith(tier, nowMs)) {
-            return;
         } else {
             next = tier.readFrom(frame -> isKeyAged(frame, LEAST_DELAY_MS, nowMs));
             next = next != null ? next : tier.readFrom(frame -> isKeyAged(frame, 0, nowMs));
@@ -72,7 +65,6 @@ public final class PacedPlayer {
      */
     public void showSlate(Slate slate, @Nullable TierCache example, long nowMs) {
         outlet.setTime(nowMs);
-        resumes = false;
         splicer.showSlate(
                 slate, example == null ? null : example.program(), nowMs + outlet.backlogMs() - LEAST_DELAY_MS);
     }
@@ -91,21 +83,6 @@ public final class PacedPlayer {
         outlet.setTime(nowMs);
         splicer.advance(nowMs);
         return outlet.take(into);
-    }
-
-    /** The decoder has the pictures before the one that was being sent, so no key frame is needed. */
-    private boolean goOnWith(TierCache tier, long nowMs) {
-        resumes = false;
-        long reached =
-                outlet.clock.ticksAt(nowMs - TAKEOVER_MS) - playout.position().getShiftTicks();
-        TierCache.Cursor rest = tier.readFrom(frame -> {
-            long agoMs = MediaFrame.since(frame.beganTicks(), reached) / TICKS_PER_MS;
-            return agoMs >= 0 && agoMs < MOST_DELAY_MS;
-        });
-        if (rest != null) {
-            splicer.goOnWith(rest);
-        }
-        return rest != null;
     }
 
     private static boolean isKeyAged(MediaFrame frame, long leastMs, long nowMs) {

@@ -61,7 +61,7 @@ final class Playout {
     }
 
     PlayPosition.Builder position() {
-        return muxer.tables().setShiftTicks(time.shift());
+        return muxer.tables();
     }
 
     /** Takes over another playout's {@link #position}, before anything is played. */
@@ -74,12 +74,6 @@ final class Playout {
         nextChange = Change.TIER;
         pids.adopt(lastProgram, Change.CHANNEL);
         muxer.resume(position);
-        time.resume(position.getShiftTicks());
-    }
-
-    /** After {@link #resume}: the player has had this group's frames up to this one. */
-    void goOnAt(MediaFrame frame) {
-        time.enterAt(frame, TsPackets.NO_TIME);
     }
 
     /** As {@link #enterGroupAt}, for a slate that has taken on the tracks of the last program. */

@@ -120,7 +120,7 @@ public final class Slate {
             }
             demuxer.onDatagram(Arrays.copyOfRange(stream, at, at + TsPackets.BYTES), TsPackets.BYTES, atMs);
         }
-        demuxer.flush();
+        demuxer.finish();
         return demuxer;
     }
 

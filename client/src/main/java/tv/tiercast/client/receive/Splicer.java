@@ -62,14 +62,12 @@ final class Splicer {
         }
     }
 
-    boolean showsSlate() {
-        return slate != null;
+    void endSlate() {
+        slate = null;
     }
 
-    /** Plays a group from its first piece, which is a picture that follows what the player got from another splicer. */
-    void goOnWith(PieceSource group) {
-        playing = group;
-        playout.goOnAt((MediaFrame) group.pieces().element());
+    boolean showsSlate() {
+        return slate != null;
     }
 
     @Nullable

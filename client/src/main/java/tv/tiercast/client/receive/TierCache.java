@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * and players may be on others.
  */
 public final class TierCache {
-    /** Enough to reach back past the key frame before the last, or to where another relay's box has got. */
-    public static final long KEEP_MS = OutputClock.MOST_DELAY_MS + 400;
+    /** No player starts from an older key frame. */
+    public static final long KEEP_MS = OutputClock.MOST_DELAY_MS;
 
     /** Each piece is work for every player. A rich program has 500 a second. */
     private static final int MOST_PIECES_PER_S = 2_000;
@@ -42,7 +42,7 @@ public final class TierCache {
         heardMs = nowMs;
     }
 
-    /** @param keepMs up to {@link #KEEP_MS} */
+    /** Takes a datagram, and forgets what is older than {@code keepMs}, which is at most {@link #KEEP_MS}. */
     public synchronized void onDatagram(byte[] data, int length, long nowMs, long keepMs) {
         if (heardMs != nowMs) {
             heardMs = nowMs;

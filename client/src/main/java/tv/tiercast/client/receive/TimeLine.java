@@ -36,11 +36,6 @@ final class TimeLine {
         return shift;
     }
 
-    /** Takes over another time line's {@link #shift}. */
-    void resume(long itsShift) {
-        shift = itsShift;
-    }
-
     /** When the lead's newest frame arrived. */
     long shownMs() {
         return shownMs;

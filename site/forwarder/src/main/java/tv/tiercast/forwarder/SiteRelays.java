@@ -33,7 +33,7 @@ final class SiteRelays {
     private static final Logger LOG = LoggerFactory.getLogger(SiteRelays.class);
     private static final String ALARM = "relay";
 
-    /** Six beats. A relay that has stood still for less than this sends nothing until it has asked again. */
+    /** Six beats, and with a decoder's restart still well under the 1.5 s that a picture may stand still. */
     private static final long SILENT_US = 600_000;
 
     /** A relay that served under the last forwarder has dialled again by now. */

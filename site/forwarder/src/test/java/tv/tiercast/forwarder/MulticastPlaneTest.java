@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import tv.tiercast.forwarder.plane.BoxScreen;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -62,6 +63,19 @@ class MulticastPlaneTest {
         assertThat(at(moments, keyMs + 150)).containsExactly(4_500);
         assertThat(moments).filteredOn(moment -> moment.kbps().size() == 2).hasSizeLessThan(1_800);
         assertThat(moments).noneMatch(moment -> moment.kbps().isEmpty());
+    }
+
+    @Test
+    void aRelayedViewersGroupsAreDrawnButSentToNoPort() {
+        ports = Map.of(1L, BoxScreen.RELAYED);
+        settle(500, place(1, 7, 2_500, REQUESTED));
+        commit(10_000, place(1, 7, 4_500, RECOVERY));
+
+        assertThat(device.loadKbps()).isEqualTo(7_000);
+        assertThat(device.table).isEmpty();
+        assertThat(device.hasArmedHandoffs()).isFalse();
+        rig.world.runFor(ofSeconds(2));
+        assertThat(device.loadKbps()).isEqualTo(4_500);
     }
 
     @Test

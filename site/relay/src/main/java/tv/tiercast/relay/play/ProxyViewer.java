@@ -55,6 +55,7 @@ public final class ProxyViewer implements ViewerListener {
     private @Nullable Reason refusal;
     private int wanted;
     private boolean asking;
+    private boolean reportedNothing;
     private long askAtMs = Long.MIN_VALUE;
     private long retryMs = FIRST_RETRY_MS;
     private long releaseAtMs = NEVER;
@@ -101,6 +102,9 @@ public final class ProxyViewer implements ViewerListener {
     /** @param measurements asked once a second */
     public void want(int channel, Supplier<Measurement> measurements) {
         link = measurements;
+        if (viewer != null && reportedNothing) {
+            viewer.reportNow(); // or the request would be placed by a guess
+        }
         setWanted(channel, 0);
     }
 
@@ -158,6 +162,7 @@ public final class ProxyViewer implements ViewerListener {
 
     @Override
     public Measurement measure() {
+        reportedNothing = wanted == 0;
         return link.get();
     }
 

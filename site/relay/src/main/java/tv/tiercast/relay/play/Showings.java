@@ -16,6 +16,11 @@ import tv.tiercast.runtime.RecentLines;
 public final class Showings {
     private static final long TICK_MS = 10;
 
+    /** After standing still for this long the relay may have been replaced, and waits a moment to be told so. */
+    private static final long STALL_MS = 400;
+
+    private static final long AFTER_STALL_MS = 50;
+
     /** 10 ms of 48 Mbit/s, and what the kernel takes in one call. */
     public static final int MOST_PACKETS = 322;
 
@@ -26,12 +31,14 @@ public final class Showings {
     private final Set<Showing> all = new LinkedHashSet<>();
     private final byte[] scratch = new byte[MOST_PACKETS * TsPackets.BYTES];
     private final RecentLines failures = new RecentLines();
+    private long tickedMs;
 
     public Showings(Platform platform, Loop loop, UplinkTiers tiers, Supplier<Slate> slate) {
         this.platform = platform;
         this.loop = loop;
         this.tiers = tiers;
         this.slate = slate;
+        tickedMs = loop.nowMs();
         loop.execute(this::tick);
     }
 
@@ -61,6 +68,12 @@ public final class Showings {
 
     private void tick() {
         long startMs = loop.nowMs();
+        boolean stalled = startMs - tickedMs > STALL_MS;
+        tickedMs = startMs;
+        if (stalled) {
+            loop.schedule(AFTER_STALL_MS, MILLISECONDS, this::tick);
+            return;
+        }
         for (Showing showing : all) {
             try {
                 showing.sendDue(scratch, loop.nowMs());

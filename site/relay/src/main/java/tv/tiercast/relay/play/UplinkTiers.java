@@ -55,7 +55,6 @@ public final class UplinkTiers implements MulticastSwitch.Tap {
 
     private long keepMs = TierCache.KEEP_MS;
     private long periodMs;
-    private long arrivedMs = Long.MIN_VALUE;
     private volatile long skips;
 
     /** @param mostBytes for all caches. Past it they keep less, and fewer channel changes are quick. */
@@ -66,9 +65,8 @@ public final class UplinkTiers implements MulticastSwitch.Tap {
     }
 
     @Override
-    public void onDatagram(long address, int source, byte[] data, int length, boolean whole, long agoUs) {
-        long nowMs = Math.max(arrivedMs, clockMs.getAsLong() - agoUs / 1_000);
-        arrivedMs = nowMs;
+    public void onDatagram(long address, int source, byte[] data, int length, boolean whole, long atUs) {
+        long nowMs = clockMs.getAsLong();
         if (nowMs - periodMs >= PERIOD_MS) {
             beginPeriod(nowMs);
         }

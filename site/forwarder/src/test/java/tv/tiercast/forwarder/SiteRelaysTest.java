@@ -1,0 +1,161 @@
+package tv.tiercast.forwarder;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import tv.tiercast.forwarder.plane.BoxScreen;
+import tv.tiercast.forwarder.plane.DataPlane;
+import tv.tiercast.forwarder.plane.MulticastPlane;
+import tv.tiercast.protocol.config.TicketKey;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.Open;
+import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.TicketTerm;
+import tv.tiercast.protocol.relay.BoxRow;
+import tv.tiercast.protocol.relay.RelayBeat;
+import tv.tiercast.protocol.relay.RelayOrders;
+import tv.tiercast.protocol.site.SiteKeys;
+import tv.tiercast.protocol.ticket.MasterKeys;
+import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.runtime.Loop;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+
+import tv.tiercast.runtime.Identity.Role;
+
+class SiteRelaysTest {
+    private static final ByteString NOTES = ByteString.copyFromUtf8("notes");
+
+    private List<BoxScreen> boxes = List.of(new BoxScreen(7, "p1", "tv", Priority.PREMIUM, 9_000));
+    private final ForwarderRig rig = new ForwarderRig(1, this::planeOf);
+    private final ForwarderRig.Peer agent = rig.connect(Role.AGENT, "agent", "0");
+    private ForwarderRig.Peer first = rig.connect(Role.RELAY, "first", "0");
+    private ForwarderRig.Peer second = rig.connect(Role.RELAY, "second", "0");
+
+    @Test
+    void aRelayGetsATicketForEachRowUnderTheNewestKey() {
+        assertThat(beat(first, false).hasBoxes()).isFalse();
+        leaveKeys(1);
+        BoxRow row = beat(first, false).getBoxes().getRows(0);
+        Ticket ticket = Ticket.parse(row.getTicket());
+
+        assertThat(ticket).isEqualTo(new SiteKey(0, key(1)).issue(7, Priority.PREMIUM, TicketTerm.getDefaultInstance(), "p1"));
+        assertThat(row.getLineKbps()).isEqualTo(9_000);
+        assertThat(beat(first, false).hasBoxes()).isFalse();
+
+        leaveKeys(2, 1);
+        assertThat(Ticket.parse(beat(first, false).getBoxes().getRows(0).getTicket()).claims().getKeyId()).isEqualTo(2);
+        boxes = List.of();
+        assertThat(beat(first, false)).matches(orders -> orders.hasBoxes() && orders.getBoxes().getRowsCount() == 0);
+    }
+
+    @Test
+    void aRelayMayReadNoTableAndNobodyElseGetsTickets() {
+        leaveKeys(1);
+        first.call(0, ForwarderCall.newBuilder().setOpen(Open.getDefaultInstance()));
+        second.call(1, ForwarderCall.newBuilder().setRelayBeat(RelayBeat.getDefaultInstance()));
+        ForwarderRig.Peer monitor = rig.connect(Role.MONITOR, "0");
+        monitor.call(0, ForwarderCall.newBuilder().setRelayBeat(RelayBeat.getDefaultInstance()));
+
+        for (ForwarderRig.Peer peer : List.of(first, second, monitor)) {
+            assertThat(peer.events).singleElement().matches(event -> event.getRejected().getCause() == Rejected.Cause.NOT_ALLOWED);
+        }
+    }
+
+    @Test
+    void theStandbyGetsTheNotesAsSoonAsTheServingRelaysLinkCloses() {
+        beatBothFor(15);
+        assertThat(beat(second, false).getServe()).isFalse();
+        first.link.close();
+        rig.world.runFor(ofMillis(10));
+
+        assertThat(ordersOf(second)).isEqualTo(RelayOrders.newBuilder().setServe(true).setNotes(NOTES).build());
+    }
+
+    @Test
+    void aSilentRelayIsReplacedAndThenStandsBy() {
+        beatBothFor(15);
+        for (int beats = 0; beats < 8; beats++) {
+            assertThat(beat(second, false).getServe()).isEqualTo(beats >= 6);
+            rig.world.runFor(ofMillis(80));
+        }
+
+        assertThat(beat(first, true).getServe()).isFalse();
+    }
+
+    @Test
+    void theForwardersOwnPauseOrRestartReplacesNoRelay() {
+        beatBothFor(15);
+        rig.forwarder.pause();
+        rig.world.runFor(ofSeconds(2));
+        rig.forwarder.resume();
+        assertThat(beat(second, false).getServe()).isFalse();
+
+        rig.restart();
+        second = rig.connect(Role.RELAY, "second", "0");
+        assertThat(beat(second, false).getServe()).isFalse();
+        first = rig.connect(Role.RELAY, "first", "0");
+        assertThat(beat(first, true).getServe()).isTrue();
+    }
+
+    @Test
+    void agentsHearOfAMissingStandbyAndOfBoxesThatNobodyServes() {
+        agent.open(0);
+        beatBothFor(70);
+        assertThat(alarms()).isEmpty();
+        for (int beats = 0; beats < 350; beats++) {
+            beat(first, true);
+        }
+        assertThat(alarms()).singleElement().matches(Concern::getAdvice);
+        rig.world.runFor(ofSeconds(7));
+        assertThat(alarms()).singleElement().matches(alarm -> alarm.getCritical() && alarm.getDarkViewers(0) == 7);
+    }
+
+    private DataPlane planeOf(int site, Loop loop, LongSupplier clockUs) {
+        return new MulticastPlane(new FakeSwitch(rig.world), Duration.ZERO, Map::of, loop, clockUs)
+                .withBoxes(() -> site == 0 ? boxes : List.of());
+    }
+
+    private List<Concern> alarms() {
+        return agent.last(ForwarderEvent::hasCounters, ForwarderEvent::getCounters).getVitals().getConcernsList().stream()
+                .filter(concern -> concern.getName().equals("relay"))
+                .toList();
+    }
+
+    private void beatBothFor(int beats) {
+        for (int i = 0; i < beats; i++) {
+            beat(first, true);
+            beat(second, false);
+            rig.world.runFor(ofMillis(60));
+        }
+    }
+
+    private RelayOrders beat(ForwarderRig.Peer relay, boolean serving) {
+        RelayBeat.Builder beat = RelayBeat.newBuilder().setRun(relay.equals(first) ? 1 : 2).setServing(serving);
+        relay.call(0, ForwarderCall.newBuilder().setRelayBeat(serving ? beat.setNotes(NOTES) : beat));
+        return ordersOf(relay);
+    }
+
+    private static RelayOrders ordersOf(ForwarderRig.Peer relay) {
+        return relay.last(ForwarderEvent::hasRelayOrders, ForwarderEvent::getRelayOrders);
+    }
+
+    private void leaveKeys(int... ids) {
+        SiteKeys.Builder keys = SiteKeys.newBuilder();
+        IntStream.of(ids).forEach(id -> keys.addKeys(key(id)));
+        agent.install(ForwarderRig.install(1).setNote(keys.build().toByteString()));
+    }
+
+    private static TicketKey key(int id) {
+        return MasterKeys.generate(id, () -> id);
+    }
+}

@@ -1,0 +1,245 @@
+package tv.tiercast.relay;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import tv.tiercast.client.Measurement;
+import tv.tiercast.client.receive.PacedPlayer;
+import tv.tiercast.client.receive.Slate;
+import tv.tiercast.forwarder.plane.MulticastSwitch;
+import tv.tiercast.protocol.BoxAddress;
+import tv.tiercast.protocol.GroupAddress;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.FromForwarder;
+import tv.tiercast.protocol.forwarder.ToForwarder;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.TicketTerm;
+import tv.tiercast.protocol.relay.BoxList;
+import tv.tiercast.protocol.relay.RelayBeat;
+import tv.tiercast.protocol.relay.RelayOrders;
+import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.protocol.ts.TsPackets;
+import tv.tiercast.relay.box.IgmpRecord;
+import tv.tiercast.relay.box.LinePorts;
+import tv.tiercast.relay.play.StreamSink;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.LinkHandler;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Platform;
+import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.simulator.Machine;
+import tv.tiercast.simulator.World;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+/**
+ * Relays in a simulated world, with a scripted forwarder and agent, lines whose boxes answer queries, and a head-end.
+ * Boxes join group N for channel N. The head-end marks each channel's stream with a table that has its number.
+ */
+final class RelayRig {
+    static final int SLATE = 0;
+    static final int CHANNELS = 30;
+
+    private static final Address FORWARDER = Address.loopback(7600);
+    private static final int ON_AIR = 4;
+    private static final int MARK_PID = 0x14;
+
+    final World world = new World(1);
+    final ScriptedAgent agent = new ScriptedAgent(world);
+    final BoxList.Builder rows = BoxList.newBuilder();
+    final Set<String> flooding = new HashSet<>();
+    final Set<String> unplugged = new HashSet<>();
+
+    /** What each line's boxes answer to a query. */
+    final SetMultimap<String, IgmpRecord> joined = LinkedHashMultimap.create();
+
+    /** By channel: changes each packet that the head-end sends. */
+    final Map<Integer, ObjIntConsumer<byte[]>> damage = new HashMap<>();
+
+    String serving = "first";
+    List<String> faults = List.of();
+    int streamsOpened;
+
+    private final Map<Integer, BoxAddress> addresses = new HashMap<>();
+    private final List<BiConsumer<String, List<IgmpRecord>>> hearers = new ArrayList<>();
+    private final List<MulticastSwitch.Tap> taps = new ArrayList<>();
+    private final List<WatchedSink> sinks = new ArrayList<>();
+    private ByteString notes = ByteString.EMPTY;
+
+    RelayRig() {
+        for (int channel = 1; channel <= CHANNELS; channel++) {
+            addresses.put(channel, new BoxAddress(channel, "", new GroupAddress((long) channel << 16, 0), false));
+        }
+        Platform forwarder = machine(Identity.Role.FORWARDER, "forwarder").boot();
+        Loop loop = forwarder.newLoop("forwarder");
+        forwarder.network().listen(FORWARDER, () -> loop, new ScriptedForwarder());
+        IntStream.rangeClosed(1, ON_AIR).forEach(channel -> broadcast(channel, loop));
+    }
+
+    Machine startRelay(String name) {
+        Machine machine = machine(Identity.Role.RELAY, name);
+        RelaySettings settings = new RelaySettings(0, FORWARDER, ScriptedAgent.ADDRESS, null, () -> addresses, Slate::builtIn, 1 << 30);
+        machine.start(platform -> new RelayNode(platform, settings, new SimulatedPorts()));
+        run(1_500);
+        return machine;
+    }
+
+    void addRow(long viewer, String port, Priority priority) {
+        Ticket ticket = ScriptedAgent.KEY.issue(viewer, priority, TicketTerm.getDefaultInstance(), port);
+        rows.addRowsBuilder().setTicket(ticket.toText()).setDevice("tv").setLineKbps(20_000);
+    }
+
+    void join(String port, int host, int channel) {
+        joined.put(port, new IgmpRecord(host, channel, true));
+        say(port, new IgmpRecord(host, channel, true));
+    }
+
+    void leave(String port, int host, int channel) {
+        joined.remove(port, new IgmpRecord(host, channel, true));
+        say(port, new IgmpRecord(host, channel, false));
+    }
+
+    void forgetNotes() {
+        run(10);
+        notes = ByteString.EMPTY;
+    }
+
+    void run(long ms) {
+        world.runFor(Duration.ofMillis(ms));
+    }
+
+    /** The channel, or {@link #SLATE}, of each stream that has just brought the line a picture. */
+    List<Integer> seenOn(String port) {
+        return sinks.stream()
+                .filter(sink -> sink.port.equals(port) && world.nowMs() - sink.frameMs < 100)
+                .map(sink -> world.nowMs() - sink.markMs < 100 ? sink.mark : SLATE)
+                .toList();
+    }
+
+    private Machine machine(Identity.Role role, String name) {
+        return world.machine(name, new Identity(role, name, SiteSet.parse("0")));
+    }
+
+    private void say(String port, IgmpRecord record) {
+        if (!flooding.contains(port)) {
+            hearers.forEach(hearer -> hearer.accept(port, List.of(record)));
+        }
+    }
+
+    /** The slate's loop serves as an endless programme. */
+    private void broadcast(int channel, Loop loop) {
+        PacedPlayer encoder = new PacedPlayer(channel);
+        encoder.showSlate(Slate.builtIn(), null, world.nowMs());
+        byte[] data = new byte[100 * TsPackets.BYTES];
+        loop.every(10, MILLISECONDS, () -> {
+            int length = encoder.take(data, world.nowMs());
+            ByteBuffer.wrap(data).putInt(length, 0x47400010 | MARK_PID << 8 | (int) (world.nowMs() / 10 % 16)).putInt(length + 4, channel << 24);
+            for (int at = 0; at < length && damage.containsKey(channel); at += TsPackets.BYTES) {
+                damage.get(channel).accept(data, at);
+            }
+            taps.forEach(tap -> tap.onDatagram(channel, 1, data, length + TsPackets.BYTES, true, 0));
+        });
+    }
+
+    private final class WatchedSink implements StreamSink {
+        final String port;
+        final IntSupplier lineKbps;
+        long frameMs = -1_000;
+        long markMs = -1_000;
+        int mark;
+
+        WatchedSink(String port, IntSupplier lineKbps) {
+            this.port = port;
+            this.lineKbps = lineKbps;
+        }
+
+        @Override
+        public void send(byte[] packets, int length) {
+            for (int at = 0; at < length; at += TsPackets.BYTES) {
+                if (TsPackets.pid(packets, at) == MARK_PID) {
+                    mark = packets[at + 4];
+                    markMs = world.nowMs();
+                } else if (TsPackets.startsFrame(packets, at)) {
+                    frameMs = world.nowMs();
+                }
+            }
+        }
+
+        @Override
+        public Measurement measure() {
+            return Measurement.ofBandwidth(lineKbps.getAsInt());
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    private final class SimulatedPorts implements LinePorts {
+        @Override
+        public void listen(BiConsumer<String, List<IgmpRecord>> listener) {
+            hearers.add(listener);
+        }
+
+        @Override
+        public void tapUplink(MulticastSwitch.Tap tap) {
+            taps.add(tap);
+        }
+
+        @Override
+        public int indexOf(String port) {
+            return unplugged.contains(port) ? 0 : 1;
+        }
+
+        @Override
+        public void query(String port, int group, int answerWithinMs) {
+            world.after(Duration.ofMillis(answerWithinMs), () -> joined.get(port).stream()
+                    .filter(record -> group == 0 || record.group() == group)
+                    .forEach(record -> say(port, record)));
+        }
+
+        @Override
+        public StreamSink open(String port, BoxAddress address, IntSupplier lineKbps) {
+            streamsOpened++;
+            sinks.add(new WatchedSink(port, lineKbps));
+            return sinks.get(sinks.size() - 1);
+        }
+
+        @Override
+        public Set<String> flooding() {
+            return flooding;
+        }
+    }
+
+    private final class ScriptedForwarder implements LinkHandler {
+        @Override
+        public void onOpen(Link link) {}
+
+        @Override
+        public void onFrame(Link link, byte[] frame) {
+            RelayBeat beat = assertDoesNotThrow(() -> ToForwarder.parseFrom(frame)).getCalls(0).getRelayBeat();
+            boolean serves = link.peer().name().equals(serving);
+            if (serves && beat.hasNotes()) {
+                notes = beat.getNotes();
+                faults = beat.getFaultsList();
+            }
+            RelayOrders.Builder orders = RelayOrders.newBuilder().setServe(serves).setBoxes(rows).setNotes(notes);
+            link.send(FromForwarder.newBuilder().addEvents(ForwarderEvent.newBuilder().setRelayOrders(orders)).build().toByteArray());
+        }
+
+        @Override
+        public void onClose(Link link) {}
+    }
+}

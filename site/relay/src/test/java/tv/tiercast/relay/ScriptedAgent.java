@@ -1,0 +1,94 @@
+package tv.tiercast.relay;
+
+import com.google.protobuf.ByteString;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tv.tiercast.protocol.datagram.DatagramKey;
+import tv.tiercast.protocol.datagram.Datagrams;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ticket.MasterKeys;
+import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.protocol.viewer.Assignment;
+import tv.tiercast.protocol.viewer.FromViewer;
+import tv.tiercast.protocol.viewer.Report;
+import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.protocol.viewer.Welcome;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.DatagramPort;
+import tv.tiercast.runtime.Platform;
+import tv.tiercast.simulator.Machine;
+import tv.tiercast.simulator.World;
+/** An agent that admits every request on one tier, unless it is told to refuse. Channel N's group has the address N. */
+final class ScriptedAgent {
+    static final Address ADDRESS = Address.loopback(7500);
+    static final SiteKey KEY = new SiteKey(0, MasterKeys.generate(1, () -> 1));
+
+    /** Each as "viewer:channel". */
+    final List<String> requests = new ArrayList<>();
+
+    final Map<Long, Report> reports = new HashMap<>();
+    final Map<Long, ByteString> claims = new HashMap<>();
+    final Machine machine;
+    Reason refusal;
+
+    private final World world;
+    private final DatagramPort port;
+    private final Map<Long, Assignment> places = new HashMap<>();
+    private InetSocketAddress relay;
+    private long version;
+
+    ScriptedAgent(World world) {
+        this.world = world;
+        machine = world.machine("agent");
+        Platform platform = machine.boot();
+        port = platform.network().bind(ADDRESS, platform.newLoop("agent"), this::onDatagram);
+    }
+
+    int channelOf(long viewer) {
+        return places.getOrDefault(viewer, Assignment.getDefaultInstance()).getChannel();
+    }
+
+    void move(long viewer, int kbps) {
+        place(viewer, channelOf(viewer), kbps);
+        send(viewer, ToViewer.newBuilder());
+    }
+
+    private void onDatagram(InetSocketAddress from, byte[] data, int length) {
+        long viewer = Datagrams.viewer(data);
+        FromViewer message = Datagrams.readFromViewer(data, length);
+        relay = from;
+        if (message.hasHello()) {
+            claims.put(viewer, message.getHello().getClaims());
+            Welcome.Builder welcome = Welcome.newBuilder().setNonce(message.getHello().getNonce());
+            send(viewer, ToViewer.newBuilder().setWelcome(welcome.setClockId(1).setNowMs(1_000 + world.nowMs())));
+        } else if (message.hasRequest()) {
+            int channel = message.getRequest().getChannel();
+            requests.add(viewer + ":" + channel);
+            Answer.Builder answer = Answer.newBuilder().setMadeUnder(1).setId(message.getRequest().getId());
+            if (refusal == null || channel == 0) {
+                place(viewer, channel, channel == 0 ? 0 : 1_000);
+                answer.setOutcome(Answer.Outcome.ADMITTED);
+            } else {
+                answer.setOutcome(Answer.Outcome.REFUSED).setReason(refusal);
+            }
+            reports.put(viewer, message.getRequest().getReport());
+            send(viewer, ToViewer.newBuilder().setAnswer(answer));
+        }
+    }
+
+    private void place(long viewer, int channel, int kbps) {
+        places.put(viewer, Assignment.newBuilder().setNumber(++version).setChannel(channel).setKbps(kbps).setAddress(channel).build());
+    }
+
+    private void send(long viewer, ToViewer.Builder message) {
+        if (places.containsKey(viewer)) {
+            message.setAssignment(places.get(viewer));
+        }
+        byte[] data = new byte[Datagrams.MAX_BYTES];
+        port.send(relay, data, Datagrams.write(data, 0, viewer, message.build(), DatagramKey.of(KEY.secretFor(claims.get(viewer)))));
+    }
+}
