@@ -21,10 +21,10 @@ class Picture(NamedTuple):
 
 
 def command_of(kind: str, line: int, group: str, port: int) -> str:
-    """Each writes what it shows to its standard output, as YUV4MPEG2. VLC refuses to run as root."""
+    """Each writes what it shows to its standard output, as YUV4MPEG2. ffmpeg would probe for 5 s, and VLC refuses to run as root."""
     if kind == "ffmpeg":
         each = "-an -fps_mode passthrough -flush_packets 1"
-        return (f"ffmpeg -nostdin -y -v warning -threads 1 -analyzeduration 500000 -i udp://{group}:{port}?localaddr={host_of(line)}"
+        return (f"ffmpeg -nostdin -y -v warning -threads 1 -scan_all_pmts 0 -fpsprobesize 0 -i udp://{group}:{port}?localaddr={host_of(line)}"
                 f" {each} -s 160x90 -f yuv4mpegpipe - {each} -autoscale 0 -f framecrc line{line}.crc")
     if kind == "gstreamer":
         return (f"gst-launch-1.0 -q udpsrc uri=udp://{group}:{port} multicast-iface=tv{line} ! tsdemux name=d"

@@ -49,6 +49,7 @@ final class PacedOutlet implements Outlet {
     private final int tableQueues = queues.size();
     private int clockPid = -1;
     private long nowMs;
+    private long startMs = Long.MIN_VALUE;
     private long clockDueMs = Long.MIN_VALUE;
     private long fromTicks;
     private long untilTicks;
@@ -78,6 +79,7 @@ final class PacedOutlet implements Outlet {
     public long earliestTicks(long beganMs) {
         long earliestMs = Math.max(nowMs, beganMs + OutputClock.LEAST_DELAY_MS);
         if (!clock.isRunning()) {
+            startMs = earliestMs;
             clockDueMs = earliestMs;
             return NO_TIME;
         }
@@ -87,7 +89,7 @@ final class PacedOutlet implements Outlet {
     @Override
     public void write(OutputUnit unit) {
         if (!clock.isRunning()) {
-            clock.set(fromTicks, clockDueMs);
+            clock.set(fromTicks, startMs);
         }
         if (unit.pid() == clockPid && clock.follow(untilTicks, nowMs)) {
             queues.replaceAll(queue -> new PidQueue(queue.pid));
@@ -95,6 +97,9 @@ final class PacedOutlet implements Outlet {
         PidQueue queue = queueOf(unit.pid());
         long plannedFromMs = clock.timeOf(fromTicks, nowMs);
         long plannedUntilMs = clock.timeOf(untilTicks, nowMs);
+        if (plannedUntilMs < startMs) {
+            return; // sound from before the first picture
+        }
         long fromMs = Math.max(plannedFromMs, Math.max(nowMs, queue.freeMs));
         queue.freeMs = Math.max(plannedUntilMs, fromMs + (plannedUntilMs - plannedFromMs) / CATCH_UP);
         queue.waiting.add(new Booking(unit, fromMs, queue.freeMs));
