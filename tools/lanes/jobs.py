@@ -30,6 +30,7 @@ LINTERS = {
     "alerts": "PATH=$PATH:target/prometheus/usr/bin promtool test rules cli/src/test/alerts-test.yaml",
     "eslint": "npm run lint",
     "pyflakes": "pyflakes3 tools",
+    "mypy-boxes": "mypy --cache-dir=/dev/null --strict tools/boxes",
     "mypy-lanes": "mypy --cache-dir=/dev/null --strict tools/lanes",
     "mypy-outside-check": "cd tools/outside-check && mypy --cache-dir=/dev/null run.py test_*.py",
 }

@@ -1,9 +1,9 @@
 package tv.tiercast.client;
 
-import tv.tiercast.protocol.viewer.Answer;
 import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.Identify;
 

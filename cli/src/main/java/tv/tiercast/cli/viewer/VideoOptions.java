@@ -1,6 +1,5 @@
 package tv.tiercast.cli.viewer;
 
-import tv.tiercast.client.receive.Slate;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import tv.tiercast.client.receive.Slate;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
@@ -68,7 +68,10 @@ final class VideoOptions {
             description = "Receive the video on this interface. Default: the one that leads to the agent.")
     private @Nullable String interfaceName;
 
-    @Option(names = "--slate", paramLabel = "FILE", description = "A loop in MPEG-TS, in place of the built-in 'Back shortly'.")
+    @Option(
+            names = "--slate",
+            paramLabel = "FILE",
+            description = "A loop in MPEG-TS, in place of the built-in 'Back shortly'.")
     private @Nullable Path slate;
 
     Slate slate() {

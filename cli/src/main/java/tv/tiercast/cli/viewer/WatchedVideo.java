@@ -1,6 +1,5 @@
 package tv.tiercast.cli.viewer;
 
-import tv.tiercast.client.receive.Slate;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import tv.tiercast.client.Measurement;
 import tv.tiercast.client.ViewerListener;
 import tv.tiercast.client.receive.GroupReceiver;
 import tv.tiercast.client.receive.PlayerPipe;
+import tv.tiercast.client.receive.Slate;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.runtime.Address;

@@ -1,7 +1,5 @@
 package tv.tiercast.cli.node;
 
-import tv.tiercast.forwarder.plane.BoxScreen;
-import tv.tiercast.protocol.ledger.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.forwarder.plane.BoxScreen;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.runtime.LiveFiles;
 
 class PortTableTest {
@@ -93,7 +93,9 @@ class PortTableTest {
 
     @Test
     void aRowWithAnIgmpDeviceIsABoxsScreen() throws Exception {
-        PortTable.Rows rows = start("Viewer;Port;IGMP device;Priority;Line Mbit/s\n1;p1;TV;Premium;12,5\n2;p1;tv;;\n3;p2;;gold;fast\n").get();
+        PortTable.Rows rows = start(
+                        "Viewer;Port;IGMP device;Priority;Line Mbit/s\n1;p1;TV;Premium;12,5\n2;p1;tv;;\n3;p2;;gold;fast\n")
+                .get();
 
         assertThat(rows.boxes())
                 .containsExactly(
@@ -105,15 +107,20 @@ class PortTableTest {
 
     @Test
     void anExportsOtherColumnsMakeNoBoxes() throws Exception {
-        assertThat(start("viewer,port,device,priority class\n1,p1,tv,gold\n").get().boxes()).isEmpty();
+        assertThat(start("viewer,port,device,priority class\n1,p1,tv,gold\n")
+                        .get()
+                        .boxes())
+                .isEmpty();
     }
 
     @Test
     void errorsInABoxsRowNameTheLine() {
         String heading = "viewer,port,igmp_device,priority,line_mbps\n";
         assertThatThrownBy(() -> start(heading + "1,p1,tv,gold,8\n")).hasMessageContainingAll("ports.csv:2", "gold");
-        assertThatThrownBy(() -> start(heading + "1,p1,tv,basic,0\n")).hasMessageContainingAll("ports.csv:2", "line_mbps");
-        assertThatThrownBy(() -> start(heading + "1,p1,tv,,\n1,p1,,,\n")).hasMessageContainingAll("ports.csv:3", "twice");
+        assertThatThrownBy(() -> start(heading + "1,p1,tv,basic,0\n"))
+                .hasMessageContainingAll("ports.csv:2", "line_mbps");
+        assertThatThrownBy(() -> start(heading + "1,p1,tv,,\n1,p1,,,\n"))
+                .hasMessageContainingAll("ports.csv:3", "twice");
     }
 
     @Test

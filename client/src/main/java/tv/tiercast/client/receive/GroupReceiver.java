@@ -1,7 +1,5 @@
 package tv.tiercast.client.receive;
 
-import java.util.function.Supplier;
-import tv.tiercast.protocol.viewer.Answer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.NetworkInterface;
@@ -9,10 +7,12 @@ import java.nio.channels.Selector;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.client.Measurement;
 import tv.tiercast.client.ViewerListener;
 import tv.tiercast.protocol.GroupAddress;
+import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
 
 /**

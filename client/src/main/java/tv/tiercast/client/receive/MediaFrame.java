@@ -57,7 +57,8 @@ final class MediaFrame implements StreamPiece {
         this.program = program;
         this.track = track;
         this.bytes = original.bytes;
-        this.header = Arrays.copyOf(original.header, original.hasDts() ? DTS_AT + STAMP_BYTES : original.hasPts() ? DTS_AT : 0);
+        this.header = Arrays.copyOf(
+                original.header, original.hasDts() ? DTS_AT + STAMP_BYTES : original.hasPts() ? DTS_AT : 0);
         this.arrival = arrival;
         this.key = original.key;
     }

@@ -1,5 +1,11 @@
 package tv.tiercast.client.receive;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.client.receive.LoopbackHeadEnd.FRAME_TICKS;
+import static tv.tiercast.client.receive.LoopbackHeadEnd.VIDEO;
+import static tv.tiercast.client.receive.MediaFrame.TICKS_PER_MS;
+import static tv.tiercast.client.receive.MediaFrame.since;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,14 +16,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import tv.tiercast.protocol.ts.TsPackets;
-import static tv.tiercast.client.receive.LoopbackHeadEnd.FRAME_TICKS;
-import static tv.tiercast.client.receive.LoopbackHeadEnd.VIDEO;
-import static tv.tiercast.client.receive.MediaFrame.TICKS_PER_MS;
-import static tv.tiercast.client.receive.MediaFrame.since;
-
 import tv.tiercast.client.receive.StreamPiece.ClockReading;
+import tv.tiercast.protocol.ts.TsPackets;
 
 class PacedPlayerTest {
     /** The 33 bits of a timestamp run out after 3 s. */
@@ -59,7 +59,8 @@ class PacedPlayerTest {
     void aFrameIsSpreadOverTheTimeThatItTookToCome() {
         List<Broadcast.Datagram> all = Broadcast.lettered('H', START).datagrams();
         play(send(new Broadcast(IntStream.range(0, all.size())
-                .mapToObj(i -> new Broadcast.Datagram(i * 8_000L / all.size(), all.get(i).bytes()))
+                .mapToObj(i -> new Broadcast.Datagram(
+                        i * 8_000L / all.size(), all.get(i).bytes()))
                 .toList())));
         runUntil(8_000);
 
@@ -97,7 +98,8 @@ class PacedPlayerTest {
         assertThat(letters()).matches("H+-{30,}H+-{30,}H+");
         assertThat(steps()).allMatch(step -> step > 0 && step < 15 * FRAME_TICKS);
         assertThat(box.pieces.stream().map(StreamPiece::program).distinct()).hasSize(1);
-        assertThat(frames().filter(frame -> frame.track.equals(sound) && frame.bytes.length != 300)).isNotEmpty();
+        assertThat(frames().filter(frame -> frame.track.equals(sound) && frame.bytes.length != 300))
+                .isNotEmpty();
         assertClockRunsEvenly();
     }
 
@@ -137,7 +139,8 @@ class PacedPlayerTest {
     @Test
     void aSenderWhoseClockStoodStillIsFollowed() {
         Broadcast whole = Broadcast.lettered('H', START);
-        List<Broadcast.Datagram> paused = new ArrayList<>(whole.between(0, 2_000).datagrams());
+        List<Broadcast.Datagram> paused =
+                new ArrayList<>(whole.between(0, 2_000).datagrams());
         paused.addAll(whole.between(2_000, 8_000).later(900).datagrams());
         play(send(new Broadcast(paused)));
         runUntil(8_000);
@@ -194,7 +197,9 @@ class PacedPlayerTest {
     private void runUntil(long endMs) {
         byte[] sent = new byte[300 * TsPackets.BYTES];
         for (; nowMs < endMs; nowMs += 10) {
-            onAir.forEach((cache, broadcast) -> broadcast.between(nowMs, nowMs + 10).datagrams()
+            onAir.forEach((cache, broadcast) -> broadcast
+                    .between(nowMs, nowMs + 10)
+                    .datagrams()
                     .forEach(each -> cache.onDatagram(each.bytes(), each.bytes().length, nowMs, TierCache.KEEP_MS)));
             int length = player.take(sent, nowMs);
             bytesByTick.add(length);
@@ -210,12 +215,16 @@ class PacedPlayerTest {
         for (int i = 1; i < clocks.size(); i++) {
             long passedMs = clocks.get(i).arrivedMs() - clocks.get(i - 1).arrivedMs();
             assertThat(passedMs).isLessThanOrEqualTo(40);
-            assertThat(since(clocks.get(i - 1).ticks(), clocks.get(i).ticks()) - passedMs * TICKS_PER_MS).isBetween(-30L, 30L);
+            assertThat(since(clocks.get(i - 1).ticks(), clocks.get(i).ticks()) - passedMs * TICKS_PER_MS)
+                    .isBetween(-30L, 30L);
         }
     }
 
     private List<ClockReading> clocks() {
-        return box.pieces.stream().filter(ClockReading.class::isInstance).map(ClockReading.class::cast).toList();
+        return box.pieces.stream()
+                .filter(ClockReading.class::isInstance)
+                .map(ClockReading.class::cast)
+                .toList();
     }
 
     private Stream<MediaFrame> frames() {

@@ -1,5 +1,10 @@
 package tv.tiercast.client.receive;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tv.tiercast.client.receive.LoopbackHeadEnd.FRAME_TICKS;
+import static tv.tiercast.client.receive.LoopbackHeadEnd.VIDEO;
+
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,10 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static tv.tiercast.client.receive.LoopbackHeadEnd.FRAME_TICKS;
-import static tv.tiercast.client.receive.LoopbackHeadEnd.VIDEO;
 
 class SlateTest {
     @TempDir
@@ -35,12 +36,15 @@ class SlateTest {
 
     @Test
     void anOperatorsLoopGetsTheBuiltInSilence() throws IOException {
-        Path file = Files.write(folder.resolve("own.ts"), Broadcast.lettered('S', 1_000).played());
+        Path file = Files.write(
+                folder.resolve("own.ts"), Broadcast.lettered('S', 1_000).played());
         ProgramTrack sound = LoopbackHeadEnd.track(0x03, 0x52, "");
 
         List<MediaFrame> played = play(Slate.read(file), VIDEO, sound);
 
-        assertThat(LoopbackHeadEnd.letters(played.stream().filter(MediaFrame::leads).toList())).matches("S{490,}");
+        assertThat(LoopbackHeadEnd.letters(
+                        played.stream().filter(MediaFrame::leads).toList()))
+                .matches("S{490,}");
         assertThat(stepsOf(VIDEO, played)).containsOnly(FRAME_TICKS);
         assertThat(stepsOf(sound, played)).hasSizeGreaterThan(800);
     }
@@ -61,7 +65,8 @@ class SlateTest {
     private static List<MediaFrame> play(Slate slate, ProgramTrack... tracks) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         Splicer splicer = new Splicer(out::writeBytes);
-        splicer.showSlate(slate, new TsProgram(1, 1, tracks[0].pid(), LoopbackHeadEnd.hex(""), List.of(tracks), tracks[0]), 0);
+        splicer.showSlate(
+                slate, new TsProgram(1, 1, tracks[0].pid(), LoopbackHeadEnd.hex(""), List.of(tracks), tracks[0]), 0);
         for (long nowMs = 0; nowMs < 20_000; nowMs += 20) {
             splicer.advance(nowMs);
         }
@@ -69,7 +74,12 @@ class SlateTest {
     }
 
     private static List<Long> stepsOf(ProgramTrack track, List<MediaFrame> played) {
-        long[] times = played.stream().filter(frame -> frame.track.equals(track)).mapToLong(MediaFrame::pts).toArray();
-        return IntStream.range(1, times.length).mapToObj(i -> MediaFrame.since(times[i - 1], times[i])).toList();
+        long[] times = played.stream()
+                .filter(frame -> frame.track.equals(track))
+                .mapToLong(MediaFrame::pts)
+                .toArray();
+        return IntStream.range(1, times.length)
+                .mapToObj(i -> MediaFrame.since(times[i - 1], times[i]))
+                .toList();
     }
 }

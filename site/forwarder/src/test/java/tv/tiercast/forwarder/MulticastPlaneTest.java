@@ -1,6 +1,5 @@
 package tv.tiercast.forwarder;
 
-import tv.tiercast.forwarder.plane.BoxScreen;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.forwarder.FakeSwitch.Moment;
+import tv.tiercast.forwarder.plane.BoxScreen;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastPlane;

@@ -1,5 +1,9 @@
 package tv.tiercast.forwarder;
 
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
@@ -7,7 +11,6 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import tv.tiercast.forwarder.plane.BoxScreen;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.forwarder.plane.MulticastPlane;
@@ -26,11 +29,8 @@ import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.vitals.Concern;
-import tv.tiercast.runtime.Loop;
-import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofSeconds;
-
 import tv.tiercast.runtime.Identity.Role;
+import tv.tiercast.runtime.Loop;
 
 class SiteRelaysTest {
     private static final ByteString NOTES = ByteString.copyFromUtf8("notes");
@@ -48,14 +48,19 @@ class SiteRelaysTest {
         BoxRow row = beat(first, false).getBoxes().getRows(0);
         Ticket ticket = Ticket.parse(row.getTicket());
 
-        assertThat(ticket).isEqualTo(new SiteKey(0, key(1)).issue(7, Priority.PREMIUM, TicketTerm.getDefaultInstance(), "p1"));
+        assertThat(ticket)
+                .isEqualTo(new SiteKey(0, key(1)).issue(7, Priority.PREMIUM, TicketTerm.getDefaultInstance(), "p1"));
         assertThat(row.getLineKbps()).isEqualTo(9_000);
         assertThat(beat(first, false).hasBoxes()).isFalse();
 
         leaveKeys(2, 1);
-        assertThat(Ticket.parse(beat(first, false).getBoxes().getRows(0).getTicket()).claims().getKeyId()).isEqualTo(2);
+        assertThat(Ticket.parse(beat(first, false).getBoxes().getRows(0).getTicket())
+                        .claims()
+                        .getKeyId())
+                .isEqualTo(2);
         boxes = List.of();
-        assertThat(beat(first, false)).matches(orders -> orders.hasBoxes() && orders.getBoxes().getRowsCount() == 0);
+        assertThat(beat(first, false))
+                .matches(orders -> orders.hasBoxes() && orders.getBoxes().getRowsCount() == 0);
     }
 
     @Test
@@ -67,7 +72,9 @@ class SiteRelaysTest {
         monitor.call(0, ForwarderCall.newBuilder().setRelayBeat(RelayBeat.getDefaultInstance()));
 
         for (ForwarderRig.Peer peer : List.of(first, second, monitor)) {
-            assertThat(peer.events).singleElement().matches(event -> event.getRejected().getCause() == Rejected.Cause.NOT_ALLOWED);
+            assertThat(peer.events)
+                    .singleElement()
+                    .matches(event -> event.getRejected().getCause() == Rejected.Cause.NOT_ALLOWED);
         }
     }
 
@@ -78,7 +85,9 @@ class SiteRelaysTest {
         first.link.close();
         rig.world.runFor(ofMillis(10));
 
-        assertThat(ordersOf(second)).isEqualTo(RelayOrders.newBuilder().setServe(true).setNotes(NOTES).build());
+        assertThat(ordersOf(second))
+                .isEqualTo(
+                        RelayOrders.newBuilder().setServe(true).setNotes(NOTES).build());
     }
 
     @Test
@@ -126,7 +135,11 @@ class SiteRelaysTest {
     }
 
     private List<Concern> alarms() {
-        return agent.last(ForwarderEvent::hasCounters, ForwarderEvent::getCounters).getVitals().getConcernsList().stream()
+        return agent
+                .last(ForwarderEvent::hasCounters, ForwarderEvent::getCounters)
+                .getVitals()
+                .getConcernsList()
+                .stream()
                 .filter(concern -> concern.getName().equals("relay"))
                 .toList();
     }
@@ -140,7 +153,8 @@ class SiteRelaysTest {
     }
 
     private RelayOrders beat(ForwarderRig.Peer relay, boolean serving) {
-        RelayBeat.Builder beat = RelayBeat.newBuilder().setRun(relay.equals(first) ? 1 : 2).setServing(serving);
+        RelayBeat.Builder beat =
+                RelayBeat.newBuilder().setRun(relay.equals(first) ? 1 : 2).setServing(serving);
         relay.call(0, ForwarderCall.newBuilder().setRelayBeat(serving ? beat.setNotes(NOTES) : beat));
         return ordersOf(relay);
     }

@@ -1,18 +1,19 @@
 package tv.tiercast.relay;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.relay.RelayRig.SLATE;
+
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ts.TsPackets;
 import tv.tiercast.protocol.viewer.TicketClaims;
 import tv.tiercast.relay.box.IgmpRecord;
 import tv.tiercast.simulator.Machine;
-import static tv.tiercast.relay.RelayRig.SLATE;
 
 /** The line "one" has the screen 1, and the line "two" has the screens 21 and 22. */
 class BoxesTest {
@@ -216,7 +217,10 @@ class BoxesTest {
     void aDamagedStreamHarmsNoOtherLineAndItsOwnRecovers(int onePacketIn) {
         Random random = new Random(onePacketIn);
         rig.join("two", BOX, 2);
-        rig.damage.put(2, (data, at) -> data[at + random.nextInt(30)] ^= (byte) (random.nextInt(onePacketIn) == 0 ? random.nextInt() : 0));
+        rig.damage.put(
+                2,
+                (data, at) -> data[at + random.nextInt(30)] ^=
+                        (byte) (random.nextInt(onePacketIn) == 0 ? random.nextInt() : 0));
         assertSeenThroughout(120_000, "one", 1);
 
         rig.damage.clear();

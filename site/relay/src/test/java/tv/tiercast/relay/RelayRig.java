@@ -1,5 +1,10 @@
 package tv.tiercast.relay;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -13,7 +18,6 @@ import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import tv.tiercast.client.Measurement;
 import tv.tiercast.client.receive.PacedPlayer;
 import tv.tiercast.client.receive.Slate;
@@ -42,9 +46,7 @@ import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.World;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
+
 /**
  * Relays in a simulated world, with a scripted forwarder and agent, lines whose boxes answer queries, and a head-end.
  * Boxes join group N for channel N. The head-end marks each channel's stream with a table that has its number.
@@ -91,7 +93,8 @@ final class RelayRig {
 
     Machine startRelay(String name) {
         Machine machine = machine(Identity.Role.RELAY, name);
-        RelaySettings settings = new RelaySettings(0, FORWARDER, ScriptedAgent.ADDRESS, null, () -> addresses, Slate::builtIn, 1 << 30);
+        RelaySettings settings =
+                new RelaySettings(0, FORWARDER, ScriptedAgent.ADDRESS, null, () -> addresses, Slate::builtIn, 1 << 30);
         machine.start(platform -> new RelayNode(platform, settings, new SimulatedPorts()));
         run(1_500);
         return machine;
@@ -146,7 +149,9 @@ final class RelayRig {
         byte[] data = new byte[100 * TsPackets.BYTES];
         loop.every(10, MILLISECONDS, () -> {
             int length = encoder.take(data, world.nowMs());
-            ByteBuffer.wrap(data).putInt(length, 0x47400010 | MARK_PID << 8 | (int) (world.nowMs() / 10 % 16)).putInt(length + 4, channel << 24);
+            ByteBuffer.wrap(data)
+                    .putInt(length, 0x47400010 | MARK_PID << 8 | (int) (world.nowMs() / 10 % 16))
+                    .putInt(length + 4, channel << 24);
             for (int at = 0; at < length && damage.containsKey(channel); at += TsPackets.BYTES) {
                 damage.get(channel).accept(data, at);
             }
@@ -205,9 +210,11 @@ final class RelayRig {
 
         @Override
         public void query(String port, int group, int answerWithinMs) {
-            world.after(Duration.ofMillis(answerWithinMs), () -> joined.get(port).stream()
-                    .filter(record -> group == 0 || record.group() == group)
-                    .forEach(record -> say(port, record)));
+            world.after(
+                    Duration.ofMillis(answerWithinMs),
+                    () -> joined.get(port).stream()
+                            .filter(record -> group == 0 || record.group() == group)
+                            .forEach(record -> say(port, record)));
         }
 
         @Override
@@ -229,14 +236,20 @@ final class RelayRig {
 
         @Override
         public void onFrame(Link link, byte[] frame) {
-            RelayBeat beat = assertDoesNotThrow(() -> ToForwarder.parseFrom(frame)).getCalls(0).getRelayBeat();
+            RelayBeat beat = assertDoesNotThrow(() -> ToForwarder.parseFrom(frame))
+                    .getCalls(0)
+                    .getRelayBeat();
             boolean serves = link.peer().name().equals(serving);
             if (serves && beat.hasNotes()) {
                 notes = beat.getNotes();
                 faults = beat.getFaultsList();
             }
-            RelayOrders.Builder orders = RelayOrders.newBuilder().setServe(serves).setBoxes(rows).setNotes(notes);
-            link.send(FromForwarder.newBuilder().addEvents(ForwarderEvent.newBuilder().setRelayOrders(orders)).build().toByteArray());
+            RelayOrders.Builder orders =
+                    RelayOrders.newBuilder().setServe(serves).setBoxes(rows).setNotes(notes);
+            link.send(FromForwarder.newBuilder()
+                    .addEvents(ForwarderEvent.newBuilder().setRelayOrders(orders))
+                    .build()
+                    .toByteArray());
         }
 
         @Override

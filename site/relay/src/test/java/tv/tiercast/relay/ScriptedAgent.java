@@ -22,6 +22,7 @@ import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.World;
+
 /** An agent that admits every request on one tier, unless it is told to refuse. Channel N's group has the address N. */
 final class ScriptedAgent {
     static final Address ADDRESS = Address.loopback(7500);
@@ -63,12 +64,15 @@ final class ScriptedAgent {
         relay = from;
         if (message.hasHello()) {
             claims.put(viewer, message.getHello().getClaims());
-            Welcome.Builder welcome = Welcome.newBuilder().setNonce(message.getHello().getNonce());
+            Welcome.Builder welcome =
+                    Welcome.newBuilder().setNonce(message.getHello().getNonce());
             send(viewer, ToViewer.newBuilder().setWelcome(welcome.setClockId(1).setNowMs(1_000 + world.nowMs())));
         } else if (message.hasRequest()) {
             int channel = message.getRequest().getChannel();
             requests.add(viewer + ":" + channel);
-            Answer.Builder answer = Answer.newBuilder().setMadeUnder(1).setId(message.getRequest().getId());
+            Answer.Builder answer = Answer.newBuilder()
+                    .setMadeUnder(1)
+                    .setId(message.getRequest().getId());
             if (refusal == null || channel == 0) {
                 place(viewer, channel, channel == 0 ? 0 : 1_000);
                 answer.setOutcome(Answer.Outcome.ADMITTED);
@@ -81,7 +85,14 @@ final class ScriptedAgent {
     }
 
     private void place(long viewer, int channel, int kbps) {
-        places.put(viewer, Assignment.newBuilder().setNumber(++version).setChannel(channel).setKbps(kbps).setAddress(channel).build());
+        places.put(
+                viewer,
+                Assignment.newBuilder()
+                        .setNumber(++version)
+                        .setChannel(channel)
+                        .setKbps(kbps)
+                        .setAddress(channel)
+                        .build());
     }
 
     private void send(long viewer, ToViewer.Builder message) {
@@ -89,6 +100,9 @@ final class ScriptedAgent {
             message.setAssignment(places.get(viewer));
         }
         byte[] data = new byte[Datagrams.MAX_BYTES];
-        port.send(relay, data, Datagrams.write(data, 0, viewer, message.build(), DatagramKey.of(KEY.secretFor(claims.get(viewer)))));
+        port.send(
+                relay,
+                data,
+                Datagrams.write(data, 0, viewer, message.build(), DatagramKey.of(KEY.secretFor(claims.get(viewer)))));
     }
 }

@@ -1,12 +1,14 @@
 package tv.tiercast.relay.box;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import tv.tiercast.forwarder.linux.IgmpPackets;
+
 class IgmpRecordTest {
     private static final int HOST = 0x0A000001;
     private static final int GROUP = 0xEF090001;
@@ -36,10 +38,13 @@ class IgmpRecordTest {
     @Test
     void queriesAndDamagedPacketsSayNothing() {
         assertThat(IgmpRecord.allIn(packet("11640000 ef090001"))).isEmpty();
-        assertThat(IgmpRecord.allIn(packet("22000000 0000ffff 0900ffff ef090001"))).isEmpty();
-        assertThat(IgmpRecord.allIn(packet("16000000 ef090001").put(31, (byte) 2))).isEmpty();
+        assertThat(IgmpRecord.allIn(packet("22000000 0000ffff 0900ffff ef090001")))
+                .isEmpty();
+        assertThat(IgmpRecord.allIn(packet("16000000 ef090001").put(31, (byte) 2)))
+                .isEmpty();
         for (int length = 0; length < 32; length++) {
-            assertThat(IgmpRecord.allIn(packet("16000000 ef090001").limit(length))).isEmpty();
+            assertThat(IgmpRecord.allIn(packet("16000000 ef090001").limit(length)))
+                    .isEmpty();
         }
     }
 

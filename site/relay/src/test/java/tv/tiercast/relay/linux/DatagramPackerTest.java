@@ -1,14 +1,15 @@
 package tv.tiercast.relay.linux;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.ts.TsPackets.BYTES;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import tv.tiercast.protocol.ts.TsDatagrams;
 import tv.tiercast.protocol.ts.TsPackets;
 import tv.tiercast.relay.play.Showings;
-import static tv.tiercast.protocol.ts.TsPackets.BYTES;
 
 class DatagramPackerTest {
     private final ByteBuffer out = ByteBuffer.allocate(1 << 16);
@@ -30,11 +31,14 @@ class DatagramPackerTest {
         DatagramPacker packer = new DatagramPacker(true, 77);
         pack(packer, 13, false);
 
-        assertThat(pack(packer, Showings.MOST_PACKETS, true)).isEqualTo(46 * packer.fullBytes()).isLessThan(65_507);
+        assertThat(pack(packer, Showings.MOST_PACKETS, true))
+                .isEqualTo(46 * packer.fullBytes())
+                .isLessThan(65_507);
         byte[] second = Arrays.copyOfRange(out.array(), packer.fullBytes(), 2 * packer.fullBytes());
         assertThat(TsDatagrams.rtpSequence(second)).isEqualTo(2);
         assertThat(TsDatagrams.rtpSender(second)).isEqualTo(77);
-        assertThat(TsPackets.pid(second, TsDatagrams.firstPacketAt(second, second.length))).isEqualTo(14);
+        assertThat(TsPackets.pid(second, TsDatagrams.firstPacketAt(second, second.length)))
+                .isEqualTo(14);
     }
 
     /** Each packet's PID is its place in the stream. */
