@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +104,7 @@ final class SiteRelays {
         } else {
             orders.setNotes(notes);
         }
-        if (issueTickets() && !boxes.equals(relay.told)) {
+        if (issueTickets() && !Objects.equals(boxes, relay.told)) {
             relay.told = boxes;
             orders.setBoxes(boxes);
         }
@@ -156,7 +157,7 @@ final class SiteRelays {
             readNote = agentsNote.get();
             key = newestKeyIn(readNote).orElse(key);
         }
-        if (key != null && !(key.equals(before) && table.get().equals(listed))) {
+        if (key != null && !(Objects.equals(key, before) && table.get().equals(listed))) {
             listed = table.get();
             SiteKey signer = new SiteKey(site, key);
             BoxList.Builder list = BoxList.newBuilder();

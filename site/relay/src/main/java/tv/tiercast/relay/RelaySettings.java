@@ -8,6 +8,8 @@ import tv.tiercast.protocol.BoxAddress;
 import tv.tiercast.runtime.Address;
 
 /**
+ * How a relay is set up.
+ *
  * @param standby the standby agent, in case the agent has failed before the relay has heard from it
  * @param addresses by IPv4 group; like the slate, they may change while the relay runs
  * @param cacheBytes how much of the tiers may be kept in memory

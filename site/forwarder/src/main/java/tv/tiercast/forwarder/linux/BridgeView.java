@@ -6,6 +6,8 @@ import com.google.common.collect.Maps;
 /** Looks at a bridge for a program that does not steer it. One thread uses it. */
 public final class BridgeView {
     /**
+     * Its ports at one moment.
+     *
      * @param uplink its interface index, or 0 if it is not a port of the bridge
      * @param lines the interface index of each other port that has a carrier
      */

@@ -99,7 +99,7 @@ public final class ProxyViewer implements ViewerListener {
         askAtMs = loop.nowMs() + GREETING_MS;
     }
 
-    /** @param measurements asked once a second */
+    /** Asks for this channel, and reports one of these measurements every second. */
     public void want(int channel, Supplier<Measurement> measurements) {
         link = measurements;
         if (viewer != null && reportedNothing) {
