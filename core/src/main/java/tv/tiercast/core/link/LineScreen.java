@@ -12,6 +12,7 @@ public final class LineScreen {
     final int heldKbps;
     final double minScore;
     int state;
+    boolean showsRoom = true;
 
     /** What it holds, or what it will be lowered to for its own link. */
     int baseKbps;
@@ -39,6 +40,11 @@ public final class LineScreen {
         this.heldKbps = heldKbps;
         this.minScore = lineup.minScore(rank);
         this.state = state;
+    }
+
+    /** Its reports may be of any age, so they show no room for another screen's raise. */
+    public void doubtReports() {
+        showsRoom = false;
     }
 
     /** Once the line is divided, the state for the digest. */

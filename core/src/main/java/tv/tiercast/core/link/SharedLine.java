@@ -58,7 +58,7 @@ public final class SharedLine {
         }
         long lineKbps = asker.filter.bestGuessKbps(nowMs);
         for (LineScreen screen : screens) {
-            lineKbps = Math.max(lineKbps, screen.filter.bestGuessKbps(nowMs));
+            lineKbps = Math.max(lineKbps, screen.showsRoom ? screen.filter.bestGuessKbps(nowMs) : 0);
         }
         long limitKbps = lineKbps == 0 ? UNKNOWN_KBPS : Math.max(asker.heldKbps, lineKbps - loadKbps);
         int goalKbps = asker.goalKbps(LinkState.ceilingKbps(asker.state));
@@ -75,7 +75,7 @@ public final class SharedLine {
             int count = screen.filter.count(nowMs);
             if (screen.filter.has(0, ReportWindow.CAPACITY)) {
                 keepKbps = Math.max(keepKbps, screen.filter.mostKbps(count));
-                riseKbps = Math.max(riseKbps, (long) screen.filter.offerKbps(count));
+                riseKbps = Math.max(riseKbps, screen.showsRoom ? (long) screen.filter.offerKbps(count) : 0);
                 canLower |= screen.filter.isEnough(count) && !LinkState.has(screen.state, LinkState.UNPROVEN);
             } else if (!overflows(screen)) {
                 keepKbps = Math.max(keepKbps, loadKbps);

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.agent.viewer.BrokenSessions;
 import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.web.WebSettings;
@@ -453,6 +454,30 @@ class WebPlayersTest {
                 == (LinkState.isFresh(cluster.measurements.link(1))
                         && LinkState.ceilingKbps(cluster.measurements.link(1)) > JOIN_KBPS));
         expect(400, "'clock'", call("/v1/cmcd?sent_ms=5", "mtp=50000"));
+    }
+
+    /** The second screen's own reports leave room for a higher tier only if it had the line alone. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReportThroughAProxyRaisesAnotherScreenOfItsLineOnlyIfItIsDated(boolean dated) {
+        String first = site.ticketOnPort(1, "pon1");
+        String second = site.ticketOnPort(2, "pon1");
+        ticket = first;
+        settled("/v1/tune", "{'channel': 6, 'device': 'tv'}");
+        ticket = second;
+        settled("/v1/tune", TUNE);
+
+        int ceilingKbps = ceilingAfter(() -> {
+            JsonNode answer = call("/v1/assignment", null).body;
+            String date = ", 'clock': " + answer.get("clock") + ", 'measured_ms': " + answer.get("now_ms");
+            ticket = first;
+            send("/v1/report", "{'bandwidth_kbps': 50000" + (dated ? date : "") + "}", "Via", "edge")
+                    .join();
+            ticket = second;
+            return "{'bandwidth_kbps': 6500" + date + "}";
+        });
+
+        assertThat(Integer.compare(ceilingKbps, JOIN_KBPS)).isEqualTo(dated ? 1 : 0);
     }
 
     /** Reports through a proxy until the controllers have a state that rests on enough reports. */

@@ -23,6 +23,7 @@ import tv.tiercast.forwarder.ForwarderNode;
 import tv.tiercast.forwarder.ForwarderSettings;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.runtime.Address;
@@ -99,6 +100,12 @@ final class WebSite implements AutoCloseable {
 
     String ticket(long viewer) {
         return SiteKey.derive(master, SITE).issue(viewer, Priority.STANDARD, 0).toText();
+    }
+
+    String ticketOnPort(long viewer, String port) {
+        return SiteKey.derive(master, SITE)
+                .issue(viewer, Priority.STANDARD, TicketTerm.getDefaultInstance(), port)
+                .toText();
     }
 
     /** Under a key that the site has not heard of. */

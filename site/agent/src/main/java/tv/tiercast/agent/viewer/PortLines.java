@@ -117,6 +117,9 @@ final class PortLines {
                     ? screen(session, session.askedChannel, "", 0, session.askedKbps, LinkState.NONE)
                     : screen(session, session.channel(), session.device, session.rank(), session.kbps(), member.link);
             if (screen != null && !session.equals(leftOut)) {
+                if (session.mayHoldUndated()) {
+                    screen.doubtReports();
+                }
                 screens.put(session, screen);
             }
         }
