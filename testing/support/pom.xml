@@ -9,11 +9,15 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tiercast-test-support</artifactId>
-  <description>Annotations for the tests of every module.</description>
+  <description>Annotations and helpers for the tests of every module.</description>
   <dependencies>
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
     </dependency>
   </dependencies>
 </project>

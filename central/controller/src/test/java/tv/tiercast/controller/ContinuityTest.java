@@ -6,23 +6,34 @@ import static tv.tiercast.controller.TestCluster.declaration;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 import tv.tiercast.controller.operator.LoadSample;
 import tv.tiercast.controller.operator.QueryAnswer;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
-import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
 
 /** What must outlast failovers, restarts, restores and changes to the cluster. */
+@ParameterizedClass
+@EnumSource(Planning.class)
 class ContinuityTest {
-    private final TestCluster cluster = new TestCluster();
-    private final TestAgent agent = cluster.audience(0, 40);
-    private final int leader = agent.leader();
-    private final int follower = (leader + 1) % 3;
+    private final TestCluster cluster;
+    private final TestAgent agent;
+    private final int leader;
+    private final int follower;
+
+    ContinuityTest(Planning planning) {
+        cluster = new TestCluster(3, planning);
+        agent = cluster.audience(0, 40);
+        leader = agent.leader();
+        follower = (leader + 1) % 3;
+    }
 
     @Test
     void aStoryAndTheLoadSeriesOutliveTheLeader() {
@@ -79,7 +90,7 @@ class ContinuityTest {
 
     @Test
     void aRestoredClusterAsksTheOwnerForItsLedgerThoughAStandbyKeepsClaiming() {
-        TestAgent standby = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        TestAgent standby = cluster.agent(0);
         standby.ledger = new Ledger(agent.ledger);
         standby.standby = true;
         standby.offersLedger = false;
@@ -98,37 +109,11 @@ class ContinuityTest {
     @Test
     void aSiteThatLostEverythingTooStartsWithItsRestoredDeclarations() {
         agent.machine.kill();
-        TestAgent fresh = new TestAgent(cluster.world, 1, SiteSet.ALL);
+        TestAgent fresh = cluster.agent(1);
         cluster.found(TestCluster.firstSettings().toBuilder()
                 .addRestoredDeclarations(SiteDeclaration.newBuilder().setSite(1).setDeclaration(declaration(1, 1000)))
                 .build());
         cluster.await("the budget", () -> fresh.ledger.budgetKbps() == 1000);
-    }
-
-    @Test
-    void drillsCutCopiesAndLeaveTheSiteAlone() {
-        cluster.run(1000);
-        SiteSnapshot before = cluster.ledger(0, 0).snapshot();
-        cluster.node(leader).startDrills();
-        cluster.await("drills", () -> cluster.operator(leader).counters().get("cuts_rehearsed_total") >= 20);
-        assertThat(cluster.operator(leader).counters().get("rehearsed_changes_total"))
-                .isGreaterThan(20 * 30);
-        assertThat(cluster.ledger(0, 0).snapshot()).isEqualTo(before);
-        assertThat(agent.ledger.snapshot()).isEqualTo(before);
-    }
-
-    @Test
-    void aRestartedControllerLeadsAgainOnlyAfterItsFirstDrills() {
-        cluster.controllers.get(leader).kill();
-        cluster.run(100);
-        cluster.controllers.get(leader).setCores(4);
-        cluster.start(leader);
-        cluster.node(leader).startDrills();
-        cluster.await(
-                "drills", () -> cluster.operator(leader).counters().getOrDefault("cuts_rehearsed_total", 0L) >= 400);
-        cluster.run(12_000);
-        assertThat(agent.leader()).isNotEqualTo(leader);
-        cluster.await("its shard back", () -> agent.leader() == leader);
     }
 
     @Test
@@ -141,11 +126,7 @@ class ContinuityTest {
 
     @Test
     void aShardMovesToANewControllerWithItsViewers() {
-        cluster.addMachine(3);
-        cluster.await(cluster.node(0).cluster().add(TestCluster.member(3)));
-        cluster.start(3);
-        cluster.await(cluster.node(0).cluster().drain(leader, true));
-        cluster.await("the drain", () -> cluster.operator(leader).counters().get("shards_held") == 0);
+        cluster.replace(leader);
         cluster.controllers.get(leader).kill();
         cluster.controllers.get(follower).kill();
         agent.request(41, 1);

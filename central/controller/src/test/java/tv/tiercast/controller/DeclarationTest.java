@@ -4,35 +4,41 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.controller.TestCluster.BASE_KBPS;
 import static tv.tiercast.controller.TestCluster.declaration;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.DeclarationOutcome.State;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.restore.Generations;
-import tv.tiercast.controller.wire.PeerMessage;
-import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.SourceQuota;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.ledger.Declaration;
-import tv.tiercast.protocol.ledger.SiteSnapshot;
-import tv.tiercast.protocol.site.FallbackNotice;
-import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork.Partition;
 
+@ParameterizedClass
+@EnumSource(Planning.class)
 class DeclarationTest {
     private static final long CUT_KBPS = 15_000;
 
-    private final TestCluster cluster = new TestCluster();
-    private final TestAgent agent = cluster.audience(0, 40);
-    private final int leader = agent.leader();
-    private final int follower = (leader + 1) % 3;
+    private final TestCluster cluster;
+    private final TestAgent agent;
+    private final int leader;
+    private final int follower;
+
+    DeclarationTest(Planning planning) {
+        cluster = new TestCluster(3, planning);
+        agent = cluster.audience(0, 40);
+        leader = agent.leader();
+        follower = (leader + 1) % 3;
+    }
 
     @Test
     void isInForceOnceTheSiteHasInstalledIt() {
@@ -41,32 +47,6 @@ class DeclarationTest {
         assertThat(outcome.getState()).isEqualTo(State.IN_FORCE);
         assertThat(agent.ledger.budgetKbps()).isEqualTo(CUT_KBPS);
         assertThat(agent.ledger.loadKbps()).isBetween(1L, CUT_KBPS);
-    }
-
-    @Test
-    void isNotInForceForAVersionThatAnAdoptedSiteInstalledInAnotherHistory() {
-        SiteSnapshot.Builder own = agent.ledger.snapshot().toBuilder().setVersion(500);
-        agent.installs = false;
-        var outcome = cluster.send(follower, 0, declaration(1, CUT_KBPS));
-        cluster.run(100);
-        // The caller then hears only the other follower, which never gives up on the site.
-        var apart =
-                cluster.world.network().partition(cluster.controllers.get(leader), cluster.controllers.get(follower));
-        cluster.world
-                .network()
-                .tapFrames((from, to, frame) ->
-                        from.equals(cluster.controllers.get(leader)) && answersADeclaration(frame) ? null : frame);
-        TestAgent ahead = new TestAgent(cluster.world, 0, SiteSet.ALL);
-        own.getOwnerBuilder().setClockId(ahead.clockId);
-        ahead.ledger = Ledger.fromSnapshot(own.build());
-        ahead.installedVersion = 500;
-        ahead.installs = false;
-        cluster.run(800);
-        assertThat(ahead.ledger.version()).isGreaterThan(500);
-        assertThat(outcome).isNotDone();
-        cluster.world.network().tapFrames((from, to, frame) -> frame);
-        apart.heal();
-        assertThat(cluster.await(outcome).get(0).getState()).isEqualTo(State.PENDING);
     }
 
     @Test
@@ -81,29 +61,6 @@ class DeclarationTest {
         assertThat(cluster.await(outcome).get(0).getState()).isEqualTo(State.UNKNOWN);
         cluster.run(5_000);
         assertThat(agent.ledger.budgetKbps()).isEqualTo(CUT_KBPS);
-    }
-
-    private static boolean answersADeclaration(byte[] frame) {
-        try {
-            return PeerMessage.parseFrom(tv.tiercast.replication.wire.PeerMessage.parseFrom(frame)
-                            .getApplication())
-                    .hasDeclareAnswers();
-        } catch (InvalidProtocolBufferException otherKind) {
-            return false;
-        }
-    }
-
-    @Test
-    void isPlannedWithMeasurementsEvenIfTheSiteHasFallenBackFirst() {
-        agent.ledger.snapshot().getViewerList().forEach(viewer -> agent.setCeiling(viewer, 18_000));
-        cluster.run(300);
-        agent.fallback = FallbackNotice.getDefaultInstance();
-        cluster.run(300);
-        agent.records.clear();
-        cluster.declare(leader, 0, declaration(1, CUT_KBPS));
-        assertThat(agent.records.get(0).getChangesList())
-                .isNotEmpty()
-                .allMatch(change -> change.getCeilingKbps() == 18_000);
     }
 
     @Test
@@ -122,7 +79,7 @@ class DeclarationTest {
         agent.installs = false;
         assertThat(cluster.declare(leader, 0, declaration(1, CUT_KBPS)).getState())
                 .isEqualTo(State.PENDING);
-        assertThat(agent.ledger.budgetKbps()).isEqualTo(CUT_KBPS);
+        assertThat(agent.heardKbps()).isEqualTo(CUT_KBPS);
     }
 
     @Test
@@ -184,7 +141,7 @@ class DeclarationTest {
         cluster.declare(follower, 0, declaration(0, CUT_KBPS).setCall(2));
         assertThat(cluster.await(first).get(0).getState()).isEqualTo(State.SUPERSEDED);
         cluster.run(1000);
-        assertThat(agent.ledger.budgetKbps()).isEqualTo(CUT_KBPS);
+        assertThat(agent.heardKbps()).isEqualTo(CUT_KBPS);
     }
 
     @Test
@@ -284,7 +241,7 @@ class DeclarationTest {
         agent.installs = siteConfirms;
         assertThat(cluster.declare(follower, 0, declaration(1, CUT_KBPS)).getState())
                 .isEqualTo(siteConfirms ? State.IN_FORCE : State.PENDING);
-        assertThat(agent.ledger.budgetKbps()).isEqualTo(CUT_KBPS);
+        assertThat(agent.heardKbps()).isEqualTo(CUT_KBPS);
     }
 
     @Test
@@ -358,36 +315,6 @@ class DeclarationTest {
         cluster.controllers.get(leader).kill();
         assertThat(cluster.await(outcome).get(0).getState()).isEqualTo(State.IN_FORCE);
         assertThat(agent.ledger.loadKbps()).isLessThanOrEqualTo(CUT_KBPS);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aLargeCutThatFollowersPutOffStillReachesTheSite(boolean leaderDies) {
-        TestAgent large = cluster.audience(2, 600);
-        cluster.world.network().partition(large.machine, cluster.controllers.get(leader));
-        var outcome = cluster.send(follower, 2, declaration(1, CUT_KBPS));
-        cluster.run(10);
-        assertThat(large.ledger.budgetKbps()).isEqualTo(BASE_KBPS);
-        if (leaderDies) {
-            cluster.controllers.get(leader).kill();
-        }
-        cluster.run(50);
-        assertThat(large.ledger.loadKbps()).isLessThanOrEqualTo(CUT_KBPS);
-        assertThat(cluster.await(outcome).get(0).getState()).isEqualTo(State.IN_FORCE);
-        assertThat(cluster.operator(follower).counters()).containsEntry("records_rejected_total", 0L);
-    }
-
-    @Test
-    void followersStopPuttingOffALargeCutOnceItsLeaderIsGone() {
-        TestAgent large = cluster.audience(2, 600);
-        cluster.world.network().partition(large.machine, cluster.controllers.get(leader));
-        var unused = cluster.send(follower, 2, declaration(1, CUT_KBPS));
-        cluster.run(10);
-        // No successor can be elected meanwhile, which would send the record as its own.
-        cluster.controllers.forEach(machine -> machine.disk().setSyncTime(Duration.ofSeconds(1)));
-        cluster.controllers.get(leader).kill();
-        cluster.run(10);
-        assertThat(large.ledger.budgetKbps()).isEqualTo(CUT_KBPS);
     }
 
     /** Simulated time. With nothing urgent, the leader's silence alone takes 25 to 30 ms. */

@@ -3,8 +3,10 @@ package tv.tiercast.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.ChainStep;
@@ -12,6 +14,8 @@ import tv.tiercast.protocol.chain.SiteGrant;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.KeyNote;
 import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.simulator.Machine;
 
 /** Claims and appends of a site that plans, on three simulated controllers. */
 class KeptChainTest {
@@ -108,6 +112,38 @@ class KeptChainTest {
         agent.machine.kill();
         bidForFiveSeconds.run();
         assertThat(standby.owns()).isTrue();
+    }
+
+    @Test
+    void anAgentOfAnotherProtocolIsToldWhyItIsRefused() {
+        TestAgent follows = new TestAgent(cluster.world, 1, SiteSet.ALL);
+        cluster.run(1_000);
+        assertThat(follows.received)
+                .isNotEmpty()
+                .allMatch(message -> message.getError().endsWith("upgrade the agent"));
+        agent.protocol++;
+        assertThat(agent.ask(
+                                agent.append(agent.join(21, 3)),
+                                message -> !message.getError().isEmpty())
+                        .getError())
+                .endsWith("upgrade the controller");
+        assertThat(cluster.<Long>read(0, 1, site -> site.unconfirmedLedger().version()))
+                .isEqualTo(agent.deliveredVersion);
+    }
+
+    @Test
+    void theLargestSiteMovesToANewControllerWithAnOpeningInItsTail() {
+        agent.open(Ledger.MAX_VIEWERS);
+        agent.claim();
+        agent.store(agent.opening(Ledger.MAX_VIEWERS - 1));
+        cluster.replace(0);
+        cluster.controllers.subList(0, 3).forEach(Machine::kill);
+        assertThat(cluster.<List<Integer>>read(
+                        3,
+                        1,
+                        site -> List.of(
+                                site.ledger().size(), site.unconfirmedLedger().size())))
+                .containsExactly(Ledger.MAX_VIEWERS, Ledger.MAX_VIEWERS - 1);
     }
 
     @Test

@@ -3,10 +3,13 @@ package tv.tiercast.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.controller.TestCluster.declaration;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.controller.operator.DeclarationOutcome.State;
 import tv.tiercast.controller.operator.Settings;
@@ -16,17 +19,25 @@ import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.controller.restore.Seals;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.SourceQuota;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.AgentFrame;
-import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
 
 /** The controllers go back to a state that a site has left. */
+@ParameterizedClass
+@EnumSource(Planning.class)
 class LostHistoryTest {
-    private final TestCluster cluster = new TestCluster();
-    private final TestAgent agent = cluster.audience(0, 10);
+    private final TestCluster cluster;
+    private final TestAgent agent;
+
+    LostHistoryTest(Planning planning) {
+        cluster = new TestCluster(3, planning);
+        agent = cluster.audience(0, 10);
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -45,7 +56,7 @@ class LostHistoryTest {
                             .getState())
                     .isEqualTo(State.PENDING);
         }
-        assertThat(cluster.ledger(0, 0).version()).isGreaterThan(agent.ledger.version());
+        assertThat(haveOvertakenTheSite()).isTrue();
 
         away.heal();
         cluster.await("the budgets", () -> agent.ledger.budgetKbps() == 899_995);
@@ -60,7 +71,7 @@ class LostHistoryTest {
         join(11);
         agent.machine.kill();
         recoverFrom(old);
-        TestAgent next = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        TestAgent next = cluster.agent(0);
         next.tableUnread = true;
         cluster.run(5_000);
         assertThat(next.owns()).isFalse();
@@ -97,14 +108,16 @@ class LostHistoryTest {
         SiteSnapshot older = agent.ledger.snapshot();
         join(11);
         var away = cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
-        TestAgent stale = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        TestAgent stale = cluster.agent(0);
         stale.ledger = Ledger.fromSnapshot(older);
         stale.standby = true;
         cluster.found(Generations.restored(TestCluster.firstSettings()));
         stale.machine.kill();
         cluster.declare(0, 0, declaration(1, 700_000));
-        assertThat(cluster.ledger(0, 0).size()).isEqualTo(10);
-        assertThat(cluster.ledger(0, 0).version()).isGreaterThan(agent.ledger.version());
+        if (cluster.planning == Planning.AT_CONTROLLERS) {
+            assertThat(cluster.ledger(0, 0).size()).isEqualTo(10);
+            assertThat(haveOvertakenTheSite()).isTrue();
+        }
 
         away.heal();
         cluster.await("the budget", () -> agent.ledger.budgetKbps() == 700_000);
@@ -117,7 +130,7 @@ class LostHistoryTest {
         Ledger old = new Ledger(agent.ledger);
         join(11, 12, 13, 14, 15, 16);
         agent.machine.kill();
-        TestAgent next = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        TestAgent next = cluster.agent(0);
         next.machine.pause();
         next.ledger = hasOldTable ? old : new Ledger(0);
         next.restsOnDisk = true;
@@ -215,6 +228,35 @@ class LostHistoryTest {
                 () -> cluster.node(0).cluster().status().directory().served());
         cluster.run(2_000);
         assertThat(cluster.operator(0).settings().getGeneration()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 5})
+    void aCutThatOnlyTheSiteStillHasStaysInForce(int declaredMeanwhile) {
+        List<SimDisk.Copy> old = disks();
+        cluster.declare(0, 0, declaration(1, 20_000).setSource("works").setCall(7));
+        var away = cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
+        cluster.restartWith(old.get(0), old.get(1), old.get(2));
+        cluster.await("the restart", () -> cluster.isReady(0));
+        IntStream.rangeClosed(1, declaredMeanwhile)
+                .forEach(sequence -> cluster.declare(0, 0, declaration(sequence, 9_000)));
+        away.heal();
+        cluster.run(5_000);
+
+        assertThat(cluster.declare(0, 0, declaration(9, 0).setWithdrawn(true)).getState())
+                .isEqualTo(State.IN_FORCE);
+        assertThat(agent.ledger.budgetKbps()).isEqualTo(20_000);
+        assertThat(cluster.<Collection<Declaration>>read(0, 0, SiteView::declared))
+                .extracting(Declaration::getCall)
+                .containsExactly(7L);
+    }
+
+    /** Whether the controllers have given the site's newest version, or its newest revision, to something else. */
+    private boolean haveOvertakenTheSite() {
+        return cluster.planning == Planning.AT_SITES
+                ? cluster.read(0, 0, site -> site.dueBudget().getRevision())
+                        > agent.ledger.budget().getRevision()
+                : cluster.ledger(0, 0).version() > agent.ledger.version();
     }
 
     private List<SimDisk.Copy> disks() {

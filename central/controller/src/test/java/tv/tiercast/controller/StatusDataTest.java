@@ -4,21 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 import tv.tiercast.controller.operator.HealthCheck;
-import tv.tiercast.controller.operator.LoadSample;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.ViewerEvent;
-import tv.tiercast.controller.query.FindViewer;
 import tv.tiercast.controller.query.Page;
 import tv.tiercast.controller.query.Query;
-import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.SiteState;
-import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.Concerns;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.Digest;
@@ -32,11 +30,16 @@ import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Release;
 import tv.tiercast.runtime.SiteSet;
-import tv.tiercast.simulator.Machine;
 
 /** What controllers gather for {@code status} and {@code why}. */
+@ParameterizedClass
+@EnumSource(Planning.class)
 class StatusDataTest {
-    private final TestCluster cluster = new TestCluster();
+    private final TestCluster cluster;
+
+    StatusDataTest(Planning planning) {
+        cluster = new TestCluster(3, planning);
+    }
 
     @Test
     void everyControllerHearsOfAnothersDiskAndFailingChecks() {
@@ -72,7 +75,7 @@ class StatusDataTest {
     @Test
     void theLedgerRemembersAStandbyAndATakeoverOverTheOwnersRestarts() {
         TestAgent first = cluster.audience(0, 1);
-        TestAgent standby = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        TestAgent standby = cluster.agent(0);
         standby.standby = true;
         standby.address = "there:1";
         cluster.run(1000);
@@ -98,7 +101,7 @@ class StatusDataTest {
         cluster.await("the claim", agent::owns);
         assertThat(agent.ledger.owner().getHadSecondAgent()).isFalse();
 
-        TestAgent standby = new TestAgent(cluster.world, 0, SiteSet.ALL);
+        TestAgent standby = cluster.agent(0);
         standby.standby = true;
         standby.address = "there:1";
         cluster.run(1000);
@@ -106,28 +109,6 @@ class StatusDataTest {
         agent = agent.restarted();
         cluster.await("the claim", agent::owns);
         assertThat(agent.ledger.owner().getHadSecondAgent()).isTrue();
-    }
-
-    @Test
-    void aLostStandbyIsRememberedThoughTheOwnerAndAllControllersStopAtOnce() {
-        TestAgent agent = cluster.audience(0, 1);
-        TestAgent standby = new TestAgent(cluster.world, 0, SiteSet.ALL);
-        standby.standby = true;
-        standby.address = "there:1";
-        cluster.run(1000);
-        standby.machine.kill();
-        agent.vitals = NodeVitals.newBuilder()
-                .setRole("agent")
-                .addConcerns(Concern.newBuilder().setName(Concerns.NO_STANDBY))
-                .build();
-        cluster.run(15_000);
-
-        cluster.controllers.forEach(Machine::kill);
-        TestAgent next = agent.restarted();
-        cluster.controllers.forEach(Machine::restart);
-        cluster.await("the claim", next::owns);
-
-        assertThat(next.ledger.owner().getHadSecondAgent()).isTrue();
     }
 
     @Test
@@ -198,53 +179,13 @@ class StatusDataTest {
         SiteState state = cluster.state(0, 0);
         assertThat(state.getFallback().getLastedMs()).isBetween(6000L, 7000L);
         assertThat(List.of(state.getParked(), state.getLowered())).containsExactly(6, 12);
-        assertThat(newestSample().getCommittedKbps()).isEqualTo(2800);
+        assertThat(cluster.newestSample(0).getCommittedKbps()).isEqualTo(2800);
 
         agent.fallback = null;
         agent.machine.resume();
         cluster.run(1000);
         assertThat(cluster.state(0, 0).hasFallback()).isFalse();
         assertThat(cluster.state(0, 0).getParked()).isZero();
-    }
-
-    @Test
-    void aPendingCutIsNeitherDrawnNorCountedAsMadeEvenByAControllerThatNeverHeardTheSite() throws Exception {
-        TestAgent agent = cluster.audience(0, 20);
-        cluster.run(2500);
-        agent.machine.pause();
-        cluster.declare(0, 0, TestCluster.declaration(1, 0));
-        cluster.run(4000);
-        assertThat(cluster.<List<LoadSample>>read(0, 0, SiteView::series))
-                .extracting(LoadSample::getParked)
-                .containsOnly(0);
-        assertThat(newestSample().getCommittedKbps()).isEqualTo(agent.ledger.loadKbps());
-
-        cluster.controllers.forEach(Machine::kill);
-        IntStream.range(0, 3).forEach(cluster::start);
-        cluster.await("a quorum", () -> IntStream.range(0, 3).allMatch(cluster::isReady));
-        assertThat(cluster.state(0, 0).getUnheard()).isTrue();
-        assertThat(cluster.state(0, 0).getParked()).isZero();
-        cluster.run(2500);
-        assertThat(cluster.<List<LoadSample>>read(0, 0, SiteView::series)).isEmpty();
-
-        agent.machine.resume();
-        cluster.await("the cut", () -> agent.ledger.parked() == 20);
-        cluster.run(1500);
-        assertThat(cluster.state(0, 0).getParked()).isEqualTo(20);
-        assertThat(newestSample().getParked()).isEqualTo(20);
-    }
-
-    @Test
-    void aCopyOfACutOffSiteHasItsLastLinksApartFromFreshOnes() throws Exception {
-        TestAgent agent = cluster.audience(0, 1);
-        agent.setCeiling(1, 2500);
-        cluster.run(1000);
-        agent.machine.pause();
-        cluster.run(6000);
-
-        SiteCopy copy = cluster.reply(0, 0, Query.newBuilder().setCopy(0)).getCopy();
-        assertThat(copy.getLinksList()).containsExactly(LinkState.NONE);
-        assertThat(copy.getOldLinksList()).map(LinkState::ceilingKbps).containsExactly(2500);
     }
 
     @Test
@@ -322,47 +263,6 @@ class StatusDataTest {
                 .extracting(ViewerEvent::getWallMs)
                 .singleElement()
                 .matches(wallMs -> wallMs >= backMs);
-    }
-
-    @Test
-    void aPendingMoveDoesNotHideTheOneThatAViewerHolds() throws Exception {
-        TestAgent agent = cluster.audience(0, 2);
-        for (int change = 0; change < 1200; change++) {
-            agent.request(2, 1 + change % 2);
-            cluster.run(10);
-        }
-        cluster.run(1000);
-        agent.machine.pause();
-        cluster.declare(0, 0, TestCluster.declaration(1, 0));
-        cluster.run(4000);
-
-        Query.Builder query = Query.newBuilder()
-                .setViewer(FindViewer.newBuilder().setViewer(1).setSite(0));
-        assertThat(cluster.reply(0, 0, query).getViewers(0).getEventsList())
-                .extracting(ViewerEvent::getKbps)
-                .containsExactly(agent.ledger.kbps(agent.ledger.slotOf(1)), 0);
-    }
-
-    @Test
-    void aRaiseThatADeadForwarderCannotMakeIsNotShownAsMade() throws Exception {
-        TestAgent agent = cluster.audience(0, 1);
-        agent.setCeiling(1, 400);
-        cluster.await("the lowering", () -> agent.ledger.loadKbps() == 400);
-        cluster.run(1000);
-        agent.installs = false;
-        agent.aboutLink = Digest.newBuilder().setForwarderDown(true).build();
-        cluster.run(1000);
-        agent.setCeiling(1, 2500);
-        cluster.run(5000);
-
-        assertThat(cluster.<Long>read(0, 0, site -> site.ledger().loadKbps())).isGreaterThan(400);
-        assertThat(cluster.<Long>read(0, 0, site -> site.appliedLedger().loadKbps()))
-                .isEqualTo(400);
-    }
-
-    private LoadSample newestSample() {
-        List<LoadSample> series = cluster.read(0, 0, SiteView::series);
-        return series.get(series.size() - 1);
     }
 
     @Test

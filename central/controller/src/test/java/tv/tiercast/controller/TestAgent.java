@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.Planning;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.AgentFrame;
@@ -34,7 +36,7 @@ import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.World;
 
 /** A bare agent of one site. It tells every controller everything, and a test may set how it misbehaves. */
-final class TestAgent implements LinkHandler {
+class TestAgent implements LinkHandler {
     private static final int FAST_LINK = LinkState.of(LinkState.NO_CEILING, 0);
 
     final Machine machine;
@@ -48,6 +50,7 @@ final class TestAgent implements LinkHandler {
     long lateMs;
     long keysVersion;
     int topologiesHeard;
+    NetworkConfig catalog = NetworkConfig.getDefaultInstance();
     NodeVitals vitals = NodeVitals.newBuilder().setRole("agent").build();
     boolean keepsKeys = true;
     Priority priority = Priority.STANDARD;
@@ -66,11 +69,12 @@ final class TestAgent implements LinkHandler {
 
     FallbackNotice fallback;
 
-    private final int site;
-    private final Loop loop;
-    private final Map<Integer, Link> links = new TreeMap<>();
+    final int site;
+    final Loop loop;
+    final Platform platform;
+    final Map<Integer, Link> links = new TreeMap<>();
     private final Map<Long, Integer> linkStates = new LinkedHashMap<>();
-    private final List<SiteRequest> requests = new ArrayList<>();
+    final List<SiteRequest> requests = new ArrayList<>();
     private long digestSeq;
     private boolean fenced;
 
@@ -78,11 +82,11 @@ final class TestAgent implements LinkHandler {
         this(machineIn(world, certified), site);
     }
 
-    private TestAgent(Machine machine, int site) {
+    TestAgent(Machine machine, int site) {
         this.site = site;
         this.ledger = new Ledger(site);
         this.machine = machine;
-        Platform platform = machine.boot();
+        this.platform = machine.boot();
         this.clockId = platform.randomLong();
         this.loop = platform.newLoop("lane");
         for (int id = 0; id < 4; id++) {
@@ -99,13 +103,22 @@ final class TestAgent implements LinkHandler {
     /** Kills it, and starts another with its certificate and address. */
     TestAgent restarted() {
         machine.kill();
-        TestAgent again = new TestAgent(machine, site);
+        TestAgent again = anotherOn(machine);
         again.address = address;
         return again;
     }
 
+    TestAgent anotherOn(Machine same) {
+        return new TestAgent(same, site);
+    }
+
     boolean owns() {
         return !fenced && ledger.owner().getClockId() == clockId;
+    }
+
+    /** The newest budget that it has been sent, whether or not it installs that. */
+    long heardKbps() {
+        return ledger.budgetKbps();
     }
 
     int leader() {
@@ -125,6 +138,10 @@ final class TestAgent implements LinkHandler {
                 .setOldestMeasurementMs(nowMs())
                 .build();
         requests.add(request);
+        onAsked(request);
+    }
+
+    void onAsked(SiteRequest request) {
         send(header().addRequests(request));
     }
 
@@ -138,11 +155,7 @@ final class TestAgent implements LinkHandler {
             send(fenced ? header() : claim());
             return;
         }
-        Digest.Builder digest =
-                Digest.newBuilder().setSeq(++digestSeq).setFull(true).setOldestMeasurementMs(nowMs());
-        if (measures) {
-            digest.addAllViewer(linkStates.keySet()).addAllLink(linkStates.values());
-        }
+        Digest.Builder digest = survey();
         if (vitals != null) {
             digest.addVitals(vitals);
         }
@@ -152,6 +165,12 @@ final class TestAgent implements LinkHandler {
         }
         int settled = (int) Math.max(0, Math.min(ledger.throughSeq(), requests.size()));
         send(header().setDigest(digest).addAllRequests(requests.subList(settled, requests.size())));
+    }
+
+    Digest.Builder survey() {
+        Digest.Builder digest =
+                Digest.newBuilder().setSeq(++digestSeq).setFull(true).setOldestMeasurementMs(nowMs());
+        return measures ? digest.addAllViewer(linkStates.keySet()).addAllLink(linkStates.values()) : digest;
     }
 
     FromSite.Builder claim() {
@@ -177,10 +196,15 @@ final class TestAgent implements LinkHandler {
 
     void send(FromSite.Builder message) {
         sendBytes(AgentFrame.newBuilder()
+                .setProtocol(planning().protocol())
                 .setNowMs(nowMs())
                 .addMessages(message)
                 .build()
                 .toByteArray());
+    }
+
+    Planning planning() {
+        return Planning.AT_CONTROLLERS;
     }
 
     void sendBytes(byte[] frame) {
@@ -193,6 +217,7 @@ final class TestAgent implements LinkHandler {
     @Override
     public void onFrame(Link link, byte[] bytes) {
         ControllerFrame frame = parse(bytes);
+        catalog = frame.hasConfig() ? frame.getConfig() : catalog;
         topologiesHeard += frame.hasTopology() ? 1 : 0;
         if (frame.hasPresence()) {
             links.put(frame.getPresence().getController(), link);
@@ -220,7 +245,7 @@ final class TestAgent implements LinkHandler {
         }
     }
 
-    private void onMessage(ToSite message) {
+    void onMessage(ToSite message) {
         received.add(message);
         boolean owned = owns();
         fenced |= owned && message.getFencedBy().getEpoch() > ledger.owner().getEpoch();
@@ -245,7 +270,7 @@ final class TestAgent implements LinkHandler {
         }
     }
 
-    private long nowMs() {
+    public long nowMs() {
         return (loop.nowMs() - lateMs) & 0xff_ffff_ffffL;
     }
 }

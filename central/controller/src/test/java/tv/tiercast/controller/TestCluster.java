@@ -1,5 +1,6 @@
 package tv.tiercast.controller;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.ByteBuffer;
@@ -18,8 +19,10 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.DeclarationOutcome;
+import tv.tiercast.controller.operator.LoadSample;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.QueryAnswer;
+import tv.tiercast.controller.operator.QueryHandler;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.ShardView;
@@ -59,7 +62,7 @@ final class TestCluster {
     final List<Machine> controllers = new ArrayList<>();
 
     private final List<Member> members;
-    private final Planning planning;
+    Planning planning;
     private final Map<Integer, LinkGuard> guards = new HashMap<>();
     private BiFunction<ShardView, SiteView, byte[]> reading = (shard, site) -> new byte[0];
 
@@ -134,8 +137,17 @@ final class TestCluster {
         ClusterSettings cluster = new ClusterSettings(id, FOLDER, null, peers, Map.of());
         controllers.get(id).start(platform -> {
             guards.put(id, platform.network().guard());
-            return new ControllerNode(platform, new ControllerSettings(cluster, null, this::answer, null, planning));
+            return new ControllerNode(platform, new ControllerSettings(cluster, null, handler(), null, planning));
         });
+    }
+
+    /** Moves its shards to a new controller 3, which gets them as snapshots. */
+    void replace(int id) {
+        addMachine(3);
+        await(node(0).cluster().add(member(3)));
+        start(3);
+        await(node(0).cluster().drain(id, true));
+        await("the drain", () -> operator(id).counters().get("shards_held") == 0);
     }
 
     ControllerNode node(int id) {
@@ -154,9 +166,15 @@ final class TestCluster {
         return operator(id).health().stream().allMatch(check -> check.passing() || !check.neededForReadiness());
     }
 
+    TestAgent agent(int site) {
+        return planning == Planning.AT_SITES
+                ? new PlanningTestAgent(TestAgent.machineIn(world, SiteSet.ALL), site)
+                : new TestAgent(world, site, SiteSet.ALL);
+    }
+
     /** An agent that has claimed the site and joined this many viewers, over ten channels. */
     TestAgent audience(int site, int viewers) {
-        TestAgent agent = new TestAgent(world, site, SiteSet.ALL);
+        TestAgent agent = agent(site);
         await("the agent to own its site", agent::owns);
         IntStream.rangeClosed(1, viewers).forEach(viewer -> agent.request(viewer, 1 + viewer % 10));
         await("the joins", () -> agent.ledger.size() == viewers);
@@ -201,8 +219,7 @@ final class TestCluster {
 
     Reply reply(int at, int site, Query.Builder asked) throws InvalidProtocolBufferException {
         byte[] query = asked.build().toByteArray();
-        return Reply.parseFrom(ask(at, site, (shard, view) -> new Queries().answer(shard, query))
-                .bytes());
+        return Reply.parseFrom(await(operator(at).query(site % SHARDS, query)).bytes());
     }
 
     QueryAnswer query(int at, int site, Function<SiteView, byte[]> read) {
@@ -223,6 +240,10 @@ final class TestCluster {
             return new byte[0];
         });
         return values.get(0);
+    }
+
+    LoadSample newestSample(int site) {
+        return Iterables.getLast(read(0, site, SiteView::series));
     }
 
     Ledger ledger(int at, int site) {
@@ -246,6 +267,22 @@ final class TestCluster {
 
     void run(long ms) {
         world.runFor(Duration.ofMillis(ms));
+    }
+
+    /** A site's number is answered by the test's own reading, and all else as the API is. */
+    private QueryHandler handler() {
+        Queries real = new Queries();
+        return new QueryHandler() {
+            @Override
+            public byte[] answer(ShardView shard, byte[] query) {
+                return query[0] == 0 ? TestCluster.this.answer(shard, query) : real.answer(shard, query);
+            }
+
+            @Override
+            public List<? extends SiteView> ownersToAsk(ShardView shard, byte[] query) {
+                return real.ownersToAsk(shard, query);
+            }
+        };
     }
 
     private byte[] answer(ShardView shard, byte[] query) {

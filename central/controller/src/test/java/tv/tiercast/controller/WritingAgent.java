@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import tv.tiercast.core.chain.Declared;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.DeclaredBudget;
@@ -28,6 +29,7 @@ import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.ControllerFrame;
@@ -172,6 +174,8 @@ final class WritingAgent implements LinkHandler {
                 .setViewer(viewer)
                 .setChannel(channel)
                 .setKbps(KBPS)
+                .setAddress(BuiltIn.address(channel, 0))
+                .setTicket(TicketTerm.newBuilder().setIssuedUs(1L << 50).setExpiresS(1L << 31))
                 .setPriority(Priority.STANDARD)
                 .setDevice("tv")
                 .setRequestKey(viewer)

@@ -13,6 +13,7 @@ import tv.tiercast.protocol.config.Holdover;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.site.SiteEntry;
 
 /**
  * What a site's next record is planned under. That is what the settings say, unless it would take a picture away and the
@@ -46,6 +47,19 @@ public record SiteTerms(
             this(catalog, entry, parkingAllowedIn, earlier, Range.closedOpen(0L, 0L));
         }
 
+        public static Wanted of(Lineup catalog, SiteEntry entry, List<NetworkConfig> earlier) {
+            return new Wanted(
+                    catalog,
+                    entry.hasConfig() ? entry.getConfig() : null,
+                    entry.getParkingAllowedIn(),
+                    earlier,
+                    Range.closedOpen(entry.getTakenBackFrom(), entry.getTakenBackBefore()));
+        }
+
+        private SiteConfig entryOrNone() {
+            return entry == null ? NO_ENTRY : entry;
+        }
+
         /** The earlier configuration that has the catalog of this version, if one has. */
         public Optional<NetworkConfig> earlierFor(long version) {
             return earlier.stream()
@@ -56,13 +70,12 @@ public record SiteTerms(
 
     /** Takes constant time, unless the settings have changed or the site is putting something off. */
     public static SiteTerms of(Ledger ledger, Wanted wanted) {
-        SiteConfig entry = wanted.entry() == null ? NO_ENTRY : wanted.entry();
+        SiteConfig entry = wanted.entryOrNone();
         long baseKbps = Budgets.baseKbps(entry);
         Budget now = ledger.budget();
         if ((ledger.configVersion() == wanted.catalog().version() && !putsOff(now))
                 || ledger.configVersion() < wanted.parkingAllowedIn()) {
-            return new SiteTerms(
-                    baseKbps, entry.getUplinkKbps(), entry.getTvShare(), Holdover.getDefaultInstance(), false, false);
+            return inFull(wanted);
         }
         Supplier<Lineup> planned = Suppliers.memoize(() -> plannedUnder(ledger, wanted));
         WatchedTiers watched = new WatchedTiers(ledger, planned);
@@ -80,6 +93,30 @@ public record SiteTerms(
                 held,
                 neededBaseKbps > baseKbps || leastKbps > entry.getUplinkKbps() || needsShare,
                 wanted.entry() == null && leastKbps > 0);
+    }
+
+    /** As far as a site's budget alone tells: what the settings say, unless the site is known to put that off. */
+    public static SiteTerms foreseen(Budget now, Wanted wanted) {
+        return putsOff(now)
+                ? new SiteTerms(
+                        now.getBaseKbps(),
+                        Math.max(wanted.entryOrNone().getUplinkKbps(), Budgets.effectiveKbps(now)),
+                        Budgets.tvShare(now),
+                        now.getHoldover(),
+                        now.getAboveEntry(),
+                        now.getDraining())
+                : inFull(wanted);
+    }
+
+    private static SiteTerms inFull(Wanted wanted) {
+        SiteConfig entry = wanted.entryOrNone();
+        return new SiteTerms(
+                Budgets.baseKbps(entry),
+                entry.getUplinkKbps(),
+                entry.getTvShare(),
+                Holdover.getDefaultInstance(),
+                false,
+                false);
     }
 
     /** Whether a site with this budget has yet to carry out a part of a change. */

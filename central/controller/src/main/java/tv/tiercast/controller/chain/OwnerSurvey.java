@@ -44,6 +44,9 @@ final class OwnerSurvey {
         if (states.getId() >>> Integer.SIZE != host.node().id()) {
             return false;
         }
+        if (open.isEmpty()) {
+            return true;
+        }
         measurements = new Measurements();
         forgetMs = host.nowMs() + KEPT_MS;
         measurements.accept(

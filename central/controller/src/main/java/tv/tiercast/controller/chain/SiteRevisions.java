@@ -11,7 +11,6 @@ import tv.tiercast.controller.site.SiteHost;
 import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -19,16 +18,16 @@ import tv.tiercast.protocol.site.TableTerms;
 
 /** A site's declarations, from an operator's call to its answer. Here a mark is a revision of {@link Declared}. */
 final class SiteRevisions implements HeldDeclarations.Standing {
-    /** Working a budget out may look at every viewer. */
-    private record Due(long version, long revision, long configVersion, Budget budget) {}
+
+    private record Due(long budgetVersion, long configVersion, Budget budget) {}
 
     private final KeptLog log;
     private final SiteHost host;
     private final LostDeclarations lost;
     private final BooleanSupplier ownerCanConfirm;
     private final HeldDeclarations held = new HeldDeclarations(this::settle);
-    private Budget committed = Budget.getDefaultInstance();
     private @Nullable Due due;
+    private Budget committed = Budget.getDefaultInstance();
 
     SiteRevisions(KeptLog log, SiteHost host, LostDeclarations lost, BooleanSupplier ownerCanConfirm) {
         this.lost = lost;
@@ -68,25 +67,24 @@ final class SiteRevisions implements HeldDeclarations.Standing {
     boolean holdsCut() {
         return !held.all().isEmpty()
                 && Budgets.effectiveKbps(held.addTo(dueBudget()))
-                        < Math.min(log.base().loadKbps(), Budgets.effectiveKbps(dueBudget()));
+                        < Math.min(log.end().loadKbps(), Budgets.effectiveKbps(dueBudget()));
     }
 
     Budget dueBudget() {
-        Ledger base = log.base();
+        Budget sites = log.base().budget();
         ClusterView fleet = host.node().fleet();
         long configVersion = fleet.lineup().version();
-        if (base.budget().getRevision() == mark() && base.configVersion() >= configVersion) {
-            return base.budget();
-        }
         if (due == null
-                || due.version != base.version()
-                || due.revision != mark()
+                || due.budgetVersion != log.budgetVersion()
+                || due.budget.getRevision() != mark()
                 || due.configVersion != configVersion) {
+            SiteTerms terms = SiteTerms.foreseen(sites, fleet.wantedAt(log.site()));
+            // Without a revision it takes our declarations in place of the site's copy.
             due = new Due(
-                    base.version(),
-                    mark(),
+                    log.budgetVersion(),
                     configVersion,
-                    log.declared().under(SiteTerms.of(base, fleet.wantedAt(log.site())), base.budget()));
+                    log.declared()
+                            .under(terms, sites.toBuilder().clearRevision().build()));
         }
         return due.budget;
     }

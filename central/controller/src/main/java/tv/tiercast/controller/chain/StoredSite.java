@@ -88,9 +88,13 @@ public final class StoredSite implements HostedSite {
         revisions.propose(writes, wallMs);
     }
 
-    /** Whether a follower may have to send the site its receipts. */
-    public boolean isRelayed() {
-        return owner.isRelayed();
+    /** Whether a follower may have to send its receipt, or would misjudge a cut without it. */
+    public boolean mattersToFollowers(SiteAppend append) {
+        int changes = 0;
+        for (int i = 0; i < append.getStepsCount(); i++) {
+            changes += append.getSteps(i).getRecord().getChangesCount();
+        }
+        return owner.isRelayed() || changes > ledger().size() / 4;
     }
 
     /** It throws nothing, whatever the site has put in the write. */
@@ -195,9 +199,12 @@ public final class StoredSite implements HostedSite {
         return revisions.dueBudget();
     }
 
+    /** Without the owner's count the ledger's marks must do. Counting here would compile a catalog on the site's word. */
     @Override
-    public @Nullable Shortage reportedShortage() {
-        return owner.summary().hasShortage() ? Shortage.of(owner.summary().getShortage()) : null;
+    public Shortage reportedShortage() {
+        return owner.summary().hasShortage()
+                ? Shortage.of(owner.summary().getShortage())
+                : new Shortage(ledger().rationed(), ledger().rationed() > 0, 0);
     }
 
     @Override

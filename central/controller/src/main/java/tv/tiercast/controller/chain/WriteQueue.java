@@ -156,7 +156,7 @@ public final class WriteQueue {
     private boolean draw(Allowance allowance, long amount) {
         boolean allowed = allowance.draw(amount, host.nowMs() - startMs);
         if (!allowed) {
-            host.node().counters().count(Counter.WRITES_THROTTLED);
+            host.node().counters().count(Counter.MESSAGES_THROTTLED);
             host.siteLog().warn(log.site(), "its agent claims or writes more than a site may, and is made to wait");
         }
         return allowed;

@@ -1,13 +1,13 @@
 package tv.tiercast.controller.link;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.Counters;
-import tv.tiercast.core.chain.Steps;
-import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
@@ -26,7 +26,7 @@ public final class AgentLink {
     private final Link link;
     private final Counters counters;
     private final Int2LongOpenHashMap capacityKbps = new Int2LongOpenHashMap();
-    private final Int2LongOpenHashMap savedRevisions = new Int2LongOpenHashMap();
+    private final Int2ObjectMap<SiteTraffic> traffic = new Int2ObjectOpenHashMap<>();
     private volatile boolean open = true;
     private volatile long configVersion;
     private byte @Nullable [] refusal;
@@ -90,13 +90,15 @@ public final class AgentLink {
                 .build();
     }
 
+    /** Whether its site is within its limits. Call it once for each, on the link's loop. */
+    boolean admits(FromSite message) {
+        return trafficOf(message.getSite()).admits(message, readMs);
+    }
+
     /** Whether a message is more than routine digests and requests. Call it once for each, on the link's loop. */
     boolean isUrgent(FromSite message) {
         if (message.hasAppend()) {
-            SiteAppend append = message.getAppend();
-            return savedRevisions.put(message.getSite(), append.getSavedRevision()) != append.getSavedRevision()
-                    || message.getRelay()
-                    || Steps.changeBudget(append.getStepsList());
+            return trafficOf(message.getSite()).isUrgent(message.getAppend()) || message.getRelay();
         }
         if (message.hasSummary()) {
             return message.hasClaim() || message.hasHello() || message.hasLinkStates();
@@ -134,5 +136,9 @@ public final class AgentLink {
 
     void onClosed() {
         open = false;
+    }
+
+    private SiteTraffic trafficOf(int site) {
+        return traffic.computeIfAbsent(site, (int unused) -> new SiteTraffic(readMs));
     }
 }

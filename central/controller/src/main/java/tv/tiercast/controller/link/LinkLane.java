@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import tv.tiercast.controller.node.ClusterView;
+import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.restore.LostSettings;
 import tv.tiercast.protocol.Planning;
@@ -181,6 +182,10 @@ final class LinkLane implements LinkHandler {
         for (FromSite message : messages) {
             int site = message.getSite();
             if (agent.mayServe(site)) {
+                if (planning == Planning.AT_SITES && !agent.admits(message)) {
+                    node.counters().count(Counter.MESSAGES_THROTTLED);
+                    continue;
+                }
                 if (message.hasAttach() || message.hasAdopt() || (message.hasHello() && message.hasKeptKeys())) {
                     takeKept(message, fleet);
                 }

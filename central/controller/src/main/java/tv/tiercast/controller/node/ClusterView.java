@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
-import com.google.common.collect.Range;
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -126,13 +125,7 @@ public final class ClusterView {
     }
 
     public SiteTerms.Wanted wantedAt(int site) {
-        SiteEntry entry = entryOf(site);
-        return new SiteTerms.Wanted(
-                lineup,
-                entry.hasConfig() ? entry.getConfig() : null,
-                entry.getParkingAllowedIn(),
-                settings.getEarlierConfigsList(),
-                Range.closedOpen(entry.getTakenBackFrom(), entry.getTakenBackBefore()));
+        return SiteTerms.Wanted.of(lineup, entryOf(site), settings.getEarlierConfigsList());
     }
 
     public SiteEntry entryOf(int site) {

@@ -21,8 +21,8 @@ public enum Counter {
     SITES_OPENED,
     /** A site's steps that no ledger would take. Any is a bug of that site's agent. */
     STEPS_REJECTED,
-    /** Claims and appends that were dropped, since their site was past its limits. */
-    WRITES_THROTTLED,
+    /** Those that were dropped, since their site was past its limits. */
+    MESSAGES_THROTTLED,
     DIGESTS_RECEIVED,
     DIGESTS_SHED,
     REQUESTS_SHED,

@@ -110,7 +110,6 @@ final class EntryWriter extends ShardLeader<StoredSite, ShardEntry> {
     private final class Batch {
         final ShardEntry.Builder entry = ShardEntry.newBuilder().setFormat(Formats.WRITES);
 
-        /** Whether a follower may have to pass something in it on to a site. */
         boolean forFollowers;
 
         int bytes;
@@ -123,7 +122,7 @@ final class EntryWriter extends ShardLeader<StoredSite, ShardEntry> {
                     SiteWrite write = site.writes().take();
                     entry.addWrites(write);
                     bytes += write.getSerializedSize();
-                    forFollowers |= haste == Haste.AT_ONCE || site.isRelayed();
+                    forFollowers |= haste == Haste.AT_ONCE || site.mattersToFollowers(write.getAppend());
                 }
                 lineUp(site);
             }

@@ -16,6 +16,8 @@ public final class AdoptedBudget {
     }
 
     /**
+     * Joins the two.
+     *
      * @param ours oldest first
      * @param unreportedIn the generation in which the site is reporting; 0 if it has already
      */

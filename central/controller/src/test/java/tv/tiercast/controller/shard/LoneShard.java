@@ -2,6 +2,7 @@ package tv.tiercast.controller.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,11 +15,14 @@ import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.operator.Chronicler;
+import tv.tiercast.controller.operator.QueryHandler;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.rehearsal.LoneReplica;
 import tv.tiercast.controller.site.Formats;
 import tv.tiercast.controller.wire.PeerMessage;
+import tv.tiercast.controller.wire.ShardEntry;
 import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -40,13 +44,18 @@ final class LoneShard implements ShardStateMachine.Watcher {
     private final Queue<ByteString> open = new ArrayDeque<>();
     final List<SiteRecord> proposed = new ArrayList<>();
     final List<ByteString> committed = new ArrayList<>();
-    final PlanningShard shard;
+    final List<ShardEntry> entries = new ArrayList<>();
+    final ShardStateMachine<?, ?> shard;
 
     /** What each look at the time of day costs on the shard's clock. Planning a record takes at least one. */
     long clockReadNanos;
 
     /** The cluster has these other controllers. */
     LoneShard(Member... others) {
+        this(Planning.AT_CONTROLLERS, others);
+    }
+
+    LoneShard(Planning planning, Member... others) {
         NetworkConfig.Builder network = BuiltIn.network(5).toBuilder().clearSites();
         IntStream.range(0, SITES)
                 .forEach(id -> network.addSitesBuilder()
@@ -62,7 +71,10 @@ final class LoneShard implements ShardStateMachine.Watcher {
         ClusterClock clock = new ClusterClock(replica::nowMs, replica::nowMs);
         NodeContext node = new NodeContext(
                 0, () -> fleet, (to, number, message) -> {}, clock, this::wallMs, counters, Chronicler.NONE);
-        shard = new PlanningShard(replica, node, (view, query) -> query, this);
+        QueryHandler echo = (view, query) -> query;
+        shard = planning == Planning.AT_SITES
+                ? new KeepingShard(replica, node, echo, this)
+                : new PlanningShard(replica, node, echo, this);
     }
 
     /** Leads, and gives every site an owner. */
@@ -116,7 +128,8 @@ final class LoneShard implements ShardStateMachine.Watcher {
 
     private void hold(ByteString entry) {
         assertThat(entry.size()).isLessThanOrEqualTo(Replica.MAX_ENTRY_BYTES);
-        Formats.steps(entry).forEach(step -> proposed.add(step.record()));
+        entries.add(Formats.entry(entry, Formats.WRITES));
+        Formats.steps(Iterables.getLast(entries)).forEach(step -> proposed.add(step.record()));
         open.add(entry);
     }
 

@@ -1,6 +1,5 @@
 package tv.tiercast.agent.site;
 
-import com.google.common.collect.Range;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +31,7 @@ final class KnownSettings {
             if (wanted != null && catalog.version() > version()) {
                 remember(List.of(wanted.catalog().config()));
             }
-            set(new SiteTerms.Wanted(
-                    catalog,
-                    entry.hasConfig() ? entry.getConfig() : null,
-                    entry.getParkingAllowedIn(),
-                    earlier,
-                    Range.closedOpen(entry.getTakenBackFrom(), entry.getTakenBackBefore())));
+            set(SiteTerms.Wanted.of(catalog, entry, earlier));
         } else if (wanted != null) {
             set(new SiteTerms.Wanted(
                     wanted.catalog(), wanted.entry(), wanted.parkingAllowedIn(), earlier, wanted.takenBack()));
