@@ -155,7 +155,7 @@ public final class LostSettings {
      */
     public synchronized boolean delays(FromSite offer, long nowMs) {
         Settings settings = operator.settings();
-        if (sites.containsKey(offer.getSite())) {
+        if (sites.containsKey(offer.getSite()) || (offer.hasClaim() && recovering.test(settings))) {
             return true;
         }
         long configVersion = offer.hasAdopt()
