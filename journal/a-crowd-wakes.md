@@ -39,7 +39,7 @@ A lane of 60,000 viewers kept every promise in two simulated seeds; we did not p
 
 Eight further simulated scenarios, of three seeds each, had no finding after the first change. They had sleeps of 0.9 to 20 s, reports that were 1.5 and 4.5 s late, paced viewers, and shared lines.
 
-## Still open
+## Left open at first
 
 While a lane is behind it asks no woken viewer for a Hello, so a rush of requests puts their measurements off by its length. That was 1.3 s in the traced run.
-A lane that stays behind for several seconds, and yet drops nothing, would still show these findings.
+A lane that stays behind for several seconds, and yet drops nothing, would still show these findings. [A later change](bugs/room-taken-from-a-lossy-viewer.md#how-it-ended) asks then too.

@@ -1,6 +1,6 @@
 # A lower priority took the room of a viewer that had been lowered for loss
 
-This is open, has no test, and is traced in part. A scenario wakes 80% of the boxes at 50 of 100 sites just as their links are halved. On real processes and 21 cores, four fresh seeds kept every promise, and a fifth, 81005, had one `priority` finding among 68,175 cases.
+This is mended, and was traced only in part. A scenario wakes 80% of the boxes at 50 of 100 sites just as their links are halved. On real processes and 21 cores, four fresh seeds kept every promise, and a fifth, 81005, had one `priority` finding among 68,175 cases.
 
 A `premium` viewer had been lowered twice for loss, from 9,000 to 2,500 kbit/s. About 17 s later a lower priority's request took 800 kbit/s, and the checker says that the viewer could have had 9,000 with that room.
 The lab ran up to 555 ms late in that run. The end of the viewer's hold-down was the first suspect, since the agent and the checker time it apart.
@@ -31,3 +31,13 @@ The history holds neither Hellos nor digests, so it cannot tell these apart.
 
 The checker's `Ceilings.isMeasured` goes by the reports that were sent on time, and knows nothing of a clock that is still to be mended.
 Whether the agent must mend a crowd's clocks sooner, or the promise should start from the Hello, is undecided. A test needs a lane that stays behind for seconds after a wake.
+
+## How it ended
+
+`OverloadTest.aViewerThatWakesWhileTheLaneIsBehindSoonShowsItsGoal` keeps a lane behind through a wake, and the viewer was then never asked. So the cause exists, though the history cannot prove that it was this run's.
+
+The lane had held back because its own backlog makes reports late. But a socket keeps its order, so a report that is read after one 1.9 s newer was late when it came. Its viewer is now asked at once, with the same 500 calls outstanding as at other times.
+Reports that only waited for a paused lane still draw no Hello.
+
+We did not give a claim to a viewer that is heard but not measured. It would refuse others for room that nobody is known to be able to use.
+The scenario was not played again on real processes, since one seed in five had shown the finding.

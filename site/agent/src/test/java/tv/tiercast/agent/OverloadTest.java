@@ -1,5 +1,9 @@
 package tv.tiercast.agent;
 
+import tv.tiercast.runtime.Platform;
+import tv.tiercast.simulator.Machine;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.PENDING;
@@ -107,6 +111,35 @@ class OverloadTest {
         assertThat(viewer.hints).isEmpty();
     }
 
+    /** Until then it could claim no room from a lower priority's request. */
+    @ParameterizedTest
+    @ValueSource(longs = {3_400, 12_000})
+    void aViewerThatWakesWhileTheLaneIsBehindSoonShowsItsGoal(long sleepMs) {
+        Machine bedroom = rig.world.machine("bedroom");
+        Platform box = bedroom.boot();
+        Player sleeper = new Player(rig, rig.ticket(3), box, box.newLoop("sleeper"));
+        assertThat(sleeper.tune(5).getOutcome()).isEqualTo(ADMITTED);
+        rig.run(4_000);
+        bedroom.sleep();
+        stayBehind(sleepMs);
+        bedroom.wake();
+
+        stayBehind(3_600);
+
+        assertThat(LinkState.showsGoal(rig.controllers.measurements.link(3))).isTrue();
+    }
+
+    @Test
+    void reportsThatWaitedForAPausedLaneDrawNoHello() {
+        stayBehind(400);
+        viewer.hints.clear();
+
+        pileUp(6_000);
+        stayBehind(1_000);
+
+        assertThat(viewer.hints).isEmpty();
+    }
+
     @Test
     void timeSpentBehindIsNotSilence() {
         rig.keepSomeoneHeard();
@@ -120,16 +153,20 @@ class OverloadTest {
     }
 
     private void stayBehind(long ms) {
+        for (long spentMs = 0; spentMs < ms; spentMs += 200) {
+            pileUp(20);
+            rig.run(180);
+        }
+    }
+
+    private void pileUp(long pauseMs) {
         byte[] report = noisy.sent.stream()
                 .filter(sent -> Datagrams.readFromViewer(sent, sent.length).hasReport())
                 .findFirst()
                 .orElseThrow();
-        for (long spentMs = 0; spentMs < ms; spentMs += 200) {
-            rig.agent.pause();
-            IntStream.range(0, 2_100).forEach(i -> noisy.sendRaw(report));
-            rig.run(20);
-            rig.agent.resume();
-            rig.run(180);
-        }
+        rig.agent.pause();
+        IntStream.range(0, 2_100).forEach(i -> noisy.sendRaw(report));
+        rig.run(pauseMs);
+        rig.agent.resume();
     }
 }

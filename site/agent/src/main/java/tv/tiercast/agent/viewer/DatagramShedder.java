@@ -41,6 +41,9 @@ final class DatagramShedder {
      */
     private static final long RESYNC_BURST_MS = 50;
 
+    /** Reports that are later than this leave a filter too few to show a goal. */
+    private static final long OVERTAKEN_MS = 1_900;
+
     // What one sender may have: 2,000 messages and 20 Hellos a second, and 1,000 bad tickets from one address.
     private static final long MESSAGE_US = 500;
     private static final long HELLO_US = 50_000;
@@ -56,6 +59,7 @@ final class DatagramShedder {
     private final SenderLimits badTickets = new SenderLimits();
     private final long[] thinnedUntilMsByRank = new long[Priorities.COUNT];
     private long behindUntilMs;
+    private long newestReportMs;
 
     /** Call for each datagram. Returns whether the lane is behind at this moment. */
     boolean observe(int readInARow, long nowMs) {
@@ -105,9 +109,17 @@ final class DatagramShedder {
         return (isBehind(nowMs) ? recallsWhenBehind : recalls).draw(1, nowMs);
     }
 
-    /** The same for one whose message could be taken. While the lane is behind, a report may be late by its own fault. */
-    boolean wantsResync(ClockSync clock, long nowMs) {
-        return clock.needsHello() && (isBehind(nowMs) ? clock.isDoubted() && mayRecall(nowMs) : resyncs.draw(1, nowMs));
+    /**
+     * The same for one whose message could be taken, and whose newest report bears this time. While the lane is behind, a report
+     * may be late by the lane's own fault, but not if far newer ones have been read before it.
+     */
+    boolean wantsResync(ClockSync clock, long reportMs, long nowMs) {
+        newestReportMs = Math.min(nowMs, Math.max(newestReportMs, reportMs));
+        if (!clock.needsHello()) {
+            return false;
+        }
+        boolean cameLate = !isBehind(nowMs) || reportMs < newestReportMs - OVERTAKEN_MS;
+        return cameLate ? resyncs.draw(1, nowMs) : clock.isDoubted() && mayRecall(nowMs);
     }
 
     /** Call it before the clock hears of the Hello. */

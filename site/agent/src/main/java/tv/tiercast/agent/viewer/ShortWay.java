@@ -100,7 +100,7 @@ final class ShortWay {
             return Outcome.TAKEN;
         }
         boolean recall = reception.onExpectedReport(row, message, nowMs)
-                ? shedder.wantsResync(row.clock(), nowMs)
+                ? shedder.wantsResync(row.clock(), row.newestReportMs(), nowMs)
                 : reception.hasLastingClock(nowMs) && shedder.mayRecall(nowMs);
         return recall ? Outcome.WRONG_CLOCK : Outcome.TAKEN;
     }

@@ -47,7 +47,7 @@ class DatagramShedderTest {
                 ClockSync clock = new ClockSync(new long[ClockSync.CELLS], 0);
                 clock.begin();
                 clock.date(true, nowMs - 12_000, nowMs);
-                if (shedder.wantsResync(clock, nowMs)) {
+                if (shedder.wantsResync(clock, nowMs - 12_000, nowMs)) {
                     called.add(clock);
                 }
             }
