@@ -1,9 +1,5 @@
 package tv.tiercast.agent;
 
-import tv.tiercast.runtime.Platform;
-import tv.tiercast.simulator.Machine;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.PENDING;
@@ -12,9 +8,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.runtime.Platform;
+import tv.tiercast.simulator.Machine;
 
 /** A lane that is given more datagrams than it can read. Short pauses of the agent let them pile up. */
 class OverloadTest {

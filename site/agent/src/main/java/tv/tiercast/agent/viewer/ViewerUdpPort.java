@@ -173,7 +173,9 @@ public final class ViewerUdpPort implements ViewerLane.Door {
                     ? reception.onReport(session, ticket, report, sender, nowMs)
                     : reception.onMessage(session, ticket, message, sender, nowMs);
             if (taken) {
-                return !message.hasConfirm() && shedder.wantsResync(session.clock(), session.newestReportMs(), nowMs) ? Cause.WRONG_CLOCK : null;
+                return !message.hasConfirm() && shedder.wantsResync(session.clock(), session.newestReportMs(), nowMs)
+                        ? Cause.WRONG_CLOCK
+                        : null;
             }
         }
         boolean recall = !isReport
