@@ -13,7 +13,7 @@ import java.util.Queue;
  * see the rates that the encoder meant. Units wait as references, and become packets only as they leave.
  */
 final class PacedOutlet implements Outlet {
-    /** DVB wants a reading every 40 ms, and the caller comes every 10. */
+    /** DVB wants a reading every 40 ms, and the caller may come 15 ms after one is due. */
     private static final long CLOCK_EVERY_MS = 25;
 
     /** A unit that is late goes this many times as fast as it came. */

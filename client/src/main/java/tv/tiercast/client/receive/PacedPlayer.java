@@ -45,12 +45,14 @@ public final class PacedPlayer {
         outlet.setTime(nowMs);
         TierCache.Cursor next;
         if (splicer.playing() instanceof TierCache.Cursor playing) {
-            next = playing.tier().equals(tier) ? playing : tier.readFrom(frame -> frame.key && playout.isNext(frame));
+            next = playing.tier().equals(tier) ? playing : tier.readFrom(this::isNextKey);
         } else {
             next = tier.readFrom(frame -> isKeyAged(frame, LEAST_DELAY_MS, nowMs));
             next = next != null ? next : tier.readFrom(frame -> isKeyAged(frame, 0, nowMs));
         }
-        splicer.switchTo(next != null ? next : tier.readSince(assignedMs), channel);
+        splicer.switchTo(
+                next != null ? next : tier.readAll(piece -> piece.beganMs() >= assignedMs || isNextKey(piece)),
+                channel);
     }
 
     /** Plays on what it plays, but goes over to no other tier. */
@@ -78,11 +80,16 @@ public final class PacedPlayer {
         return playout.pictureMs();
     }
 
-    /** Call it every 10 ms. Writes the packets that are due, as far as there is room, and returns their bytes. */
+    /** Call it at least every 20 ms. Writes the packets that are due, as far as there is room, and returns their bytes. */
     public int take(byte[] into, long nowMs) {
         outlet.setTime(nowMs);
         splicer.advance(nowMs);
         return outlet.take(into);
+    }
+
+    /** One from before the assignment will do, unless the present tier has passed it. */
+    private boolean isNextKey(StreamPiece piece) {
+        return piece instanceof MediaFrame frame && frame.leads() && frame.key && playout.isNext(frame);
     }
 
     private static boolean isKeyAged(MediaFrame frame, long leastMs, long nowMs) {

@@ -89,12 +89,12 @@ public final class TierCache {
                 found = before;
             }
         }
-        return found == null ? null : new Cursor(found, Long.MIN_VALUE);
+        return found == null ? null : new Cursor(found, piece -> true);
     }
 
-    /** Reads what a socket would get that joined the group at this time. */
-    Cursor readSince(long joinedMs) {
-        return new Cursor(oldest, joinedMs);
+    /** Reads all the pieces that pass the test, when their turn comes. */
+    Cursor readAll(Predicate<StreamPiece> test) {
+        return new Cursor(oldest, test);
     }
 
     private void publish() {
@@ -121,12 +121,12 @@ public final class TierCache {
     /** One player's place in the group. */
     final class Cursor implements PieceSource {
         private final Deque<StreamPiece> pieces = new ArrayDeque<>();
-        private final long joinedMs;
+        private final Predicate<StreamPiece> test;
         private Link last;
 
-        private Cursor(Link before, long joinedMs) {
+        private Cursor(Link before, Predicate<StreamPiece> test) {
             this.last = before;
-            this.joinedMs = joinedMs;
+            this.test = test;
         }
 
         TierCache tier() {
@@ -137,7 +137,7 @@ public final class TierCache {
         public Deque<StreamPiece> pieces() {
             for (Link next = last.next; next != null; next = next.next) {
                 last = next;
-                if (requireNonNull(next.piece).beganMs() >= joinedMs) {
+                if (test.test(requireNonNull(next.piece))) {
                     pieces.add(next.piece);
                 }
             }

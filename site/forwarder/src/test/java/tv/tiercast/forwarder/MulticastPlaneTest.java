@@ -78,6 +78,48 @@ class MulticastPlaneTest {
         assertThat(device.loadKbps()).isEqualTo(4_500);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200, 500, 1_000, 1_500, 1_950})
+    void aRelayedViewersGroupsOverlapAtAKeyFrameHoweverFarOffThatIs(int phaseMs) {
+        ports = Map.of(1L, BoxScreen.RELAYED);
+        device.keyFrameMs = 2_000;
+        settle(phaseMs, place(1, 7, 2_500, REQUESTED));
+        long keyMs = (rig.world.nowMs() + 100 + 1_999) / 2_000 * 2_000;
+        commit(10_000, place(1, 7, 4_500, RECOVERY));
+
+        rig.world.runFor(ofMillis(keyMs - 200 - rig.world.nowMs()));
+        assertThat(device.loadKbps()).isEqualTo(7_000);
+        rig.world.runFor(ofMillis(300));
+        assertThat(device.loadKbps()).isEqualTo(7_000);
+        rig.world.runFor(ofMillis(400));
+        assertThat(device.loadKbps()).isEqualTo(4_500);
+    }
+
+    @Test
+    void aCutTakesBorrowedRoomBackAtOnce() {
+        ports = Map.of(1L, BoxScreen.RELAYED);
+        device.keyFrameMs = 2_000;
+        settle(0, place(1, 7, 2_500, REQUESTED));
+        commit(10_000, place(1, 7, 4_500, RECOVERY));
+        rig.world.runFor(ofMillis(1_750));
+        assertThat(device.loadKbps()).isEqualTo(7_000);
+
+        commit(5_000);
+        assertThat(device.loadKbps()).isEqualTo(4_500);
+    }
+
+    @Test
+    void relayedViewersBorrowNoMoreThanTheRoom() {
+        ports = Map.of(1L, BoxScreen.RELAYED, 2L, BoxScreen.RELAYED);
+        device.keyFrameMs = 2_000;
+        settle(0, place(1, 7, 2_500, REQUESTED), place(2, 8, 2_500, REQUESTED));
+        commit(10_000, place(1, 7, 4_500, RECOVERY), place(2, 8, 4_500, RECOVERY));
+        rig.world.runFor(ofSeconds(5));
+
+        assertThat(device.peakKbps).isLessThanOrEqualTo(10_000);
+        assertThat(device.loadKbps()).isEqualTo(9_000);
+    }
+
     @Test
     void agentsAreToldWhatEachGroupLosesUpstream() {
         device.losesOneIn.putAll(Map.of(7, 50, 8, Integer.MAX_VALUE));

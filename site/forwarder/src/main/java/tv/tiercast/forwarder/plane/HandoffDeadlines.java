@@ -31,7 +31,7 @@ final class HandoffDeadlines {
         Set<Entry> entering = new HashSet<>();
         Object2IntOpenHashMap<Entry> leavers = new Object2IntOpenHashMap<>();
         for (Tuner tuner : tuners.moving()) {
-            if (tuner.stage == Stage.BOTH && tuner.port != null && !tuner.port.equals(BoxScreen.RELAYED)) {
+            if (tuner.stage == Stage.BOTH && tuner.port != null && !tuner.isRelayed()) {
                 Entry old = new Entry(tuner.port, tuner.old.flow());
                 untilUs.merge(old, tuner.bothUntilUs, Math::max);
                 leavers.addTo(old, 1);

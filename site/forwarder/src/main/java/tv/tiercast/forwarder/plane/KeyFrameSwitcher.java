@@ -33,6 +33,12 @@ final class KeyFrameSwitcher {
     /** A swap comes this long before the key frame, which is time for a join upstream. It is half a frame. */
     private static final long LEAD_US = 20_000;
 
+    /** A relayed viewer's line carries one stream whatever the site draws, so its groups overlap by this much more each way. */
+    private static final long RELAYED_MARGIN_US = 250_000;
+
+    /** Both margins, and the most that tiers can be out of step. */
+    private static final long BORROWS_US = 1_000_000;
+
     private static final Comparator<Tuner> SOONEST_FIRST = Comparator.comparingLong(tuner -> tuner.dueUs);
 
     private final Tuners tuners;
@@ -95,8 +101,9 @@ final class KeyFrameSwitcher {
                     && atUs >= tuner.bothUntilUs - SWITCH_ENDS_HANDOFF_US
                     && tuner.feed.flow().equals(flow)) {
                 tuner.hasKeyFrame = true;
+                long tailUs = TAIL_US + (tuner.isRelayed() ? RELAYED_MARGIN_US : 0);
                 // The viewer may have taken one that came while it was being told, or not, so it keeps both groups.
-                tuner.dueUs = Math.min(tuner.dueUs, atUs >= tuner.toldUs ? atUs + TAIL_US : Long.MAX_VALUE);
+                tuner.dueUs = Math.min(tuner.dueUs, atUs >= tuner.toldUs ? atUs + tailUs : Long.MAX_VALUE);
                 awaited = true;
             } else if (tuner.stage == Stage.WAITING
                     && tuner.untimed
@@ -133,6 +140,11 @@ final class KeyFrameSwitcher {
                 continue;
             } else if (tuner.stage == Stage.BOTH) {
                 finished.add(tuner.viewer);
+            } else if (tuner.isRelayed() && !needsRoom(tuner, roomKbps)) {
+                borrowRoom(tuner, nowUs);
+                continue;
+            } else if (tuner.isRelayed() && nowUs < dueUs(tuner, roomKbps)) {
+                continue; // another has just borrowed the room
             } else if (nowUs > dueUs(tuner, roomKbps) + LEAD_US / 2 && putOff(tuner)) {
                 skipKeyFramesOutOfReach(tuner, roomKbps, nowUs);
                 continue;
@@ -142,6 +154,9 @@ final class KeyFrameSwitcher {
                 swapped.add(tuner);
             }
             tuners.set(tuner, Stage.OPENING);
+        }
+        if (upstream.wantedKbps() > roomKbps) {
+            tuners.moving().stream().filter(tuner -> tuner.borrows).forEach(tuner -> tuners.set(tuner, Stage.OPENING));
         }
         if (upstream.wantedKbps() > Math.max(roomKbps, beforeKbps)) {
             swapped.forEach(this::putOff);
@@ -173,6 +188,14 @@ final class KeyFrameSwitcher {
     void tend(long nowUs) {
         clocks.forgetIdle(nowUs);
         skews.tend(nowUs);
+    }
+
+    /** In place of a swap, which loses the old tier's last few pictures. */
+    private void borrowRoom(Tuner tuner, long nowUs) {
+        tuners.set(tuner, Stage.BOTH);
+        tuner.borrows = true;
+        tuner.dueUs = nowUs + BORROWS_US;
+        tuner.bothUntilUs = nowUs + SWITCH_ENDS_HANDOFF_US;
     }
 
     /** A key frame that came early has started the encoder's count again, so none will come when it was foretold. */
@@ -315,9 +338,16 @@ final class KeyFrameSwitcher {
 
     /** Earlier for a swap whose new group can be joined only once the old one has stopped. */
     private long dueUs(Tuner tuner, long roomKbps) {
-        boolean needsRoom = tuner.stage == Stage.WAITING
-                && upstream.viewers(tuner.feed.flow()) == 0
-                && upstream.wantedKbps() + tuner.feed.kbps() > roomKbps;
-        return tuner.dueUs - (needsRoom ? upstream.drainUs(tuner.old) : 0);
+        if (tuner.stage != Stage.WAITING) {
+            return tuner.dueUs;
+        }
+        return tuner.dueUs
+                - (needsRoom(tuner, roomKbps)
+                        ? upstream.drainUs(tuner.old)
+                        : tuner.isRelayed() ? RELAYED_MARGIN_US : 0);
+    }
+
+    private boolean needsRoom(Tuner tuner, long roomKbps) {
+        return upstream.viewers(tuner.feed.flow()) == 0 && upstream.wantedKbps() + tuner.feed.kbps() > roomKbps;
     }
 }

@@ -55,6 +55,9 @@ final class Tuners {
         /** The new group has brought its port a key frame, so the viewer may have given the old one up. */
         boolean hasKeyFrame;
 
+        /** It has both groups in room that happens to be free, and not in a handoff that the table pays for. */
+        boolean borrows;
+
         boolean putOff;
         /** It waits, but no key frame has been seen from which to tell for how long. */
         boolean untimed;
@@ -67,6 +70,10 @@ final class Tuners {
             this.viewer = viewer;
             this.old = feed;
             this.feed = feed;
+        }
+
+        boolean isRelayed() {
+            return BoxScreen.RELAYED.equals(port);
         }
 
         boolean isInHandoff() {
@@ -116,6 +123,7 @@ final class Tuners {
         tuner.old = old;
         tuner.feed = feed;
         tuner.hasKeyFrame = false;
+        tuner.borrows = false;
         count(tuner, true);
         if (stage == Stage.SETTLED) {
             moving.remove(tuner);

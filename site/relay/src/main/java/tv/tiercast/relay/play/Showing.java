@@ -79,9 +79,11 @@ public final class Showing {
 
     void sendDue(byte[] scratch, long nowMs) {
         follow(nowMs);
-        int length = player.take(scratch, nowMs);
-        if (length > 0) {
-            sink.send(scratch, length);
+        for (int length = scratch.length; length == scratch.length; ) {
+            length = player.take(scratch, nowMs);
+            if (length > 0) {
+                sink.send(scratch, length);
+            }
         }
         if (player.pictureMs() != pictureMs) {
             pictureMs = player.pictureMs();

@@ -12,16 +12,17 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.RecentLines;
 
-/** All of a relay's streams. Each sends what is due every 10 ms, and one that fails leaves the others alone. */
+/** All of a relay's streams. Each sends what is due every 16 ms, and one that fails leaves the others alone. */
 public final class Showings {
-    private static final long TICK_MS = 10;
+    /** Most of a turn's cost is the same however much it sends. Two ticks stay within DVB's 40 ms between clock readings. */
+    private static final long TICK_MS = 16;
 
     /** After standing still for this long the relay may have been replaced, and waits a moment to be told so. */
     private static final long STALL_MS = 400;
 
     private static final long AFTER_STALL_MS = 50;
 
-    /** 10 ms of 48 Mbit/s, and what the kernel takes in one call. */
+    /** What the kernel takes in one call. */
     public static final int MOST_PACKETS = 322;
 
     private final Platform platform;
