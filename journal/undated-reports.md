@@ -16,6 +16,9 @@ Behind a proxy we did accept that price, since the 5 s rule cannot be kept there
 **The design.** There is one rule. An undated report that may be too old is taken as new, and for as long as it is in the filter, the viewer's ceiling on its channel is the tier that it holds. A join or a change of channel is a guess in any case, so it uses the report as it is.
 A call through a proxy, known by any of four headers, may be of any age. A socket that has answered no ping dates from its opening. That replaced the closing of connections, and the pings, for the sake of a later tune.
 
+**One rule was one too few.** A tester paused an agent for 8 s, and the reports that had waited in its sockets lowered a player from 6,000 to 1,000 kbit/s. Release 0.5.0 ignored those, as the promise demands. So a report that its connection can time, and that is late, again does not count.
+Only one that nothing can time is taken as new. Ignoring those too would leave a player behind a proxy on a failing link for good.
+
 **What we tried on paper, and dropped.**
 
 - *Cap the reported bandwidth at the tier held.* It needs no state, but a shared line would read that as its whole rate, and each change of channel would step the viewer down.

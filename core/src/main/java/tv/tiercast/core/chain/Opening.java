@@ -15,6 +15,7 @@ import tv.tiercast.core.plan.Work;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.Renewal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.UnheardCut;
@@ -33,12 +34,17 @@ final class Opening {
     /** The table beneath a standby's fallback, if that fallback is the sure ledger. */
     private final @Nullable Ledger beforeFallback;
 
+    private final @Nullable Ledger logged;
+
     /**
      * @param table as the forwarder has it after the fence, or a newer copy
      * @param delivered the same under its fallback, if one stands
-     * @param log null if the {@link #tableAloneCounts table alone counts}
+     * @param stored null if the grant came without it
+     * @param alone whether the {@link #tableAloneCounts table alone counts}
      */
-    Opening(Ledger table, Ledger delivered, @Nullable Chain log) {
+    Opening(Ledger table, Ledger delivered, @Nullable Chain stored, boolean alone) {
+        Chain log = alone ? null : stored;
+        logged = stored == null ? null : stored.end();
         newest = log != null && log.end().version() > table.version() ? log.end() : delivered;
         // Release 0.5.0 named no revision, and its log does not say what was delivered.
         boolean logIsSurer = log != null
@@ -78,6 +84,7 @@ final class Opening {
         Ledger owned = new Ledger(newest);
         owned.apply(Steps.skipping(owned.site(), owned.version() + 1).toBuilder()
                 .setOwner(owner)
+                .addAllRenewals(lostTerms())
                 .setWallMs(wallMs)
                 .build());
         Ledger opened = owned.amendedBy(lowerings());
@@ -97,6 +104,24 @@ final class Opening {
                 .clearNumber()
                 .addAllNumber(Collections.nCopies(opened.size(), version))
                 .build();
+    }
+
+    /** The terms of tickets that only the log has kept. */
+    private List<Renewal> lostTerms() {
+        List<Renewal> terms = new ArrayList<>();
+        for (int slot = 0; logged != null && slot < newest.size(); slot++) {
+            int was = logged.slotOf(newest, slot);
+            if (was != Ledger.NONE
+                    && logged.rank(was) == newest.rank(slot)
+                    && newest.ticket(slot).getIssuedUs() == 0
+                    && logged.ticket(was).getIssuedUs() != 0) {
+                terms.add(Renewal.newBuilder()
+                        .setViewer(newest.viewer(slot))
+                        .setTicket(logged.ticket(was))
+                        .build());
+            }
+        }
+        return terms;
     }
 
     /** Puts each viewer that has the same channel in both ledgers on the lower of its tiers. */

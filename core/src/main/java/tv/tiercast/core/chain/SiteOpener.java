@@ -62,7 +62,7 @@ final class SiteOpener implements Tenure {
         if (proposal == null || isOutdated(proposal)) {
             // One opening is under way at a time, so that a reading which wobbles cannot flood a shrunken link.
             if (appender.wasAnswered() && parts.world().hasTimeToPlan()) {
-                propose(new Opening(copy.table(), copy.delivered(), alone ? null : log));
+                propose(new Opening(copy.table(), copy.delivered(), log, alone));
             }
         } else if (appender.storedVersion() >= proposal.ledger.version()
                 && !parts.world().surroundings().cutOff()) {

@@ -323,7 +323,8 @@ public final class SiteSteward {
                 .setKnownVersion(Math.max(knownVersion, delivered.version()))
                 .setKnownRevision(
                         Math.max(parts.limits().revision(), delivered.budget().getRevision()))
-                .setWholeTableEpoch(copy.wholeEpoch())
+                // A forwarder of 0.5.0 keeps no tickets' terms, so those must come from the log.
+                .setWholeTableEpoch(copy.isOfOldForwarder() ? 0 : copy.wholeEpoch())
                 .build());
     }
 

@@ -92,8 +92,9 @@ final class TableCopy {
         return mayLackFallback;
     }
 
-    boolean forwarderReadsCohortRecords() {
-        return readsCohortRecords;
+    /** Whether the forwarder runs 0.5.0, which reads no rules for cohorts in a record. */
+    boolean isOfOldForwarder() {
+        return !readsCohortRecords;
     }
 
     long knownEpoch() {

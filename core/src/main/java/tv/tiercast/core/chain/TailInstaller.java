@@ -72,7 +72,7 @@ final class TailInstaller {
     void sendEarly(SiteRecord cut) {
         Install.Builder install =
                 Install.newBuilder().setDeadlineUs(parts.limits().leaseEndUs());
-        boolean byRules = parts.copy().forwarderReadsCohortRecords();
+        boolean byRules = !parts.copy().isOfOldForwarder();
         add(install, byRules ? cut : chain.inRows(cut));
         call(install, true);
     }
@@ -136,7 +136,7 @@ final class TailInstaller {
 
     private void send(List<Chain.Entry> entries) {
         Install.Builder install = Install.newBuilder();
-        boolean byRules = entries.size() == 1 && parts.copy().forwarderReadsCohortRecords();
+        boolean byRules = entries.size() == 1 && !parts.copy().isOfOldForwarder();
         long expiryMs = Long.MAX_VALUE;
         for (Chain.Entry entry : entries) {
             SiteRecord record = entry.step().getRecord();

@@ -109,7 +109,8 @@ public final class Ledger {
                     snapshot.getNumber(i),
                     snapshot.getRequestKey(i));
             if (snapshot.getTicketIssuedUsCount() > 0) {
-                ledger.members.tickets.set(i, snapshot.getTicketIssuedUs(i), snapshot.getTicketExpiresS(i));
+                ledger.members.tickets.set(
+                        i, snapshot.getTicketIssuedUs(i), snapshot.getTicketExpiresS(i), snapshot.getTicketKeyId(i));
             }
         }
         RecordCheck.checkLoad(ledger.site, ledger.version, ledger.loadKbps(), ledger.budgetKbps);
@@ -359,10 +360,7 @@ public final class Ledger {
 
     /** The term of the newest ticket that the viewer is known to have shown; all zeros if that has no issue time. */
     public TicketTerm ticket(int slot) {
-        return TicketTerm.newBuilder()
-                .setIssuedUs(members.tickets.issuedUs(slot))
-                .setExpiresS(members.tickets.expiresS(slot))
-                .build();
+        return members.tickets.get(slot);
     }
 
     public Priority priority(int slot) {

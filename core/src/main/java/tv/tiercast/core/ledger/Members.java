@@ -154,7 +154,7 @@ final class Members {
         if (slot != last) {
             System.arraycopy(longs, last * LONGS, longs, slot * LONGS, LONGS);
             System.arraycopy(ints, last * INTS, ints, slot * INTS, INTS);
-            tickets.set(slot, tickets.issuedUs(last), tickets.expiresS(last));
+            tickets.copy(last, slot);
             slots.put(longAt(slot, VIEWER), slot);
             connect(intAt(slot, GROUP), intAt(slot, PREVIOUS), slot);
             connect(intAt(slot, GROUP), slot, intAt(slot, NEXT));

@@ -54,7 +54,8 @@ final class RecordCheck {
             snapshot.getReasonCount(),
             snapshot.getRequestKeyCount(),
             snapshot.getTicketIssuedUsCount() == 0 ? size : snapshot.getTicketIssuedUsCount(),
-            snapshot.getTicketIssuedUsCount() == 0 ? size : snapshot.getTicketExpiresSCount()
+            snapshot.getTicketIssuedUsCount() == 0 ? size : snapshot.getTicketExpiresSCount(),
+            snapshot.getTicketIssuedUsCount() == 0 ? size : snapshot.getTicketKeyIdCount()
         };
         for (int length : lengths) {
             if (length != size) {

@@ -34,7 +34,7 @@ public record SiteTerms(
      * @param entry null if the site has been removed
      * @param parkingAllowedIn the last version that was applied with leave to park
      * @param earlier configurations that the ledger may have been planned under
-     * @param takenBack the versions from before a restore that already had this catalog
+     * @param takenBack the versions that a restore has lost, or that already had this catalog
      */
     public record Wanted(
             Lineup catalog,
@@ -60,6 +60,13 @@ public record SiteTerms(
             return entry == null ? NO_ENTRY : entry;
         }
 
+        /** The earlier configuration of this very version, if it is kept. */
+        public Optional<NetworkConfig> exactly(long version) {
+            return earlier.stream()
+                    .filter(config -> config.getVersion() == version)
+                    .findFirst();
+        }
+
         /** The earlier configuration that has the catalog of this version, if one has. */
         public Optional<NetworkConfig> earlierFor(long version) {
             return earlier.stream()
@@ -72,20 +79,27 @@ public record SiteTerms(
     public static SiteTerms of(Ledger ledger, Wanted wanted) {
         SiteConfig entry = wanted.entryOrNone();
         long baseKbps = Budgets.baseKbps(entry);
-        Budget now = ledger.budget();
-        if ((ledger.configVersion() == wanted.catalog().version() && !putsOff(now))
-                || ledger.configVersion() < wanted.parkingAllowedIn()) {
-            return inFull(wanted);
+        boolean hasLeave = ledger.configVersion() < wanted.parkingAllowedIn();
+        if ((ledger.configVersion() == wanted.catalog().version() && !putsOff(ledger.budget()))
+                || (hasLeave && wanted.parkingAllowedIn() == wanted.catalog().version())) {
+            return inFull(wanted.entryOrNone());
         }
-        Supplier<Lineup> planned = Suppliers.memoize(() -> plannedUnder(ledger, wanted));
-        WatchedTiers watched = new WatchedTiers(ledger, planned);
+        // The leave does not cover later changes, so those are judged as if the site had carried that version out.
+        NetworkConfig allowed =
+                hasLeave ? wanted.exactly(wanted.parkingAllowedIn()).orElse(null) : null;
+        Budget now = allowed == null ? ledger.budget() : underEntryIn(allowed, ledger);
+        Supplier<Lineup> planned = Suppliers.memoize(() -> allowed == null
+                ? plannedUnder(ledger, wanted)
+                : Lineup.of(allowed).under(now));
+        WatchedTiers watched = new WatchedTiers(ledger, planned, allowed != null);
+        long roomKbps = Budgets.effectiveKbps(now);
         Lineup next = wanted.catalog().under(now).offered();
-        Holdover held = Holdovers.needed(watched, next, planned, ledger.budgetKbps());
-        long leastKbps = Math.min(watched.leastKbps(next.with(held)), Math.max(ledger.budgetKbps(), now.getBaseKbps()));
+        Holdover held = Holdovers.needed(watched, next, planned, roomKbps);
+        long leastKbps = Math.min(watched.leastKbps(next.with(held)), Math.max(roomKbps, now.getBaseKbps()));
 
         long neededBaseKbps = Math.min(leastKbps, now.getBaseKbps());
-        boolean needsShare = Budgets.effectiveKbps(Budgets.withTvShare(now, entry.getTvShare()))
-                < Math.min(leastKbps, ledger.budgetKbps());
+        boolean needsShare =
+                Budgets.effectiveKbps(Budgets.withTvShare(now, entry.getTvShare())) < Math.min(leastKbps, roomKbps);
         return new SiteTerms(
                 Math.max(baseKbps, neededBaseKbps),
                 Math.max(entry.getUplinkKbps(), leastKbps),
@@ -105,11 +119,18 @@ public record SiteTerms(
                         now.getHoldover(),
                         now.getAboveEntry(),
                         now.getDraining())
-                : inFull(wanted);
+                : inFull(wanted.entryOrNone());
     }
 
-    private static SiteTerms inFull(Wanted wanted) {
-        SiteConfig entry = wanted.entryOrNone();
+    private static Budget underEntryIn(NetworkConfig config, Ledger ledger) {
+        SiteTerms terms = inFull(config.getSitesList().stream()
+                .filter(site -> site.getId() == ledger.site())
+                .findFirst()
+                .orElse(NO_ENTRY));
+        return Budgets.withUplink(Budgets.withTvShare(terms.applyTo(ledger.budget()), terms.tvShare), terms.uplinkKbps);
+    }
+
+    private static SiteTerms inFull(SiteConfig entry) {
         return new SiteTerms(
                 Budgets.baseKbps(entry),
                 entry.getUplinkKbps(),
@@ -144,7 +165,8 @@ public record SiteTerms(
      * hold for a lost version, whose next is the backup's older catalog under a new number.
      */
     private static Lineup plannedUnder(Ledger ledger, Wanted wanted) {
-        if (wanted.takenBack().contains(ledger.configVersion())) {
+        if (wanted.takenBack().contains(ledger.configVersion())
+                && wanted.exactly(ledger.configVersion()).isEmpty()) {
             return wanted.catalog().under(ledger.budget());
         }
         return wanted.earlierFor(ledger.configVersion())

@@ -17,10 +17,14 @@ final class WatchedTiers {
 
     private final SetMultimap<Integer, Watching> byChannel = LinkedHashMultimap.create();
 
-    /** A viewer that is parked only for lack of room counts too, since it must resume when a cut ends. */
-    WatchedTiers(Ledger ledger, Supplier<Lineup> planned) {
+    /** A viewer that is parked only for lack of room counts too, since it must resume when a cut ends.
+     *
+     * @param ahead the ledger has yet to follow that lineup, which may park those that it has no tier for
+     */
+    WatchedTiers(Ledger ledger, Supplier<Lineup> planned, boolean ahead) {
         for (int slot = 0; slot < ledger.size(); slot++) {
-            if (ledger.kbps(slot) > 0 || planned.get().hasTierFor(ledger.channel(slot), ledger.device(slot))) {
+            if ((ledger.kbps(slot) > 0 && !ahead)
+                    || planned.get().hasTierFor(ledger.channel(slot), ledger.device(slot))) {
                 byChannel.put(ledger.channel(slot), new Watching(ledger.device(slot), ledger.kbps(slot)));
             }
         }

@@ -34,6 +34,7 @@ final class ModelForwarder {
     FallbackOverlay fallback;
 
     private InstallValidator validator;
+    boolean runsOldRelease;
     private boolean diskFails;
     private boolean reloaded;
     private boolean mayLackFallback;
@@ -166,7 +167,7 @@ final class ModelForwarder {
                 .setEpoch(epoch)
                 .setSnapshot(snapshot)
                 .setReadsCohorts(true)
-                .setReadsCohortRecords(epoch % 3 != 0) // as if one of 0.5.0 ran at times
+                .setReadsCohortRecords(!runsOldRelease && epoch % 3 != 0) // so that any run meets both
                 .setReloaded(reloaded)
                 .setMayLackFallback(mayLackFallback);
         return fallback == null ? answer : answer.setFallback(fallback.message());

@@ -9,7 +9,6 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.KeptSite;
 import tv.tiercast.protocol.ledger.Priority;
-import tv.tiercast.testing.KnownBug;
 
 /** Takeovers and restarts, with every kind of disk. */
 class OpeningTest extends ScriptedChain {
@@ -344,10 +343,14 @@ class OpeningTest extends ScriptedChain {
 
     /** A forwarder of 0.5.0 rebuilds its snapshots from a ledger that has no tickets. */
     @Test
-    @KnownBug("an opening from the table of a 0.5.0 forwarder forgets when tickets were issued")
     void ticketTermsSurviveAnOpeningFromAnOldForwardersTable() {
         KeptSite.Builder kept = shard.keeper.toMessage().toBuilder();
-        kept.getChainBuilder().getBaseBuilder().addTicketIssuedUs(77).addTicketExpiresS(99);
+        kept.getChainBuilder()
+                .getBaseBuilder()
+                .addTicketIssuedUs(77)
+                .addTicketExpiresS(99)
+                .addTicketKeyId(1);
+        forwarder.runsOldRelease = true;
         shard.keeper = new ChainKeeper(kept.build());
         assertThat(forwarder.table.version()).isEqualTo(shard.base().version());
 

@@ -9,6 +9,8 @@ import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.lineup.BuiltIn;
@@ -29,6 +31,8 @@ class PutOffChangeTest {
     private final List<NetworkConfig> earlier = new ArrayList<>();
     private TestSite site = new TestSite(Lineup.of(BuiltIn.network(4)), UPLINK_KBPS);
     private SiteConfig entry = entry(UPLINK_KBPS);
+
+    private long parkingAllowedIn;
 
     @BeforeEach
     void tuneIn() {
@@ -128,6 +132,26 @@ class PutOffChangeTest {
         assertThat(site.ledger.budgetKbps()).isEqualTo(200);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaveToParkCoversNoLaterChangeThatASiteHearsOfTogetherWithIt(boolean laterOneShrinksTheUplink) {
+        NetworkConfig before = site.lineup.config();
+        parkingAllowedIn = before.getVersion() + 1;
+        NetworkConfig allowed = before.toBuilder()
+                .setVersion(parkingAllowedIn)
+                .removeChannels(3)
+                .addSites(entry.toBuilder().setId(site.ledger.site()))
+                .build();
+        earlier.add(before);
+        site.lineup = Lineup.of(allowed);
+
+        entry = laterOneShrinksTheUplink ? entry(100) : entry;
+        change(laterOneShrinksTheUplink ? network -> {} : network -> network.removeChannels(0));
+
+        assertThat(site.kbps(1)).isPositive();
+        assertThat(site.kbps(2)).isZero();
+    }
+
     @Test
     void noRunOfChangesParksAnyoneAndAnEmptySiteKeepsNothing() {
         int putOff = 0;
@@ -186,7 +210,8 @@ class PutOffChangeTest {
     }
 
     private void followSettings() {
-        SiteTerms terms = SiteTerms.of(site.ledger, new SiteTerms.Wanted(site.lineup, entry, 0, earlier));
+        SiteTerms terms =
+                SiteTerms.of(site.ledger, new SiteTerms.Wanted(site.lineup, entry, parkingAllowedIn, earlier));
         site.commit(Work.of(Budgets.withTvShare(terms.applyTo(site.ledger.budget()), terms.tvShare())));
     }
 

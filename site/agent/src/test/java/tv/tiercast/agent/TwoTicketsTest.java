@@ -5,13 +5,16 @@ import static tv.tiercast.agent.ScriptedControllers.SITE;
 import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
 import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.TicketTerm;
+import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.runtime.Address;
@@ -19,7 +22,7 @@ import tv.tiercast.runtime.Address;
 /** One viewer runs two players, each with a ticket of its own. The first's is standard. */
 class TwoTicketsTest {
     private final AgentRig rig = new AgentRig();
-    private final SiteKey key = SiteKey.derive(rig.master, SITE);
+    private SiteKey key = SiteKey.derive(rig.master, SITE);
     private long issuedUs = 1_000_000;
 
     @ParameterizedTest
@@ -76,6 +79,21 @@ class TwoTicketsTest {
         rig.run(15_000);
         assertThat(priority()).isEqualTo(PREMIUM);
         rig.run(15_000);
+        assertThat(priority()).isEqualTo(STANDARD);
+    }
+
+    @Test
+    void aTicketWhoseKeyIsRetiredYieldsToAnOlderOne() {
+        watch(next(STANDARD, 0));
+        TicketKey second = MasterKeys.generate(2, rig.world.random()::nextLong);
+        rig.controllers.masters = List.of(rig.master, second);
+        rig.run(45_000);
+        key = SiteKey.derive(second, SITE);
+        switchOff(watch(next(PREMIUM, 0)));
+        assertThat(priority()).isEqualTo(PREMIUM);
+
+        rig.controllers.masters = List.of(rig.master, MasterKeys.generate(3, rig.world.random()::nextLong));
+        rig.run(45_000);
         assertThat(priority()).isEqualTo(STANDARD);
     }
 

@@ -290,7 +290,7 @@ class WebPlayersTest {
                         .body
                         .path("unmeasured")
                         .asText())
-                .contains("not raise");
+                .containsPattern("may be [0-9]{4,} ms old");
         expect(400, "waited_ms", call("/v1/report?waited_ms=-1", "{}"));
     }
 
@@ -424,6 +424,21 @@ class WebPlayersTest {
         ticket = site.ticket(2);
         settled("/v1/tune", TUNE);
         assertThat(ceilingAfter(() -> "{'bandwidth_kbps': 900}")).isLessThan(JOIN_KBPS);
+    }
+
+    @Test
+    void anUndatedReportThatIsKnownToHaveWaitedLowersNobody() throws InterruptedException {
+        settled("/v1/tune", TUNE);
+        for (int reports = 0; reports < 5; reports++) {
+            assertThat(call("/v1/report?waited_ms=8000", "{'bandwidth_kbps': 900}").status)
+                    .isEqualTo(200);
+            Thread.sleep(750);
+        }
+        AtomicInteger link = new AtomicInteger();
+        site.script(cluster -> link.set(cluster.measurements.link(1)));
+
+        assertThat(LinkState.isFresh(link.get()) && LinkState.ceilingKbps(link.get()) <= 900)
+                .isFalse();
     }
 
     @Test
@@ -578,7 +593,7 @@ class WebPlayersTest {
                         .body
                         .path("unmeasured")
                         .asText())
-                .contains("not raise");
+                .containsPattern("may be [0-9]{4,} ms old");
         assertThat(call("/v1/cmcd?CMCD=mtp%3D50000", null).body.has("unmeasured"))
                 .isFalse();
     }

@@ -14,6 +14,7 @@ import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.chain.SiteGrant;
 import tv.tiercast.protocol.chain.SiteReceipt;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ToSite;
 
@@ -153,6 +154,12 @@ final class AgentFeeds {
         if (lacksEntry(agent, fleet)) {
             agent.sentEntry = fleet.lineup().version();
             news.setEntry(fleet.entryOf(log.site()));
+            long allowedIn = news.getEntry().getParkingAllowedIn();
+            if (log.base().size() > 0 && log.base().configVersion() < allowedIn) {
+                fleet.wantedAt(log.site())
+                        .exactly(allowedIn)
+                        .ifPresent(config -> news.addEarlierCatalogs(forSite(config)));
+            }
         }
         if (lacksKeys(agent, fleet)) {
             agent.sentKeys = fleet.keysVersion(log.site());
@@ -188,7 +195,15 @@ final class AgentFeeds {
                 .filter(ledger -> ledger.size() > 0)
                 .flatMap(ledger -> wanted.earlierFor(ledger.configVersion()).stream())
                 .distinct()
-                .forEach(config -> message.addEarlierCatalogs(config.toBuilder().clearSites()));
+                .forEach(config -> message.addEarlierCatalogs(forSite(config)));
+    }
+
+    private NetworkConfig.Builder forSite(NetworkConfig config) {
+        return config.toBuilder()
+                .clearSites()
+                .addAllSites(config.getSitesList().stream()
+                        .filter(site -> site.getId() == log.site())
+                        .toList());
     }
 
     private boolean owns(Agent agent) {

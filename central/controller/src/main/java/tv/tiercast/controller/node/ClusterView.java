@@ -132,7 +132,7 @@ public final class ClusterView {
         SiteEntry.Builder entry = SiteEntry.newBuilder()
                 .setConfigVersion(lineup.version())
                 .setParkingAllowedIn(settings.getParkingAllowedIn())
-                .setTakenBackFrom(Math.min(SettingsEdits.catalogVersion(settings), settings.getGeneration()))
+                .setTakenBackFrom(SettingsEdits.firstTakenBack(settings))
                 .setTakenBackBefore(settings.getGeneration());
         return (hasSite(site) ? entry.setConfig(sites.get(site)) : entry).build();
     }

@@ -29,7 +29,8 @@ final class KnownSettings {
         remember(sent);
         if (catalog != null && entry.getConfigVersion() == catalog.version() && catalog.version() >= version()) {
             if (wanted != null && catalog.version() > version()) {
-                remember(List.of(wanted.catalog().config()));
+                NetworkConfig.Builder last = wanted.catalog().config().toBuilder();
+                remember(List.of((wanted.entry() == null ? last : last.addSites(wanted.entry())).build()));
             }
             set(SiteTerms.Wanted.of(catalog, entry, earlier));
         } else if (wanted != null) {

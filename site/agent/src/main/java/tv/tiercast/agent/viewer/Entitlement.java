@@ -17,7 +17,9 @@ record Entitlement(Priority priority, TicketTerm term) {
     static Entitlement of(Credential ticket) {
         return new Entitlement(
                 ticket.priority(),
-                ticket.issuedUs() == 0 ? TicketTerm.getDefaultInstance() : term(ticket.issuedUs(), ticket.expiresS()));
+                ticket.issuedUs() == 0
+                        ? TicketTerm.getDefaultInstance()
+                        : term(ticket.issuedUs(), ticket.expiresS(), ticket.keyId()));
     }
 
     /** A member keeps what it has once all its tickets have expired. Null for a viewer that has nothing to keep. */
@@ -34,9 +36,11 @@ record Entitlement(Priority priority, TicketTerm term) {
         boolean outdated = shown != null
                 && !hidden
                 && shown.issuedUs() < session.ticketIssuedUs
-                && !keyring.isPast(session.ticketExpiresS);
+                && !keyring.hasEnded(session.ticketKeyId, session.ticketExpiresS);
         return shown == null || outdated || keyring.expired(shown)
-                ? new Entitlement(requireNonNullElse(noted, held), term(session.ticketIssuedUs, session.ticketExpiresS))
+                ? new Entitlement(
+                        requireNonNullElse(noted, held),
+                        term(session.ticketIssuedUs, session.ticketExpiresS, session.ticketKeyId))
                 : of(shown);
     }
 
@@ -62,10 +66,11 @@ record Entitlement(Priority priority, TicketTerm term) {
                 : chosen || ticket.priority().getNumber() < other.priority().getNumber();
     }
 
-    private static TicketTerm term(long issuedUs, long expiresS) {
+    private static TicketTerm term(long issuedUs, long expiresS, int keyId) {
         return TicketTerm.newBuilder()
                 .setIssuedUs(issuedUs)
                 .setExpiresS(expiresS)
+                .setKeyId(keyId)
                 .build();
     }
 }

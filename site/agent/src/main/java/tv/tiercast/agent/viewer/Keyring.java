@@ -195,11 +195,11 @@ public final class Keyring {
 
     /** Whether its time is up, or its key is retired. */
     boolean expired(Credential credential) {
-        return find(credential.keyId()) == null || isPast(credential.expiresS());
+        return hasEnded(credential.keyId(), credential.expiresS());
     }
 
-    boolean isPast(long expiresS) {
-        return expiresS > 0 && nowS() >= expiresS;
+    boolean hasEnded(int keyId, long expiresS) {
+        return find(keyId) == null || (expiresS > 0 && nowS() >= expiresS);
     }
 
     private void set(SiteKeys sent, List<SiteKey> found) {

@@ -46,6 +46,7 @@ public final class Session extends SessionRow {
     // The term of its ticket in the ledger.
     long ticketIssuedUs;
     long ticketExpiresS;
+    int ticketKeyId;
 
     // Where it stands with the site's agents. One that is away talks to another agent, or to one that has failed.
     boolean away;
@@ -128,6 +129,7 @@ public final class Session extends SessionRow {
     void noteTicket(TicketTerm recorded) {
         ticketIssuedUs = recorded.getIssuedUs();
         ticketExpiresS = recorded.getExpiresS();
+        ticketKeyId = recorded.getKeyId();
     }
 
     /** Whether a slot keeps it in the group that it has. */

@@ -105,7 +105,8 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
         // A proxy's connection says nothing of how long a call took to reach the proxy, or waited there.
         boolean relayed = RELAY_HEADERS.stream().anyMatch(request.headers()::contains);
         long sentNanos = idleSinceNanos - MILLISECONDS.toNanos(relayed ? LONGEST_WAIT_MS : waitedMs);
-        Call call = (isCmcd ? cmcd(request, query) : route(path, request, query)).sentAfter(sentNanos);
+        Call call = (isCmcd ? cmcd(request, query) : route(path, request, query))
+                .sentAfter(sentNanos, !relayed && waitedMs < LONGEST_WAIT_MS);
         long after =
                 call.checksIn() ? Long.MAX_VALUE : path.equals("/v1/assignment") ? after(query) : HttpExchange.NO_WAIT;
         Proof proof = proof(request, path, query, isCmcd || path.equals(REPORT_PATH));

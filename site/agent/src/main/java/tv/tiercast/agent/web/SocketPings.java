@@ -61,7 +61,7 @@ final class SocketPings extends SimpleChannelInboundHandler<PongWebSocketFrame> 
         } else if (call.reading() != null || call.checksIn()) {
             stop();
         }
-        return call.sentAfter(openedNanos + answeredNanos);
+        return call.sentAfter(openedNanos + answeredNanos, answeredNanos > 0);
     }
 
     void ping() {

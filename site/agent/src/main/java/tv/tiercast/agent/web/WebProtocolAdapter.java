@@ -31,6 +31,9 @@ import tv.tiercast.protocol.viewer.ToViewer;
  * Its methods may be called from any thread; its state belongs to the lane's loop.
  */
 final class WebProtocolAdapter {
+    private static final String HOW_TO_DATE =
+            " date it with 'clock' and 'measured_ms', or in CMCD with 'clock' and 'sent_ms'";
+
     static final int MAX_VISITS_PER_VIEWER = 8;
     /** Set by a proxy that follows each site's owner. Its players have one address, and must hear of no other. */
     static final String PROXY_HEADER = "Tiercast-Proxy";
@@ -221,7 +224,10 @@ final class WebProtocolAdapter {
         }
     }
 
-    /** Returns the call as it is to be taken. An undated report that may be too old is taken as new, and raises nobody. */
+    /**
+     * Returns the call as it is to be taken. An undated report that has come too late does not count. If no connection can time
+     * it, or it comes with a tune, it is taken as new and raises nobody, since its player would otherwise never be measured.
+     */
     private static Call reviewDating(Visit visit, Call call, Session session, long nowMs) {
         ReportPace pace = session.undatedPace();
         Call.Reading reading = call.reading();
@@ -238,14 +244,16 @@ final class WebProtocolAdapter {
         if (reading == null || !call.hasUndatedReading() || reading.ageNowMs() <= mostMs) {
             return call;
         }
+        if (reading.timed() && call.wish() == null && reading.ageMs() <= LinkFilter.WINDOW_MS) {
+            tellUnmeasured(visit, "the report may be " + reading.ageNowMs() + " ms old;" + HOW_TO_DATE);
+            return call;
+        }
         session.onReportOfUnknownAge(nowMs);
         if (reading.ageMs() > LinkFilter.WINDOW_MS) {
             tellUnmeasured(visit, "the report is " + reading.ageMs() + " ms old");
         } else if (call.wish() == null) {
             tellUnmeasured(
-                    visit,
-                    "the report's age is unknown, so it can lower the player but not raise it;"
-                            + " date it with 'clock' and 'measured_ms', or in CMCD with 'clock' and 'sent_ms'");
+                    visit, "the report's age is unknown, so it can lower the player but not raise it;" + HOW_TO_DATE);
         }
         return call.sentAfter(System.nanoTime());
     }
