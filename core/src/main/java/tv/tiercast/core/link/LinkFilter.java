@@ -55,6 +55,9 @@ public final class LinkFilter extends LossWindow {
     /** A move down this soon after a move up is a failed try, and a strike. */
     private static final long TRY_MS = 15_000;
 
+    /** For this long, the tier that a request was given counts as a try too, though its failure is no strike. */
+    private static final long GUESS_MS = 5_000;
+
     /** A paced viewer tries one tier at a time for this long after a hold-down, and its goal at once otherwise. */
     private static final long CAUTION_MS = 300_000;
 
@@ -79,6 +82,9 @@ public final class LinkFilter extends LossWindow {
 
     /** The last move was up. A move down for any other cause than the link ends the try, with no verdict. */
     private static final Column TRYING = LAYOUT.add(1);
+
+    /** The last move was for a request. */
+    private static final Column GUESSED = LAYOUT.add(1);
 
     private static final Column TIER_KBPS = LAYOUT.add(Integer.SIZE);
 
@@ -158,6 +164,7 @@ public final class LinkFilter extends LossWindow {
     public void moved(int fromKbps, int toKbps, Reason reason, long nowMs) {
         set(TIER_KBPS, toKbps);
         changedGroup(nowMs);
+        set(GUESSED, reason == Reason.REQUESTED);
         boolean forLink = reason == Reason.OWN_LINK || reason == Reason.LOSS;
         if (reason != Reason.REQUESTED && toKbps > fromKbps) {
             setCell(RAISED_MS, nowMs);
@@ -300,6 +307,9 @@ public final class LinkFilter extends LossWindow {
         if (hasSteppedDown(count, ladderKbps[0])) {
             return LinkState.of(snap(ladderKbps, mostKbps(2)), 0);
         }
+        if (hasFailedItsTry(ladderKbps[0], nowMs)) {
+            return LinkState.of(snap(ladderKbps, kbps(0)), 0);
+        }
         boolean onFormerTier = measuredMs(0) < cell(DROPPED_MS) + 1000;
         int lossPpm = onFormerTier ? 0 : ownEventsPpm(count);
         if (lossPpm >= HEAVY_LOSS_PPM && isTrying(nowMs)) {
@@ -369,11 +379,26 @@ public final class LinkFilter extends LossWindow {
     /** Whether the newest two reports agree on a rate below the present tier. In a passing fade they seldom do. */
     private boolean hasSteppedDown(int count, int lowestTierKbps) {
         return count > 2
-                && has(0, CAPACITY)
-                && has(1, CAPACITY)
+                && isSurelyBelowTier(2)
                 && measuredMs(0) - measuredMs(1) >= AGREEMENT_MS
-                && mostKbps(2) < tierKbps()
                 && leastKbps(2, 0) >= Math.max(lowestTierKbps, mostKbps(2) - AGREEMENT_KBPS);
+    }
+
+    /**
+     * Whether a paced stream has overflowed on a tier that is not yet known to fit. One report is then enough, unless it is
+     * of an outage, which says nothing about the tier.
+     */
+    private boolean hasFailedItsTry(int lowestTierKbps, long nowMs) {
+        return has(0, OVERFLOW)
+                && (isTrying(nowMs) || (is(GUESSED) && nowMs - movedMs() < GUESS_MS))
+                && measuredMs(0) > movedMs()
+                && kbps(0) >= lowestTierKbps
+                && isSurelyBelowTier(1);
+    }
+
+    /** A move on few reports waits for the forwarder's word on whether the newest loss is the viewer's own. */
+    private boolean isSurelyBelowTier(int count) {
+        return isBelowTier(count) && (has(0, CAPACITY) || !lacksNewestFigure());
     }
 
     /** What the link will surely carry. A tier that was given up for budget needs no allowance for swings. */

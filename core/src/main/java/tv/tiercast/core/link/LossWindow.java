@@ -23,6 +23,9 @@ abstract class LossWindow extends ReportWindow {
     /** Its only report shows loss, and the forwarder's figure for it is still to come. */
     private static final Column AWAITS_FIGURE = LAYOUT.add(1);
 
+    /** The same for its newest report, of however many. */
+    private static final Column LACKS_NEWEST_FIGURE = LAYOUT.add(1);
+
     // A report of its present group is of an overflow, and the forwarder has measured one for seconds.
     private static final Column LASTING_OVERFLOW = LAYOUT.add(1);
     private static final Column LASTING_DEEP_OVERFLOW = LAYOUT.add(1);
@@ -39,6 +42,10 @@ abstract class LossWindow extends ReportWindow {
     /** Reports up to a second from now may be of another group. */
     final void changedGroup(long nowMs) {
         setCell(MOVED_MS, nowMs);
+    }
+
+    final long movedMs() {
+        return cell(MOVED_MS);
     }
 
     /** Looks up what was lost upstream of the fresh reports. Call it before asking about their loss. */
@@ -59,7 +66,8 @@ abstract class LossWindow extends ReportWindow {
         setCell(UPSTREAM, units);
         set(LASTING_OVERFLOW, overflows && upstream.keepsLosing(channel, kbps, OVERFLOW_LOSS_PPM));
         set(LASTING_DEEP_OVERFLOW, overflows && upstream.keepsLosing(channel, kbps, MOST_UPSTREAM_OVERFLOW_PPM + 1));
-        set(AWAITS_FIGURE, mostPpm > 0 && count == 1 && upstream.lags(newestArrivedMs()));
+        set(LACKS_NEWEST_FIGURE, mostPpm > 0 && upstream.lags(newestArrivedMs()));
+        set(AWAITS_FIGURE, count == 1 && is(LACKS_NEWEST_FIGURE));
         set(UNEXPLAINED, mostPpm > 0 && (is(AWAITS_FIGURE) || !isConfirmed(upstream, mostPpm, count)));
     }
 
@@ -74,6 +82,10 @@ abstract class LossWindow extends ReportWindow {
             }
         }
         return known == count || confirming >= 2;
+    }
+
+    final boolean lacksNewestFigure() {
+        return is(LACKS_NEWEST_FIGURE);
     }
 
     /** Whether its tier must wait for a verdict on its loss. */
