@@ -5,6 +5,7 @@ import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.protocol.viewer.Request;
+import tv.tiercast.protocol.viewer.Train;
 import tv.tiercast.runtime.Address;
 
 /** What a {@link ViewerSession} needs from its owner, and what it tells it. */
@@ -23,6 +24,9 @@ public interface SessionHost {
 
     /** The viewer has a new place. */
     void onAssignment(Assignment assignment);
+
+    /** A datagram has come in answer to {@link ViewerSession#probe}. */
+    default void onTrain(Train train) {}
 
     /** The open request was admitted or refused. The session is ready for another. */
     void onSettled(Answer answer);

@@ -17,8 +17,11 @@ import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.Identify;
+import tv.tiercast.protocol.viewer.Probe;
+import tv.tiercast.protocol.viewer.Train;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
@@ -41,6 +44,8 @@ public final class Viewer {
     private final ViewerSession session;
     private final ViewerPort port;
     private final List<Loop.Timer> timers;
+    private final LineProbe line = new LineProbe();
+    private final Probe.Builder probe = Probe.newBuilder();
     /** The open request, then at most one that waits for it. */
     private final List<Wish> wishes = new ArrayList<>();
 
@@ -86,7 +91,7 @@ public final class Viewer {
             ViewerListener listener,
             Function<Address, List<InetSocketAddress>> resolver) {
         this(
-                new ViewerPort(platform, () -> platform.newLoop("viewer"), agent, standby, resolver),
+                new ViewerPort(platform, () -> platform.newLoop("viewer"), agent, standby, resolver, true),
                 ticket,
                 device,
                 listener);
@@ -204,11 +209,16 @@ public final class Viewer {
 
     private void report() {
         noticeSleep();
-        Measurement link = listener.measure();
+        Measurement seen = listener.measure();
+        Measurement link = line.complete(seen);
         session.measured(nowUs(), link.bandwidthKbps(), link.receivedKbps(), link.lossPpm(), link.burstPackets());
         int length = session.writeReport(port.buffer);
         if (length > 0) {
             sendToAgent(length);
+        }
+        probe.setId(probe.getId() + 1).setDatagrams(port.isAtScreen ? line.nextTrain(seen) : 0);
+        if (probe.getDatagrams() > 0) {
+            session.probe(probe.build());
         }
     }
 
@@ -315,7 +325,20 @@ public final class Viewer {
 
         @Override
         public void onAssignment(Assignment assignment) {
+            line.onAssignment(assignment.getKbps(), assignment.getReason());
             listener.onAssignment(assignment);
+        }
+
+        @Override
+        public void onTrain(Train train) {
+            // Times of reading show the process and not the line. Without the cookie, no full train comes.
+            long arrivedUs = port.socket.arrivedUs();
+            if (train.getId() == probe.getId() && arrivedUs != DatagramPort.UNDATED) {
+                probe.setCookie(train.getCookie());
+                if (!train.getPadding().isEmpty()) {
+                    line.onDatagram(arrivedUs);
+                }
+            }
         }
 
         @Override

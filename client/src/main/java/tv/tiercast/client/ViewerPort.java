@@ -25,6 +25,9 @@ public final class ViewerPort {
     final DatagramPort socket;
     final byte[] buffer = new byte[Datagrams.MAX_BYTES];
 
+    /** A shared port speaks for screens elsewhere, so a train to it would cross none of their lines. */
+    final boolean isAtScreen;
+
     /** A new viewer starts from where another was last answered, and so need not find a takeover for itself. */
     volatile Whereabouts whereabouts;
 
@@ -33,7 +36,7 @@ public final class ViewerPort {
 
     /** @param standby where to turn if {@code agent} has already failed; an agent that answers names its own */
     public ViewerPort(Platform platform, Loop loop, Address agent, @Nullable Address standby) {
-        this(platform, () -> loop, agent, standby, FoundNames::askTheSystem);
+        this(platform, () -> loop, agent, standby, FoundNames::askTheSystem, false);
     }
 
     ViewerPort(
@@ -41,11 +44,13 @@ public final class ViewerPort {
             Supplier<Loop> loops,
             Address agent,
             @Nullable Address standby,
-            Function<Address, List<InetSocketAddress>> resolver) {
+            Function<Address, List<InetSocketAddress>> resolver,
+            boolean isAtScreen) {
         List<InetSocketAddress> found = resolver.apply(agent);
         if (found.isEmpty()) {
             throw new BadInputException("the agent's host '" + agent.host() + "' is not known");
         }
+        this.isAtScreen = isAtScreen;
         this.platform = platform;
         this.whereabouts =
                 new Whereabouts(agent, standby == null ? List.of() : List.of(standby), new KnownAgents(found.get(0)));

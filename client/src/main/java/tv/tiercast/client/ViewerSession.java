@@ -14,6 +14,7 @@ import tv.tiercast.protocol.viewer.CheckIn;
 import tv.tiercast.protocol.viewer.Confirm;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Hello;
+import tv.tiercast.protocol.viewer.Probe;
 import tv.tiercast.protocol.viewer.Report;
 import tv.tiercast.protocol.viewer.Request;
 import tv.tiercast.protocol.viewer.Standby;
@@ -211,6 +212,13 @@ public final class ViewerSession {
         return Datagrams.seal(into, at, key0, key1);
     }
 
+    /** Asks the agent for a train, once. See {@link LineProbe}. */
+    public void probe(Probe probe) {
+        if (welcomed && !moving) {
+            send(envelope().setProbe(probe));
+        }
+    }
+
     /** Repeats what is unanswered. A call at any other time does no harm. */
     public void onTimer(long nowUs) {
         boolean overdue = (nowUs >= helloAtUs && suspectsTakeover(helloSinceUs, nowUs))
@@ -272,6 +280,9 @@ public final class ViewerSession {
         }
         if (leaving) {
             moveTo(message.getRedirect().getAddress(), epoch, false, nowUs);
+        }
+        if (message.hasTrain()) {
+            host.onTrain(message.getTrain());
         }
         if (message.hasStandby()) {
             onStandby(message.getStandby(), nowUs);

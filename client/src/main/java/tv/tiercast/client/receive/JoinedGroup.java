@@ -64,6 +64,9 @@ final class JoinedGroup {
         ByteBuffer buffer = ByteBuffer.wrap(scratch);
         for (int i = 0; i < MOST_IN_A_ROW && socket.receive(buffer.clear()) instanceof InetSocketAddress from; i++) {
             if (address.source() == 0 || InetAddresses.coerceToInteger(from.getAddress()) == address.source()) {
+                if (!begun) {
+                    demuxer.meter.onFirstDatagram(nowMs);
+                }
                 begun = true;
                 demuxer.onDatagram(scratch, buffer.position(), nowMs);
             }

@@ -17,6 +17,11 @@ final class LossMeter implements PacketReader.Meter {
         sinceMs = nowMs;
     }
 
+    /** A swap may wait for a key frame. Counting that time would make an overflowing line look narrower than it is. */
+    void onFirstDatagram(long nowMs) {
+        sinceMs = nowMs;
+    }
+
     @Override
     public void count(int streamBytes, int packets, int missing) {
         bytes += streamBytes;

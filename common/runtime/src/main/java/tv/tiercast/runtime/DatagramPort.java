@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 /** A UDP port. */
 public interface DatagramPort {
     int NO_DESCRIPTOR = -1;
+    long UNDATED = Long.MIN_VALUE;
 
     /**
      * Copies the bytes and sends them, in a batch, when the loop's present task ends. Call it on the
@@ -47,6 +48,12 @@ public interface DatagramPort {
 
     /** For the handler: about how many datagrams it has been given since none was last waiting. */
     int readInARow();
+
+    /**
+     * For the handler: when the present datagram reached this machine, on a clock that is good only for differences, or
+     * {@link #UNDATED} if the machine does not say. The dating begins with the first call.
+     */
+    long arrivedUs();
 
     /** Gives what this port sends the class of {@link Network#CONTROL_DSCP}. Call it before the port is used. */
     default void markAsControl() {}

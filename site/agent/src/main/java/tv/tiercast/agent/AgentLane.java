@@ -61,7 +61,7 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
         clock = new SiteClock(platform, loop);
         controllers = new Controllers(platform.network(), loop, clock, settings::route, agent.planning(), this);
         forwarder = new ForwarderLink(clock, this);
-        door = new ViewerUdpPort(platform.network(), settings.listen(), this);
+        door = new ViewerUdpPort(platform.network(), settings.listen(), this, platform::randomLong);
         id = platform.randomLong() | 1;
         pulse = new Pulse(platform.network(), settings.route(settings.forwarder()), pulses, id);
         loop.execute(() -> start(settings, agent));

@@ -20,6 +20,7 @@ import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.protocol.viewer.Request;
+import tv.tiercast.protocol.viewer.Train;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Loop;
@@ -32,6 +33,7 @@ final class Player implements SessionHost {
     final List<Answer> answers = new ArrayList<>();
     final List<Identify.Cause> hints = new ArrayList<>();
     final List<Long> leaves = new ArrayList<>();
+    final List<Train> trains = new ArrayList<>();
     final long id;
     ViewerSession session;
     Assignment assignment = Assignment.getDefaultInstance();
@@ -150,6 +152,11 @@ final class Player implements SessionHost {
     @Override
     public void onAssignment(Assignment heard) {
         assignment = heard;
+    }
+
+    @Override
+    public void onTrain(Train train) {
+        trains.add(train);
     }
 
     @Override

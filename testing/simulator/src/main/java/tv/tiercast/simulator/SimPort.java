@@ -56,6 +56,11 @@ final class SimPort extends SimSocket implements DatagramPort {
     }
 
     @Override
+    public long arrivedUs() {
+        return loop.nowNanos() / 1_000;
+    }
+
+    @Override
     public void letWait(DatagramSieve mayWait, BatchReader.Handler batches) {
         sieve = mayWait;
         readQuiet = new BatchReader(loop, quiet::next, batches)::read;

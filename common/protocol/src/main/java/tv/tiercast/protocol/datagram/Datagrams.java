@@ -27,6 +27,9 @@ public final class Datagrams {
     public static final int HEADER_BYTES = 13;
     public static final int TAG_BYTES = 8;
 
+    /** The most datagrams that answer a Probe. They are no more bytes than TCP's first window, which any line must hold. */
+    public static final int LONGEST_TRAIN = 28;
+
     private static final int SITE_AT = 1;
     private static final int VIEWER_AT = 5;
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);

@@ -7,6 +7,16 @@ import com.sun.jna.Platform;
 public final class NativeCalls {
     private NativeCalls() {}
 
+    /** As {@link #bind}, for functions that the caller can do without. */
+    static boolean tryToBind(Class<?> functions) {
+        try {
+            bind(functions);
+            return true;
+        } catch (LinkageError e) {
+            return false;
+        }
+    }
+
     /** Binds a class's native methods to the functions of their names. */
     public static void bind(Class<?> functions) {
         // Otherwise JNA unpacks its library into a temporary folder, from which a hardened host runs nothing.

@@ -43,6 +43,7 @@ final class RealDatagramPort implements DatagramPort {
     private int unflushed;
     private boolean flushDue;
     private @Nullable BatchReader quiet;
+    private @Nullable KernelArrivals arrivals;
 
     /** Gives this port, or a companion, its quiet socket. */
     private Consumer<RealDatagramPort> sorting = port -> {};
@@ -136,6 +137,14 @@ final class RealDatagramPort implements DatagramPort {
     @Override
     public int readInARow() {
         return receiver.readInARow;
+    }
+
+    @Override
+    public long arrivedUs() {
+        if (receiver.arrivals == null) {
+            receiver.arrivals = new KernelArrivals(receiver);
+        }
+        return receiver.arrivals.arrivedUs();
     }
 
     @Override

@@ -5,7 +5,7 @@ import com.sun.jna.NativeLong;
 /** Asks Linux how much of a socket's send buffer is in use. */
 final class SendQueue {
     private static final NativeLong SIOCOUTQ = new NativeLong(0x5411);
-    private static final boolean READABLE = bind();
+    private static final boolean READABLE = NativeCalls.tryToBind(LibC.class);
 
     private SendQueue() {}
 
@@ -13,15 +13,6 @@ final class SendQueue {
     static int bytes(int descriptor) {
         int[] bytes = {0};
         return READABLE && LibC.ioctl(descriptor, SIOCOUTQ, bytes) == 0 ? bytes[0] : 0;
-    }
-
-    private static boolean bind() {
-        try {
-            NativeCalls.bind(LibC.class);
-            return true;
-        } catch (LinkageError e) {
-            return false;
-        }
     }
 
     private static final class LibC {

@@ -127,7 +127,7 @@ final class DatagramShedder {
         resyncs.refund(clock.needsHello() ? 1 : 0);
     }
 
-    private boolean isBehind(long nowMs) {
+    boolean isBehind(long nowMs) {
         return nowMs < behindUntilMs;
     }
 

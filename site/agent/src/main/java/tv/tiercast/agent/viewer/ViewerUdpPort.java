@@ -1,6 +1,7 @@
 package tv.tiercast.agent.viewer;
 
 import java.net.InetSocketAddress;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,11 +32,13 @@ public final class ViewerUdpPort implements ViewerLane.Door {
     private final DatagramShedder shedder = new DatagramShedder();
     private final FlatMessage report = new FlatMessage();
     private final ShortWay shortWay;
+    private final TrainSender trains;
     private boolean open;
     private long quietUntilMs;
     private long sleptUntilMs;
 
-    public ViewerUdpPort(Network network, Address listen, Entrance lane) {
+    public ViewerUdpPort(Network network, Address listen, Entrance lane, LongSupplier random) {
+        this.trains = new TrainSender(random);
         this.lane = lane;
         this.shortWay = new ShortWay(lane, shedder);
         this.port = network.bind(listen, lane.loop(), this::onDatagram);
@@ -168,6 +171,12 @@ public final class ViewerUdpPort implements ViewerLane.Door {
         Credential ticket = session == null ? null : session.sealerOf(data, length);
         if (session != null && ticket != null) {
             ViewerEndpoint sender = sender(from, site, viewer, ticket);
+            if (message.hasProbe()) {
+                if (session.isMember() && !shedder.isBehind(nowMs) && !sender.isCongested()) {
+                    trains.answer(viewer, message.getProbe(), sender, nowMs);
+                }
+                return null;
+            }
             session.clock().noteSleep(sleptUntilMs);
             boolean taken = flat
                     ? reception.onReport(session, ticket, report, sender, nowMs)

@@ -27,7 +27,7 @@ class ViewerUdpPortTest {
             return null;
         });
 
-        new ViewerUdpPort(eager, Address.loopback(0), lane);
+        new ViewerUdpPort(eager, Address.loopback(0), lane, () -> 1);
 
         assertThat(askedOfLane).containsExactly("loop");
     }
@@ -39,7 +39,8 @@ class ViewerUdpPortTest {
         ViewerUdpPort door = new ViewerUdpPort(
                 Reflection.newProxy(Network.class, (self, bind, arguments) -> wildcard),
                 Address.loopback(0),
-                Reflection.newProxy(Entrance.class, (self, method, arguments) -> null));
+                Reflection.newProxy(Entrance.class, (self, method, arguments) -> null),
+                () -> 1);
         Credential ticket = new Credential(new DatagramKey(1, 2), Priority.BASIC, 1, 0, 0, "");
 
         door.endpoint(Address.loopback(9).resolve(), 0, 1, ticket).send(ToViewer.getDefaultInstance());

@@ -17,6 +17,7 @@ import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
+import tv.tiercast.runtime.real.KernelArrivals;
 
 /** The UDP ports that the viewers of one route share, and the access network that loses, delays and repeats. */
 final class AgentPort {

@@ -7,6 +7,7 @@ public final class RuleOutcome {
     private final Moves moves;
     long refusals;
     long linkChanges;
+    long trainDatagrams;
     long switchingMs;
     long overBudgetTicks;
     double recoveryS;
@@ -23,6 +24,7 @@ public final class RuleOutcome {
         moves.add(other.moves);
         refusals += other.refusals;
         linkChanges += other.linkChanges;
+        trainDatagrams += other.trainDatagrams;
         switchingMs += other.switchingMs;
         overBudgetTicks += other.overBudgetTicks;
         recoveryS = Math.max(recoveryS, other.recoveryS);
@@ -48,6 +50,11 @@ public final class RuleOutcome {
 
     public long refusals() {
         return refusals;
+    }
+
+    /** What agents sent to viewers that probed their lines. */
+    public long trainDatagrams() {
+        return trainDatagrams;
     }
 
     /** Entries in digests; only Tiercast has any. */

@@ -132,6 +132,11 @@ final class SiteRun implements SiteAudience.Listener {
         outcome.linkChanges += tick >= 0 ? 1 : 0;
     }
 
+    @Override
+    public void probed(int datagrams) {
+        outcome.trainDatagrams += tick >= 0 ? datagrams : 0;
+    }
+
     private void startSecond() {
         for (int device = 0; device < lastMileByDevice.length; device++) {
             lastMileByDevice[device] = LastMileEvents.at(events, site, lineup.deviceName(device), second());

@@ -68,6 +68,7 @@ public final class ComparisonJson {
                 .put("down", moves.mostDown())
                 .put("up", moves.mostUp());
         json.put("link_changes_per_viewer_hour", perHour(outcome.linkChanges(), all));
+        json.put("train_datagrams_per_viewer_hour", perHour(outcome.trainDatagrams(), all));
         json.put("refusals", outcome.refusals());
         json.put("recovery_s", outcome.recoveryS());
         json.put("over_budget_site_seconds", outcome.overBudgetSiteSeconds());

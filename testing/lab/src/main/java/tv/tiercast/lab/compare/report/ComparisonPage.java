@@ -30,6 +30,7 @@ public final class ComparisonPage {
             .legend{text-align:center}.legend span{margin:0 .5em;white-space:nowrap}
             .legend span::before{content:"";display:inline-block;width:.8em;height:.8em;margin-right:.3em;background:var(--c)}
             .tiercast{--c:#0072b2}.naive{--c:#d55e00}.player{--c:#e69f00}.player_tv_capped{--c:#b8ad1f}
+            .tiercast_receiver{--c:#56b4e9}
             .player_at_goal{--c:#009e73}.router{--c:#cc79a7}.optimum{--c:#1c2128}.budget{--c:#8c959f}
             </style><h1>Tiercast beside the alternatives</h1>
             """;

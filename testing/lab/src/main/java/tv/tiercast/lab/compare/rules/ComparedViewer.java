@@ -23,6 +23,9 @@ public final class ComparedViewer {
 
         /** Its link state changed, which costs an entry in a digest. */
         void relisted();
+
+        /** Its agent sent it a train of so many datagrams. */
+        void probed(int datagrams);
     }
 
     private final ViewerProfile profile;
@@ -123,6 +126,10 @@ public final class ComparedViewer {
 
     void relisted() {
         listener.relisted();
+    }
+
+    void probed(int datagrams) {
+        listener.probed(datagrams);
     }
 
     void move(int newTier, Reason reason) {

@@ -10,6 +10,7 @@ import tv.tiercast.lab.population.Population;
 /** The rules that a comparison plays. */
 public enum Contender {
     TIERCAST("the agent's link filter and the controllers' planner"),
+    TIERCAST_RECEIVER("tiercast, where viewers know only what our own receiver can measure"),
     NAIVE("the highest tier under the last sample; one cap for the site under shortage"),
     PLAYER("a player's averages, with phones capped at 2,500 and tablets at 4,500 kbit/s; the same site cap"),
     PLAYER_TV_CAPPED("player, with TVs capped at 9,000 kbit/s too"),
@@ -35,7 +36,8 @@ public enum Contender {
 
     public GroupingRule start(Population population, int site) {
         return switch (this) {
-            case TIERCAST -> new TiercastRule(population, site);
+            case TIERCAST -> new TiercastRule(population, site, false);
+            case TIERCAST_RECEIVER -> new TiercastRule(population, site, true);
             case NAIVE -> new Baseline(LastSample::new, viewer -> Integer.MAX_VALUE, new SiteCap(0));
             case PLAYER -> player(viewer -> deviceCapKbps(viewer, Integer.MAX_VALUE));
             case PLAYER_TV_CAPPED -> player(viewer -> deviceCapKbps(viewer, TV_CAP_KBPS));

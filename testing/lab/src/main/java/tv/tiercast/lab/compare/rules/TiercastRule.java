@@ -9,6 +9,8 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.client.Measurement;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
@@ -42,25 +44,40 @@ final class TiercastRule implements GroupingRule {
     private static final class Seat {
         final ComparedViewer viewer;
         final LinkFilter filter = new LinkFilter();
+        final @Nullable ProbedLine line;
         int listedLink;
         int listedChannel;
 
-        Seat(ComparedViewer viewer) {
+        Seat(ComparedViewer viewer, @Nullable ProbedLine line) {
+            this.line = line;
             this.viewer = viewer;
+        }
+
+        Measurement measure() {
+            Measurement seen = new Measurement(
+                    line != null || viewer.profile().paced() ? Measurement.UNKNOWN : viewer.linkKbps(),
+                    Math.min(viewer.kbps(), viewer.linkKbps()),
+                    ViewerLink.lossOnTierPpm(viewer.kbps(), viewer.linkKbps(), viewer.lossPpm()),
+                    viewer.profile().link().burstPackets());
+            if (line == null) {
+                return seen;
+            }
+            viewer.probed(line.asked());
+            return line.report(seen, viewer.linkKbps());
         }
     }
 
-    private record Report(
-            Seat seat, long measuredMs, long arrivesMs, int bandwidthKbps, int receivedKbps, int lossPpm) {
+    private record Report(Seat seat, long measuredMs, long arrivesMs, Measurement seen) {
         void deliver(long nowMs) {
-            int burst = seat.viewer.profile().link().burstPackets();
-            seat.filter.report(measuredMs, nowMs, bandwidthKbps, receivedKbps, lossPpm, burst);
+            seat.filter.report(
+                    measuredMs, nowMs, seen.bandwidthKbps(), seen.receivedKbps(), seen.lossPpm(), seen.burstPackets());
         }
     }
 
     private final Lineup lineup;
     private final Scenario.Reports faults;
     private final SplittableRandom random;
+    private final @Nullable SplittableRandom trains;
     private final Ledger ledger;
     private final SitePlanner planner = new SitePlanner();
     private final Measurements measurements = new Measurements();
@@ -72,7 +89,9 @@ final class TiercastRule implements GroupingRule {
     private Digest.Builder digest = Digest.newBuilder().setSeq(1).setFull(true);
     private long surveyedMs;
 
-    TiercastRule(Population population, int site) {
+    /** @param receivers whether every viewer is paced, and probes its line as the Java client does */
+    TiercastRule(Population population, int site, boolean receivers) {
+        trains = receivers ? population.random("trains", site) : null;
         lineup = population.lineup();
         faults = population.scenario().reports();
         random = population.random("reports", site);
@@ -94,22 +113,17 @@ final class TiercastRule implements GroupingRule {
         Seat seat = seats.get(viewer.profile().id());
         boolean withJoin = seat == null;
         if (withJoin) {
-            seat = new Seat(viewer);
+            seat = new Seat(viewer, trains == null ? null : new ProbedLine(trains));
             seats.put(viewer.profile().id(), seat);
         }
+        Measurement seen = seat.measure();
         double fate = withJoin ? 1 : random.nextDouble();
         if (fate < faults.lost()) {
             return;
         }
         long lateMs =
                 fate < faults.lost() + faults.late() ? (long) (random.nextDouble() * faults.lateMaxS() * 1000) : 0;
-        Report report = new Report(
-                seat,
-                nowMs,
-                nowMs + delayMs + lateMs,
-                viewer.profile().paced() ? LinkFilter.ABSENT : viewer.linkKbps(),
-                Math.min(viewer.kbps(), viewer.linkKbps()),
-                ViewerLink.lossOnTierPpm(viewer.kbps(), viewer.linkKbps(), viewer.lossPpm()));
+        Report report = new Report(seat, nowMs, nowMs + delayMs + lateMs, seen);
         if (report.arrivesMs == nowMs) {
             report.deliver(nowMs);
         } else if (report.arrivesMs - nowMs <= LinkFilter.WINDOW_MS) {
@@ -236,6 +250,9 @@ final class TiercastRule implements GroupingRule {
         }
         Ladder ladder = Objects.requireNonNull(lineup.ladder(change.getChannel()));
         seat.filter.moved(seat.viewer.kbps(), change.getKbps(), change.getReason(), nowMs);
+        if (seat.line != null) {
+            seat.line.onAssignment(change.getKbps(), change.getReason());
+        }
         if (change.getRequestKey() != 0) {
             seat.filter.changedChannel();
             seat.viewer.admit(ladder, ladder.tierOf(change.getKbps()));

@@ -1,4 +1,4 @@
-package tv.tiercast.lab.audience;
+package tv.tiercast.runtime.real;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Loop;
-import tv.tiercast.runtime.real.RealPlatform;
 
 class KernelArrivalsTest {
     private static final long APART_MS = 100;
