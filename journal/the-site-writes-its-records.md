@@ -61,7 +61,7 @@ A model that had not written the rules found ten faults by reading, each with a 
 - After a loss of history a new declaration could get the site's own revision, and be called in force untaken. Every grant now makes a revision.
 - An opening dropped the last 200 ms of delivered records from history, and a device's name of 65 to 100 characters was unfit.
 - A bad site had four ways to cost a replica gigabytes or seconds. One used a parent in the middle of the tail. Such a parent is always delivered, so it now becomes the base, and the code that replayed half a tail is gone.
-- Two are open. An opening from a 0.5.0 forwarder's table loses the tickets' issue times. And `SiteReadings.onRestored` takes an opening on a restarted forwarder for a restore, so it would drop a silent monitor's higher reading.
+- An opening from a 0.5.0 forwarder's table lost the tickets' issue times, so beside one the grant now always brings the log. And a restarted forwarder took an opening for a restore, and dropped a silent monitor's higher reading.
 
 ## Do the tests bite?
 

@@ -1,0 +1,44 @@
+# Putting the planner into the agent
+
+**Problem.** [The chain's rules](the-site-writes-its-records.md) were pure code with a model agent around them. The real agent has viewers' clocks, standbys, keys, link readings and a lane that it shares with other sites, and all of that was written for records that come from outside.
+Both ways of planning have to run from one build until they have been measured against each other.
+
+## The shape
+
+`AgentSite` keeps what both need: viewers, keys and the site's standing among its agents. `FollowingSite` is the old way and `PlanningSite` the new, so the loser goes by deleting files.
+A flag inside the old class would have been less to write, but its gate, installer and fallback each work out what the site holds, which is the very thing that the redesign removes.
+
+## Decisions that the design had left open
+
+| Question | Chosen | The other way, and why it lost |
+|---|---|---|
+| What do viewers see when an owner opens its own site again, as after each restart of the forwarder? | Nothing. The owner keeps their clock, answers the requests that the opening shows, and plans the rest anew. | Treating it as a takeover needs no code. But every viewer would say Hello again, every waiting request would get `AGENT_CHANGED`, and a leave that was sent once would be lost. It is safe to keep the clock, since the claim names the owner's own epoch and is refused if anyone came between. |
+| Must an opening tell every viewer its new number? | Only those that it moves. The others fetch it with their next report. | A fleet-wide takeover would send two million datagrams that change nothing, and each would count as a move in the link filter. |
+| May viewers be told a table that may be from an old disk? | Yes, if it is saved. They ignore numbers below their own. | The design told only a trusted table. A restarted agent at a cut-off site could then answer nothing at all, not even a refusal. The fuzzer finds nothing against the wider rule. |
+| May an agent claim a site whose forwarder is down? | Yes. It then waits as the owner, and claims again once it has read the table. | Without a grant it has no keys, so viewers would get no `FORWARDER_DOWN`, and the operator would see a silent site. |
+| How do requests wait under overload? | The planner sees 128. The rest stay in the queue by priority, where they can still be refused. | The controllers refused by a wait for each priority, in records of their own. With the queue and the planner in one process, that needs no record. |
+| What vouches for a revision's age? | The echo on its own link. | The lease also counts probes by UDP, and those overtake a stalled link. |
+
+Two things were missing from the rules, and showed only beside the old code. An early cut had no deadline, so a paused forwarder could have applied it long after the site was cut off. And a standby could not tell whether another agent's cut was on the disk, so it followed cuts up to a second late; the forwarder now says so.
+
+## A cut as rules
+
+The first version sent an owner's cut to the forwarder with a row for each viewer, after the owner had applied it to its own chain (`a51d7c26`). One run of each path, with 100 sites cut at once on five shared cores, gave these medians in ms:
+
+| Stage | The old fallback | The cut in rows |
+|---|---|---|
+| Plan and send | 0.55 | 0.72 |
+| Check | 0.37 | 0.46 |
+| Sync, in memory | 0.16 | 0.24 |
+| Deliver | 0.13 | 0.22 |
+
+So the cut now goes as rules for cohorts, and leaves before the owner applies it. The forwarder takes it as it takes a fallback, by swapping in a copy. A forwarder of 0.5.0 still gets rows, and so does a watcher.
+
+## Rehearsing
+
+The old rehearsal had a stand-in controller that raised everyone at once after each round of cuts. A site that plans damps its own recovery for many seconds, so 300 cuts would have taken minutes.
+A switch in the planner would have rehearsed other code than runs. Instead the stand-in claims to have lost its history, and grants the site again with the ledger from before the cuts. That also rehearses an opening, which a standby would otherwise first run at a takeover.
+
+## What I expected wrongly
+
+I had set an hour aside for the first runs of the two sides together. The first 100 simulated seeds passed as they were. The time went into what seeds do not judge: answers to operators, and behaviour that only the old agent's tests knew of.
