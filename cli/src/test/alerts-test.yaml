@@ -104,7 +104,7 @@ tests:
         alertname: TiercastGroupSilent
         exp_alerts:
           - exp_labels: {severity: critical, alarm: tier_dead}
-            exp_annotations: {summary: "Viewers have no picture, because their groups do not reach their sites", runbook: "docs/on-call.md#tier_dead"}
+            exp_annotations: {summary: "Tiers do not reach their sites", runbook: "docs/on-call.md#tier_dead"}
       - eval_time: 3m
         alertname: TiercastAlarm
         exp_alerts:

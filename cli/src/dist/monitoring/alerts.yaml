@@ -63,10 +63,10 @@ groups:
           runbook: docs/on-call.md#viewers_parked
 
       - alert: TiercastGroupSilent
-        expr: tiercast:alarm:held{alarm=~"tier_dead|uplink_silent"}
+        expr: tiercast:alarm:held{alarm=~"tier_dead|channel_dead|uplink_silent"}
         for: 15s
         annotations:
-          summary: Viewers have no picture, because their groups do not reach their sites
+          summary: Tiers do not reach their sites
           runbook: "docs/on-call.md#{{ $labels.alarm }}"
 
       # A controller that is cut off hears nobody, so only those that reach the most shards are believed.
@@ -115,7 +115,7 @@ groups:
       - alert: TiercastAlarm
         expr: >-
           tiercast:alarm:held{severity!="advice",
-          alarm!~"no_quorum|budget_pending|forwarder_down|site_cut_off|viewers_parked|tier_dead|uplink_silent|lost_redundancy|load|clock|planner"}
+          alarm!~"no_quorum|budget_pending|forwarder_down|site_cut_off|viewers_parked|tier_dead|channel_dead|uplink_silent|lost_redundancy|load|clock|planner"}
         for: 1m
         annotations:
           summary: "tiercast status shows the alarm {{ $labels.alarm }}"

@@ -47,7 +47,7 @@ public final class SimulateCommand implements Callable<Integer> {
             names = "--mix",
             paramLabel = "MIX",
             description = "The kind of plot: default, tight, restore, long, fallback, lines, unheard, stalls, slow,"
-                    + " steady, codecs or renewals.")
+                    + " steady, codecs, renewals or tiers.")
     private Mix mix = Mix.DEFAULT;
 
     @Option(names = "--threads", paramLabel = "N", description = "How many seeds run at once.")

@@ -6,6 +6,7 @@ import tv.tiercast.protocol.vitals.Concern;
 
 /** The names of the sites' alarms that the controllers read too, and wording that alarms share. */
 public final class Concerns {
+    public static final String CHANNEL_DEAD = "channel_dead";
     public static final String FILE_REFUSED = "file_refused";
     public static final String MONITOR_SILENT = "monitor_silent";
     public static final String NO_PORT = "no_port";

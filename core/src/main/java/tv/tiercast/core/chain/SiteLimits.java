@@ -7,6 +7,7 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.core.plan.FallbackPlanner;
 import tv.tiercast.protocol.chain.DeclaredBudget;
 import tv.tiercast.protocol.ledger.Budget;
@@ -57,7 +58,8 @@ final class SiteLimits {
                 || known.settings != settings) {
             known = new KnownTerms(ledger, ledger.planVersion(), settings, SiteTerms.of(ledger, settings));
         }
-        return withReading(world.withOwnFacts(declared.under(known.terms, ledger.budget())), false);
+        Budget budget = world.withOwnFacts(declared.under(known.terms, ledger.budget()));
+        return withReading(TierFacts.applyTo(budget, world.foundTiers(), settings.catalog(), world.wallMs()), false);
     }
 
     /** A budget under the newest revision and reading. These bind at once, whereas settings wait their turn in the tail. */

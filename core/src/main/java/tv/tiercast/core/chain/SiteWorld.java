@@ -12,6 +12,7 @@ import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.site.SiteRequest;
 
 /** The agent around a {@link SiteSteward}. No method calls back into the steward. */
@@ -39,6 +40,11 @@ public interface SiteWorld {
 
     /** What the forwarder should keep for the next agent; empty if there is nothing yet. */
     ByteString note();
+
+    /** What the forwarder finds of the site's tiers; null until it has said. It bears on no early cut. */
+    default @Nullable SiteTiers foundTiers() {
+        return null;
+    }
 
     /** Under the {@code clock_id} of the last {@link #newOwner}. */
     Measurements measurements();

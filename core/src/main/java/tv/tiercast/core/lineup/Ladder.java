@@ -9,8 +9,11 @@ import tv.tiercast.core.quality.Codec;
 import tv.tiercast.core.quality.Quality;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
+import tv.tiercast.protocol.config.DisabledTier;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TierConfig;
+import tv.tiercast.protocol.ledger.DeadTier;
+import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.runtime.BadInputException;
 
 /** A channel's tiers, numbered from 0 by rising rate, scored for each of a lineup's devices. Immutable. */
@@ -30,6 +33,7 @@ public final class Ladder {
     private final int[] playableByDevice;
     private final double[] scores;
     private final boolean commonLowestTier;
+    private final int unavailable;
 
     /** @param lenient a tier that cannot be scored for a device is no error, and counts as one that it cannot play */
     Ladder(ChannelConfig config, List<DeviceConfig> devices, double lossEventsConstant, boolean lenient) {
@@ -65,6 +69,7 @@ public final class Ladder {
                 }
             }
         }
+        this.unavailable = 0;
         int lowestTiers = 0;
         for (int playable : playableByDevice) {
             lowestTiers |= Integer.lowestOneBit(playable);
@@ -84,6 +89,33 @@ public final class Ladder {
         this.playableByDevice = alike.playableByDevice;
         this.scores = alike.scores;
         this.commonLowestTier = alike.commonLowestTier;
+        this.unavailable = own.unavailable;
+    }
+
+    /**
+     * The catalog's ladder, as one site has it. No device plays a tier that is unavailable there, except as its lowest, which
+     * then has the worst score. So a viewer leaves that one as it would for any raise, on a fresh report and within the budget,
+     * and no tier's loss can park anyone.
+     */
+    Ladder(Ladder whole, SiteTiers site) {
+        this.config = whole.config;
+        this.number = whole.number;
+        this.addresses = whole.addresses;
+        this.sources = whole.sources;
+        this.shape = number;
+        this.lossEventsConstant = whole.lossEventsConstant;
+        this.kbps = whole.kbps;
+        this.playableByDevice = whole.playableByDevice.clone();
+        this.scores = whole.scores.clone();
+        this.commonLowestTier = whole.commonLowestTier;
+        this.unavailable = whole.deadIn(site) | whole.disabledIn(site);
+        for (int device = 0; device < playableByDevice.length; device++) {
+            int lowest = Integer.lowestOneBit(playableByDevice[device]);
+            playableByDevice[device] &= ~unavailable | lowest;
+            if ((unavailable & lowest) != 0) {
+                scores[device * kbps.length + Integer.numberOfTrailingZeros(lowest)] = Quality.WORST;
+            }
+        }
     }
 
     /** Throws the {@link BadInputException} that a lineup of this network would for this channel. */
@@ -151,12 +183,38 @@ public final class Ladder {
         return device < 0 ? 0 : playableByDevice[device];
     }
 
-    /** The rates of the tiers that a device can play, rising. */
-    public int[] playableKbps(int device) {
+    /** The tiers that are dead or disabled at the site, as bits. */
+    public int unavailable() {
+        return unavailable;
+    }
+
+    public int deadIn(SiteTiers site) {
+        int tiers = 0;
+        for (DeadTier tier : site.getDeadList()) {
+            tiers |= tier.getChannel() == number ? bitOf(tier.getKbps()) : 0;
+        }
+        return tiers;
+    }
+
+    public int disabledIn(SiteTiers site) {
+        int tiers = 0;
+        for (DisabledTier tier : site.getDisabledList()) {
+            tiers |= tier.getChannel() == number ? bitOf(tier.getKbps()) : 0;
+        }
+        return tiers;
+    }
+
+    /** The rates of these tiers, rising. */
+    public int[] ratesOf(int tiers) {
         return IntStream.range(0, kbps.length)
-                .filter(tier -> (playable(device) >> tier & 1) != 0)
+                .filter(tier -> (tiers >> tier & 1) != 0)
                 .map(this::kbps)
                 .toArray();
+    }
+
+    /** The same for the tiers that a device can play. */
+    public int[] playableKbps(int device) {
+        return ratesOf(playable(device));
     }
 
     /** Whether some device cannot play a tier below one that it can. */

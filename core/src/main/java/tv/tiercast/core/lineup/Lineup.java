@@ -21,6 +21,7 @@ import tv.tiercast.protocol.config.Holdover;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.Policy;
 import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.runtime.BadInputException;
 
 /** A network's channels, devices and policy, with every score worked out. Immutable, so threads share it. */
@@ -28,6 +29,7 @@ public final class Lineup {
     public static final int MAX_DEVICES = 64;
 
     private static final int KNOWN_HOLDOVERS = 64;
+    private static final int KNOWN_SITE_TIERS = 256;
 
     private final NetworkConfig config;
     private final List<Ladder> ladders;
@@ -36,16 +38,30 @@ public final class Lineup {
     private final Map<String, Integer> deviceByName = new HashMap<>();
     private final Map<Class<?>, Object> caches = new ConcurrentHashMap<>();
 
-    /** The operator's own lineup. A site's may lack the tiers with invented addresses, and may have a holdover. */
+    /** The operator's own lineup. A site's may lack the tiers with invented addresses, and may have a holdover or tiers of its own. */
     private final Lineup catalog;
 
     private final boolean realOnly;
     private final Holdover holdover;
     private final Supplier<Lineup> realPart;
     private final LoadingCache<Holdover, Lineup> byHoldover;
+    private final SiteTiers tiers;
+    private final LoadingCache<SiteTiers, Lineup> byTiers;
     private final boolean hasInventedAddresses;
 
     private Lineup(NetworkConfig config, @Nullable Lineup whole, boolean realOnly, Holdover holdover) {
+        this(config, whole, realOnly, holdover, null, SiteTiers.getDefaultInstance());
+    }
+
+    /** @param plain the same lineup without {@code tiers}, whose scores need not be worked out again */
+    private Lineup(
+            NetworkConfig config,
+            @Nullable Lineup whole,
+            boolean realOnly,
+            Holdover holdover,
+            @Nullable Lineup plain,
+            SiteTiers tiers) {
+        this.tiers = tiers;
         this.config = config;
         this.catalog = whole == null ? this : whole;
         this.realOnly = realOnly;
@@ -54,6 +70,9 @@ public final class Lineup {
         byHoldover = CacheBuilder.newBuilder()
                 .maximumSize(KNOWN_HOLDOVERS)
                 .build(CacheLoader.from(held -> new Lineup(Holdovers.addedTo(config, held), catalog, false, held)));
+        byTiers = CacheBuilder.newBuilder()
+                .maximumSize(KNOWN_SITE_TIERS)
+                .build(CacheLoader.from(own -> new Lineup(config, catalog, realOnly, holdover, this, own)));
         // Items of two versions were never checked together. They may share a name, or lack a score for each other.
         boolean mixed = !holdover.equals(Holdover.getDefaultInstance());
         hasInventedAddresses = !InventedAddresses.of(config).namesByChannel().isEmpty();
@@ -73,8 +92,11 @@ public final class Lineup {
             require(
                     channel.getNumber() >= 1 && channel.getNumber() <= Ledger.MAX_CHANNEL,
                     "channel " + channel.getName() + " needs a number from 1 to " + Ledger.MAX_CHANNEL);
-            Ladder ladder = new Ladder(
-                    channel, config.getDevicesList(), config.getPolicy().getLossEventsConstant(), mixed);
+            Ladder scored = plain == null ? null : plain.ladder(channel.getNumber());
+            Ladder ladder = scored != null
+                    ? new Ladder(scored, tiers)
+                    : new Ladder(
+                            channel, config.getDevicesList(), config.getPolicy().getLossEventsConstant(), mixed);
             compiled.add(new Ladder(ladder, byContents.computeIfAbsent(ladder.contents(), contents -> ladder)));
         }
         this.ladders = List.copyOf(compiled);
@@ -99,9 +121,9 @@ public final class Lineup {
         return of(BuiltIn.network(BuiltIn.CHANNELS));
     }
 
-    /** What a site with this budget is planned with. See {@code Budget.real_addresses_only} and {@link SiteTerms}. */
+    /** What a site with this budget is planned with. See {@code Budget.real_addresses_only}, {@link TierFacts} and {@link SiteTerms}. */
     public Lineup under(Budget budget) {
-        return variant(budget.getRealAddressesOnly(), budget.getHoldover());
+        return variant(budget.getRealAddressesOnly(), budget.getHoldover(), budget.getTiers());
     }
 
     /** What viewers may ask for: this lineup without its holdover. */
@@ -110,12 +132,13 @@ public final class Lineup {
     }
 
     Lineup with(Holdover held) {
-        return variant(realOnly, held);
+        return variant(realOnly, held, tiers);
     }
 
-    private Lineup variant(boolean real, Holdover held) {
+    private Lineup variant(boolean real, Holdover held, SiteTiers own) {
         Lineup whole = held.equals(Holdover.getDefaultInstance()) ? catalog : catalog.byHoldover.getUnchecked(held);
-        return real ? whole.realPart.get() : whole;
+        Lineup plain = real ? whole.realPart.get() : whole;
+        return own.equals(SiteTiers.getDefaultInstance()) ? plain : plain.byTiers.getUnchecked(own);
     }
 
     /** Whether the ledger was last planned with this lineup. A leader of 0.4.0 keeps the budget's mark and ignores it. */
@@ -123,6 +146,7 @@ public final class Lineup {
         return ledger.configVersion() == version()
                 && ledger.budget().getRealAddressesOnly() == realOnly
                 && ledger.budget().getHoldover().equals(holdover)
+                && ledger.budget().getTiers().equals(tiers)
                 && (!realOnly || hasAllTiersOf(ledger));
     }
 

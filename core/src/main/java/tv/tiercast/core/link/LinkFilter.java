@@ -245,6 +245,11 @@ public final class LinkFilter extends LossWindow {
         return get(SILENT_MS);
     }
 
+    /** Whether its newest report says what the link could carry. */
+    public boolean reportsCapacity() {
+        return has(0, CAPACITY);
+    }
+
     /** Goes on from another agent's count. */
     public void restoreSilence(int countedMs) {
         set(SILENT_MS, Math.max(0, Math.min(LAPSE_MS, countedMs)));

@@ -18,6 +18,7 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.SiteRequest;
 
@@ -47,6 +48,7 @@ final class ModelAgent implements SiteWorld {
     long pausedSinceMs = Long.MAX_VALUE;
     long echoedMs = Long.MIN_VALUE / 2;
     OptionalLong reading = OptionalLong.empty();
+    SiteTiers found;
     int openings;
 
     private SiteTerms.Wanted settings;
@@ -292,6 +294,11 @@ final class ModelAgent implements SiteWorld {
     @Override
     public Budget withReading(Budget budget, boolean confirmedOnly) {
         return knowsReading ? Budgets.withLinkShare(Budgets.withLink(budget, reading), site.readingShare) : budget;
+    }
+
+    @Override
+    public SiteTiers foundTiers() {
+        return found;
     }
 
     @Override

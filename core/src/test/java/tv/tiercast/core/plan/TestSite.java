@@ -10,11 +10,13 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.CutRecord;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.SiteRequest;
 
@@ -52,6 +54,11 @@ final class TestSite {
 
     SiteRecord budget(long kbps) {
         return commit(Work.of(Budgets.of(kbps)));
+    }
+
+    /** What the forwarder finds from now on. */
+    SiteRecord find(SiteTiers tiers) {
+        return commit(Work.of(TierFacts.applyTo(ledger.budget(), TierFacts.tidied(tiers), lineup, wallMs())));
     }
 
     SiteRecord tune(long viewer, int channel, String device, Priority priority) {
@@ -223,7 +230,7 @@ final class TestSite {
     }
 
     SiteState state() {
-        return SiteState.of(lineup, ledger, measurements::link);
+        return SiteState.of(lineup.under(ledger.budget()), ledger, measurements::link);
     }
 
     long needKbps() {

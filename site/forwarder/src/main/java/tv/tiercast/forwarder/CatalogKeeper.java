@@ -1,16 +1,28 @@
 package tv.tiercast.forwarder;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import tv.tiercast.forwarder.plane.DataPlane;
+import tv.tiercast.forwarder.plane.Feed;
+import tv.tiercast.protocol.config.ChannelConfig;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.forwarder.SavedCatalog;
+import tv.tiercast.protocol.site.SealedCatalog;
+import tv.tiercast.protocol.site.SealedCatalogs;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.Platform;
 
-/** Keeps the agents' catalog through their restarts, for controllers that lose it. Any thread may call it. */
+/** Keeps the agents' catalog through their restarts, for controllers that lose it, and shows the data planes its tiers. Any thread may call it. */
 final class CatalogKeeper {
     private final SideFile file;
     private volatile SavedCatalog saved;
+    private volatile Supplier<ListMultimap<Integer, Feed>> tiersByChannel = Suppliers.memoize(this::readTiers);
 
     CatalogKeeper(Platform platform, Disk disk) {
         file = new SideFile(platform, disk, "catalog");
@@ -24,9 +36,41 @@ final class CatalogKeeper {
         }
         if (!agents.getSealed().isEmpty()) {
             saved = agents.toBuilder().clearKnownTag().build();
+            tiersByChannel = Suppliers.memoize(this::readTiers);
             file.saveSoon(() -> List.of(saved.toByteString().asReadOnlyByteBuffer()));
         }
         return Optional.empty();
+    }
+
+    DataPlane.Factory serve(DataPlane.Factory planes) {
+        return (site, loop, clockUs) -> {
+            DataPlane plane = planes.open(site, loop, clockUs);
+            plane.readCatalog(channel -> tiersByChannel.get().get(channel));
+            return plane;
+        };
+    }
+
+    private ListMultimap<Integer, Feed> readTiers() {
+        ImmutableListMultimap.Builder<Integer, Feed> feeds = ImmutableListMultimap.builder();
+        for (ChannelConfig channel : newest().getChannelsList()) {
+            channel.getTiersList().stream()
+                    .filter(tier -> !tier.getInvented())
+                    .forEach(tier -> feeds.put(
+                            channel.getNumber(),
+                            new Feed(channel.getNumber(), tier.getKbps(), tier.getAddress(), tier.getSource())));
+        }
+        return feeds.build();
+    }
+
+    private NetworkConfig newest() {
+        try {
+            return SealedCatalogs.parseFrom(saved.getSealed()).getCatalogsList().stream()
+                    .map(SealedCatalog::getConfig)
+                    .max(Comparator.comparingLong(NetworkConfig::getVersion))
+                    .orElse(NetworkConfig.getDefaultInstance());
+        } catch (InvalidProtocolBufferException e) {
+            return NetworkConfig.getDefaultInstance(); // an agent replaces it
+        }
     }
 
     private static SavedCatalog parse(List<byte[]> chunks) {

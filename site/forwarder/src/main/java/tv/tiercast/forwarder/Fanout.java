@@ -21,6 +21,7 @@ import tv.tiercast.forwarder.plane.Holdings;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteTiers;
 
 /**
  * What one site delivers: the saved table, and on top of it the handoffs that there is room for.
@@ -176,6 +177,11 @@ final class Fanout implements Holdings {
     @Override
     public boolean isKnown() {
         return ledger.version() > 0;
+    }
+
+    @Override
+    public SiteTiers tiers() {
+        return ledger.budget().getTiers();
     }
 
     @Override

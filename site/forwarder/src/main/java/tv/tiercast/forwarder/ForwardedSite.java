@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.InstallValidator;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.Decision;
@@ -28,6 +29,7 @@ import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.forwarder.Watch;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.CutStage;
 import tv.tiercast.runtime.Link;
@@ -58,6 +60,7 @@ final class ForwardedSite {
     private final List<Link> agents = new ArrayList<>();
     private final List<Watcher> watchers = new ArrayList<>();
     private LinkCapacity capacity;
+    private SiteTiers tiers;
     private long savedVersion;
     private boolean reloaded = true;
     private boolean mayLackFallback;
@@ -77,6 +80,10 @@ final class ForwardedSite {
         this.capacity = readings.capacity();
         this.monitors = new MonitorWatch(capacity.hasKbps(), nowUs);
         this.colleagues = new SiteAgents(id, outbox, pulses);
+        this.tiers = plane.steersVideo()
+                ? TierFacts.tidied(saved.ledger().budget().getTiers())
+                : SiteTiers.getDefaultInstance();
+        plane.reportTiers(this::onTiers);
     }
 
     int id() {
@@ -318,6 +325,15 @@ final class ForwardedSite {
         }
     }
 
+    private void onTiers(SiteTiers found) {
+        SiteTiers next = TierFacts.tidied(found);
+        if (!next.equals(tiers)) {
+            tiers = next;
+            agents.forEach(agent -> outbox.add(agent, event().setTiers(next)));
+            agents.forEach(outbox::sendNow);
+        }
+    }
+
     /** Call it every 100 ms. */
     void sendLoss() {
         if (plane().measuresLoss()) {
@@ -335,7 +351,7 @@ final class ForwardedSite {
         Counters whole = Readouts.counters(fanout, clockUs, isWatchedFor(Watch::getGroupCounters))
                 .build();
         Counters total = whole.toBuilder().clearGroups().build();
-        Counters.Builder forAgents = total.toBuilder().setVitals(vitals);
+        Counters.Builder forAgents = total.toBuilder().setVitals(vitals).setTiers(tiers);
         PortList ports = plane().ports();
         if (ports != null && !Objects.equals(ports, toldPorts)) {
             toldPorts = ports;

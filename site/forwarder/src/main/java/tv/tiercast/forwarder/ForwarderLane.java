@@ -132,6 +132,7 @@ final class ForwarderLane {
                 case SET_LOSS -> site.plane().assumeLoss(call.getSetLoss());
                 case RELAY_BEAT ->
                     order(link, site.id(), relaysOf(site).onBeat(link, call.getRelayBeat(), clockUs.getAsLong()));
+                case SET_TIERS -> site.plane().assumeTiers(call.getSetTiers());
                 case BODY_NOT_SET -> throw new IllegalArgumentException("a call without a body was let through");
             }
         }

@@ -190,7 +190,9 @@ final class ForwarderLinkHandler implements LinkHandler {
         }
         Role needed = call.hasRelayBeat()
                 ? Role.RELAY
-                : call.hasWatch() || call.hasSetCapacity() || call.hasSetLoss() ? Role.MONITOR : Role.AGENT;
+                : call.hasWatch() || call.hasSetCapacity() || call.hasSetLoss() || call.hasSetTiers()
+                        ? Role.MONITOR
+                        : Role.AGENT;
         if (peer.is(needed, site) || (call.hasWatch() && peer.is(Role.AGENT, site))) {
             return null;
         }

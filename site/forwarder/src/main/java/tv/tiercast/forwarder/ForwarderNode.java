@@ -59,7 +59,8 @@ public final class ForwarderNode {
                 .addAllConcerns(ExpiryConcern.of(
                         platform.network().guard().expiring(), Instant.ofEpochMilli(platform.wallMs())))
                 .build();
-        DataPlane.Factory remembering = new SkewKeeper(platform, folder.disk()).serve(planes);
+        CatalogKeeper catalog = new CatalogKeeper(platform, folder.disk());
+        DataPlane.Factory remembering = new SkewKeeper(platform, folder.disk()).serve(catalog.serve(planes));
         List<ForwarderLane> lanes = new ArrayList<>();
         LinkFence fence = new LinkFence();
         Pulses pulses =
@@ -93,7 +94,7 @@ public final class ForwarderNode {
                                 lanes,
                                 pulses,
                                 new SavedRevocations(platform, folder.disk()),
-                                new CatalogKeeper(platform, folder.disk()),
+                                catalog,
                                 clockUs));
         lanes.forEach(lane -> lane.loop().execute(lane::onListening));
     }

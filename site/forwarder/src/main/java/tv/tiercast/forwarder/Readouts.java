@@ -18,6 +18,7 @@ import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.GroupCounter;
 import tv.tiercast.protocol.forwarder.Holding;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.vitals.NodeVitals;
 
@@ -138,7 +139,8 @@ final class Readouts {
     }
 
     private static Delivery.Builder header(Fanout fanout, long nowUs) {
-        return Delivery.newBuilder()
+        Budget budget = fanout.ledger().budget();
+        return (budget.hasTiers() ? Delivery.newBuilder().setTiers(budget.getTiers()) : Delivery.newBuilder())
                 .setAtUs(nowUs)
                 .setVersion(fanout.ledger().version())
                 .setConfigVersion(fanout.ledger().configVersion())

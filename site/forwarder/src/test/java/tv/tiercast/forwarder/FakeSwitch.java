@@ -24,6 +24,9 @@ final class FakeSwitch implements MulticastSwitch {
 
     final Set<Entry> table = new HashSet<>();
     long peakKbps;
+    /** Without the groups that are joined and send nothing. */
+    long peakArrivingKbps;
+
     long keyFrameMs = 1_000;
     /** How much sooner than the others the tiers of 4,500 kbit/s bring their key frames. */
     long topTierEarlyMs;
@@ -40,6 +43,9 @@ final class FakeSwitch implements MulticastSwitch {
     long mutedUntilMs;
     /** The tiers of this rate have no encoder. */
     int deadKbps;
+
+    /** Nor has any tier of this channel. */
+    int deadChannel;
     /** How far apart a flow's packets come. */
     long burstMs = 1;
     /** For how long of that time they keep coming. */
@@ -122,18 +128,21 @@ final class FakeSwitch implements MulticastSwitch {
 
     private void tick() {
         flowsUntilMs.values().removeIf(untilMs -> untilMs <= world.nowMs());
+        long arrivingKbps = 0;
         for (Flow flow : flowsUntilMs.keySet()) {
             Flow real = new Flow(flow.group(), SOURCE);
             long gapMs = pacedChannels.contains(flow.group() >> 16 & 0xFF) ? 1 : burstMs;
             long lastsMs = Math.min(gapMs, burstLastsMs);
             boolean sends =
                     world.nowMs() % gapMs < lastsMs && (world.nowMs() < mutedFromMs || world.nowMs() >= mutedUntilMs);
-            bytes.merge(real, sends && kbps(flow) != deadKbps ? gapMs * (kbps(flow) / 8L) / lastsMs : 0, Long::sum);
+            sends &= kbps(flow) != deadKbps && (flow.group() >> 16 & 0xFF) != deadChannel;
+            arrivingKbps += sends ? kbps(flow) : 0;
+            bytes.merge(real, sends ? gapMs * (kbps(flow) / 8L) / lastsMs : 0, Long::sum);
             if (listener != null && isKeyFrame(world.nowMs() - lateMs(flow))) {
                 listener.onKeyFrame(real, 0);
             }
             int oneIn = losesOneIn.getOrDefault(flow.group() >> 16 & 0xFF, Integer.MAX_VALUE);
-            if (tap != null && sends && kbps(flow) != deadKbps && world.nowMs() % oneIn != 0) {
+            if (tap != null && sends && world.nowMs() % oneIn != 0) {
                 byte[] datagram = TestStreams.rtp((int) world.nowMs());
                 tap.onDatagram(
                         Integer.toUnsignedLong(flow.group()) << 16 | 5_000,
@@ -147,6 +156,7 @@ final class FakeSwitch implements MulticastSwitch {
         if (intruder != null) {
             bytes.merge(intruder, 100L, Long::sum);
         }
+        peakArrivingKbps = Math.max(peakArrivingKbps, arrivingKbps);
         peakKbps = Math.max(peakKbps, loadKbps());
         seen.forEach((port, moments) -> moments.add(new Moment(world.nowMs(), gets(port))));
         world.after(ofMillis(1), this::tick);

@@ -863,12 +863,12 @@ class MulticastPlaneTest {
         commit(10_000, place(1, 8, 800, REQUESTED));
         rig.world.runFor(ofSeconds(8));
         assertThat(concerns()).contains("left: 192.0.2.1@239.7.9.196");
-        assertThat(concerns("tier_dead")).contains("239.8.3.32");
+        assertThat(concerns("channel_dead")).contains("239.8.3.32");
 
         device.losesReports = false;
         rig.world.runFor(ofSeconds(5));
         assertThat(device.loadKbps()).isEqualTo(800);
-        assertThat(concerns() + concerns("tier_dead")).isEmpty();
+        assertThat(concerns() + concerns("channel_dead")).isEmpty();
     }
 
     @Test
@@ -930,7 +930,7 @@ class MulticastPlaneTest {
         for (int second = 1; second <= 26; second++) {
             rig.world.runFor(ofSeconds(1));
             device.deadKbps = second < 23 ? 800 : 0;
-            assertThat(concerns("tier_dead")).isEmpty();
+            assertThat(concerns("tier_dead") + concerns("channel_dead")).isEmpty();
             if (second == 19) {
                 assertThat(concerns("uplink_silent")).contains("channel 7", "channel 8");
             }
@@ -946,7 +946,7 @@ class MulticastPlaneTest {
         agent.open(0);
         for (int second = 0; second < 30; second++) {
             rig.world.runFor(ofSeconds(1));
-            assertThat(concerns() + concerns("tier_dead") + concerns("uplink_silent"))
+            assertThat(concerns() + concerns("tier_dead") + concerns("channel_dead") + concerns("uplink_silent"))
                     .isEmpty();
         }
     }

@@ -18,6 +18,7 @@ import tv.tiercast.api.service.RevocationCalls;
 import tv.tiercast.api.service.SiteCalls;
 import tv.tiercast.api.service.StatusCalls;
 import tv.tiercast.api.service.TicketCalls;
+import tv.tiercast.api.service.TierCalls;
 import tv.tiercast.api.service.TokenCalls;
 import tv.tiercast.api.service.ViewerCalls;
 import tv.tiercast.api.wire.Endpoints;
@@ -36,6 +37,7 @@ final class Routes {
         TokenCalls tokens = new TokenCalls(backend, audit);
         PriorityCalls priorities = new PriorityCalls(backend, audit);
         RevocationCalls revocations = new RevocationCalls(backend, audit, credentials);
+        TierCalls tiers = new TierCalls(backend, audit);
         MembershipCalls members = new MembershipCalls(backend, audit);
         RestartSafety restarts = new RestartSafety(backend, fleet);
         Replanner replanner = new Replanner(backend, fleet);
@@ -66,6 +68,9 @@ final class Routes {
                 new Route<>(Endpoints.CONFIG_APPLY, configs::apply),
                 new Route<>(Endpoints.TICKET, (request, who) -> tickets.issue(request)),
                 new Route<>(Endpoints.PRIORITIES, (request, who) -> priorities.list(request)),
+                new Route<>(Endpoints.DISABLED_TIERS, (none, who) -> tiers.list()),
+                new Route<>(Endpoints.TIER_DISABLE, tiers::disable),
+                new Route<>(Endpoints.TIER_ENABLE, tiers::enable),
                 new Route<>(Endpoints.PRIORITY_SET, priorities::set),
                 new Route<>(Endpoints.PRIORITY_CLEAR, priorities::clear),
                 new Route<>(Endpoints.TICKET_KEYS, (none, who) -> tickets.keys()),

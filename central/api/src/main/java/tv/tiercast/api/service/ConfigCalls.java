@@ -187,6 +187,7 @@ public final class ConfigCalls {
             case ROLL_BACK_TO -> kept(settings, change.getRollBackTo());
             case TO_NOT_SET -> throw new BadInputException("give either 'config' or 'roll_back_to'");
         };
+        next = TierCalls.keepingDisabled(next, settings.getConfig());
         if (next.getSerializedSize() > MAX_CONFIG_BYTES) {
             throw new BadInputException(
                     "a configuration takes at most " + (MAX_CONFIG_BYTES >> 20) + " MiB as protobuf");

@@ -23,12 +23,26 @@ record PlaceExplanation(
     private static final double POOR_SCORE = 3;
 
     String words() {
-        String place = place();
+        String place = place() + unavailable();
         return blame.anyLoss(ledger.channel(slot), wallMs)
                 .filter(loss -> ledger.kbps(slot) > 0
                         && upstream().filter(place::contains).isEmpty())
                 .map(loss -> place + " Its picture suffers from " + loss + ".")
                 .orElse(place);
+    }
+
+    private String unavailable() {
+        Ladder ladder = lineup.ladder(ledger.channel(slot));
+        StringBuilder words = new StringBuilder();
+        for (int tier = 0; ladder != null && tier < ladder.size(); tier++) {
+            if ((ladder.unavailable() >> tier & 1) != 0) {
+                boolean disabled = (ladder.disabledIn(ledger.budget().getTiers()) >> tier & 1) != 0;
+                words.append(" Its channel's tier of ")
+                        .append(ladder.kbps(tier))
+                        .append(disabled ? " kbit/s has been disabled." : " kbit/s does not reach the site.");
+            }
+        }
+        return words.toString();
     }
 
     private String place() {

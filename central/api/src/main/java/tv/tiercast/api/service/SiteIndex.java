@@ -105,6 +105,16 @@ final class SiteIndex {
         return ladder == null ? "channel " + channel : ladder.name();
     }
 
+    /** By its number or name. */
+    Ladder ladder(String channel) {
+        Ladder ladder =
+                channel.matches("\\d{1,5}") ? lineup().ladder(Integer.parseInt(channel)) : lineup().ladder(channel);
+        if (ladder == null) {
+            throw ApiException.notFound("there is no channel '" + channel + "'");
+        }
+        return ladder;
+    }
+
     private String known() {
         return byNumber.isEmpty()
                 ? "the network has no sites yet"

@@ -41,6 +41,7 @@ final class WhatIfPlanner {
                 : Work.of(Budgets.of(budgetKbps).toBuilder()
                         .setRealAddressesOnly(ledger.budget().getRealAddressesOnly())
                         .setHoldover(ledger.budget().getHoldover())
+                        .setTiers(ledger.budget().getTiers())
                         .build());
         long nowMs = copy.getSiteNowMs();
         for (int plans = 0; plans < MOST_PLANS; plans++) {

@@ -12,6 +12,7 @@ import tv.tiercast.api.model.ConfigRequest;
 import tv.tiercast.api.model.ConfigVersion;
 import tv.tiercast.api.model.ControllerAddresses;
 import tv.tiercast.api.model.ControllerId;
+import tv.tiercast.api.model.DisabledTiers;
 import tv.tiercast.api.model.DrainRequest;
 import tv.tiercast.api.model.Empty;
 import tv.tiercast.api.model.Health;
@@ -34,6 +35,8 @@ import tv.tiercast.api.model.Status;
 import tv.tiercast.api.model.TicketKeyId;
 import tv.tiercast.api.model.TicketKeyList;
 import tv.tiercast.api.model.TicketRequest;
+import tv.tiercast.api.model.TierDisabling;
+import tv.tiercast.api.model.TierRequest;
 import tv.tiercast.api.model.Token;
 import tv.tiercast.api.model.TokenList;
 import tv.tiercast.api.model.TokenName;
@@ -328,6 +331,30 @@ public final class Endpoints {
             BackupRequest.getDefaultInstance(),
             Backup.getDefaultInstance(),
             "All that a restore needs, secrets included");
+
+    public static final Endpoint<Empty, DisabledTiers> DISABLED_TIERS = new Endpoint<>(
+            "GET",
+            "/v1/disabled-tiers",
+            Kind.READ,
+            Empty.getDefaultInstance(),
+            DisabledTiers.getDefaultInstance(),
+            "The tiers that are out of service");
+
+    public static final Endpoint<TierDisabling, DisabledTiers> TIER_DISABLE = new Endpoint<>(
+            "PUT",
+            "/v1/disabled-tiers/{channel}/{kbps}",
+            Kind.CHANGE,
+            TierDisabling.getDefaultInstance(),
+            DisabledTiers.getDefaultInstance(),
+            "Takes a tier out of service at every site");
+
+    public static final Endpoint<TierRequest, DisabledTiers> TIER_ENABLE = new Endpoint<>(
+            "DELETE",
+            "/v1/disabled-tiers/{channel}/{kbps}",
+            Kind.CHANGE,
+            TierRequest.getDefaultInstance(),
+            DisabledTiers.getDefaultInstance(),
+            "Puts a tier back into service");
 
     private Endpoints() {}
 }

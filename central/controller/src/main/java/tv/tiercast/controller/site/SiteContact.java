@@ -3,7 +3,9 @@ package tv.tiercast.controller.site;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.protocol.ledger.MonitorReading;
+import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.ledger.TableReading;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FallbackNotice;
@@ -44,6 +46,7 @@ final class SiteContact {
     private boolean forwarderDown;
     private long sentBytes;
     private long sentKbps;
+    private @Nullable SiteTiers tiers;
 
     void onMessage(FromSite message, long nowMs, long wallMs) {
         offset.onSeen(message.getNowMs() - nowMs, nowMs);
@@ -82,6 +85,7 @@ final class SiteContact {
         forwarderDown = digest.getForwarderDown();
         sentBytes = digest.getSentBytes();
         sentKbps = digest.getSentKbps();
+        tiers = digest.hasTiers() ? TierFacts.tidied(digest.getTiers()) : null;
         if (fallback != null) {
             return true; // a cut planned here would move the site's viewers a second time
         }
@@ -192,6 +196,11 @@ final class SiteContact {
 
     boolean forwarderDown() {
         return forwarderDown;
+    }
+
+    @Nullable
+    SiteTiers tiers() {
+        return tiers;
     }
 
     long sentBytes() {

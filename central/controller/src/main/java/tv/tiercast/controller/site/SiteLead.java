@@ -15,6 +15,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.MonitorReadings;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
@@ -310,6 +311,13 @@ public final class SiteLead {
         }
         if (fleet.lineup().version() >= ledger.configVersion()) {
             budget = withRealAddresses(terms.applyTo(budget), fleet.lineup());
+            if (site.isConnected()) {
+                budget = TierFacts.applyTo(
+                        budget,
+                        site.session.contact.tiers(),
+                        fleet.lineup(),
+                        host.node().clock().likeliestMs());
+            }
         }
         budget = withSitesReading(site.claims.withLostStandby(budget));
         budget = Budgets.expire(

@@ -160,10 +160,11 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
             case CAPACITY -> link.onCapacity(event.getCapacity());
             case COUNTERS -> onCounters(event.getCounters());
             case LOSS -> audience.loss().onMeasured(event.getLoss(), nowMs);
+            case TIERS -> vitals.onTiers(event.getTiers());
             case ROSTER -> onRoster(event.getRoster(), nowMs);
             case APPLIED -> restsUntilMs = 0;
             case BRIEFING -> briefings.take(event.getBriefing(), ownership.owned(), nowMs);
-            case INSTALLED, DELIVERY, BODY_NOT_SET -> {}
+            case INSTALLED, DELIVERY, RELAY_ORDERS, BODY_NOT_SET -> {}
         }
         take(event, nowMs);
         boolean routine = event.hasCounters() || event.hasLoss() || event.hasApplied() || event.hasBriefing();

@@ -2,11 +2,14 @@ package tv.tiercast.agent.site;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.gate.InstallBacklog;
 import tv.tiercast.agent.link.ControllerLink;
 import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.agent.viewer.Audience;
+import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.site.Digest;
 
 /** A site's stream of digests. Every replica gets each one: the changes if it is in step, and all states if not. */
@@ -20,6 +23,7 @@ final class Digests {
     private final SiteLink link;
     private final SiteVitals vitals;
     private long sentCapacityKbps = Long.MAX_VALUE;
+    private @Nullable SiteTiers sentTiers;
     private long seq;
     private long oldestMeasurementMs;
     private long surveyedVersion;
@@ -69,7 +73,10 @@ final class Digests {
     }
 
     boolean due() {
-        return surveysNow() || repeatDue || link.kbps() != sentCapacityKbps;
+        return surveysNow()
+                || repeatDue
+                || link.kbps() != sentCapacityKbps
+                || (sentTiers != null && !Objects.equals(sentTiers, vitals.tiers()));
     }
 
     /** Under a fallback, states would be about tiers that the ledger does not have yet, and the leader would misread them. */
@@ -105,6 +112,10 @@ final class Digests {
         digest.setSurveyedVersion(surveyedVersion);
         repeatDue = false;
         sentCapacityKbps = link.kbps();
+        sentTiers = vitals.tiers();
+        if (sentTiers != null) {
+            digest.setTiers(sentTiers);
+        }
         digest.addAllLocalRefusals(audience.localRefusals().takeNew());
         digest.addAllUntold(audience.untold());
         if (seq % SiteVitals.ONE_IN == 0) {

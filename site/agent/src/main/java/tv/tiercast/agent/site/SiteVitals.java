@@ -3,8 +3,10 @@ package tv.tiercast.agent.site;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.forwarder.Counters;
+import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.standby.Attendance;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.NodeVitals;
@@ -21,6 +23,7 @@ final class SiteVitals {
     private @Nullable Attendance standby;
     private long standbyReadyMs;
     private long sentKbps;
+    private @Nullable SiteTiers tiers;
     private boolean lostStandby;
 
     void onCounters(Counters newest) {
@@ -29,6 +32,17 @@ final class SiteVitals {
         boolean sameLife = counters.getAtUs() > 0 && bytes >= 0 && elapsedUs > 0;
         sentKbps = sameLife ? Math.round(bytes * 8_000.0 / elapsedUs) : newest.getLoadKbps();
         counters = newest;
+        onTiers(newest.getTiers());
+    }
+
+    void onTiers(SiteTiers found) {
+        tiers = TierFacts.tidied(found);
+    }
+
+    /** As the forwarder finds them; null until it has said. */
+    @Nullable
+    SiteTiers tiers() {
+        return tiers;
     }
 
     void onPeriod(@Nullable Attendance ready, List<Concern> concerns) {

@@ -15,6 +15,7 @@ import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.FallbackObstacle;
 import tv.tiercast.protocol.site.SiteRequest;
@@ -70,6 +71,11 @@ final class StewardsWorld implements SiteWorld {
         return site.vitals.hasLostStandby() && !known.getLostStandby()
                 ? known.toBuilder().setLostStandby(true).build()
                 : known;
+    }
+
+    @Override
+    public @Nullable SiteTiers foundTiers() {
+        return site.vitals.tiers();
     }
 
     @Override

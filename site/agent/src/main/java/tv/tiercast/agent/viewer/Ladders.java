@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,10 @@ public final class Ladders {
     private Budget budget = Budget.getDefaultInstance();
     private @Nullable Lineup catalog;
     private @Nullable Lineup lineup;
+
+    /** The catalog from which the lineup was made, unless the budget has changed since. */
+    private @Nullable Lineup followed;
+
     private Rates rates = new Rates(List.of(), 0);
 
     public Ladders() {
@@ -34,18 +39,19 @@ public final class Ladders {
     /** Takes the budget of the site's installed ledger. */
     void follow(Budget installed) {
         budget = installed;
+        followed = null;
     }
 
     /** Null until a controller has sent the catalog. */
     @SuppressWarnings("ReferenceEquality") // a lineup is replaced only when it changes
     public @Nullable Lineup lineup() {
         Lineup whole = lane == null ? catalog : lane.catalog;
-        Lineup now = whole == null ? null : whole.under(budget);
-        if (now != null && now != lineup) {
-            lineup = now;
-            rates = now.cache(Rates.class, same -> new Rates(same.ladders(), same.deviceCount()));
+        if (whole != null && whole != followed) {
+            followed = whole;
+            lineup = whole.under(budget);
+            rates = lineup.cache(Rates.class, same -> new Rates(same.ladders(), same.deviceCount()));
         }
-        return now;
+        return lineup;
     }
 
     public void set(NetworkConfig config) {
@@ -65,9 +71,16 @@ public final class Ladders {
             return of(channel);
         }
         int device = lineup.device(member.device);
-        return device < 0 || rates.kbpsByChannelAndDevice[channel][device].length == 0
-                ? of(channel)
-                : rates.kbpsByChannelAndDevice[channel][device];
+        Ladder ladder = lineup.ladder(channel);
+        if (ladder == null || ladder.playable(device) == 0) {
+            return of(channel);
+        }
+        int[] steps = rates.kbpsByChannelAndDevice[channel][device];
+        // A viewer that reports only what it receives could never show room from a tier that brings nothing.
+        boolean skipsLowest = (Integer.lowestOneBit(ladder.playable(device)) & ladder.unavailable()) != 0
+                && steps.length > 1
+                && !member.filter().reportsCapacity();
+        return skipsLowest ? Arrays.copyOfRange(steps, 1, steps.length) : steps;
     }
 
     /** Whether the catalog has no tier of this channel for this device, so that any request would be refused. */
@@ -97,9 +110,8 @@ public final class Ladders {
             kbpsByChannel = new int[highest + 1][];
             kbpsByChannelAndDevice = new int[highest + 1][][];
             for (Ladder ladder : ladders) {
-                kbpsByChannel[ladder.number()] =
-                        IntStream.range(0, ladder.size()).map(ladder::kbps).toArray();
-                if (ladder.hasGaps()) {
+                kbpsByChannel[ladder.number()] = ladder.ratesOf(~ladder.unavailable() | 1);
+                if (ladder.hasGaps() || ladder.unavailable() != 0) {
                     kbpsByChannelAndDevice[ladder.number()] = IntStream.range(0, devices)
                             .mapToObj(ladder::playableKbps)
                             .toArray(int[][]::new);

@@ -1,8 +1,10 @@
 package tv.tiercast.forwarder.plane;
 
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
+import tv.tiercast.protocol.ledger.SiteTiers;
 
 /** The default data plane, which carries no video: each open group counts bytes at its rate. */
 public final class ByteCounters implements DataPlane {
@@ -18,6 +20,7 @@ public final class ByteCounters implements DataPlane {
     private long sentBytes;
     private long remainder;
     private @Nullable MeasuredLoss assumedLoss;
+    private Consumer<SiteTiers> tierReport = tiers -> {};
 
     @Override
     public void deliver(Holdings holdings, LongList viewers, long nowUs) {
@@ -65,6 +68,16 @@ public final class ByteCounters implements DataPlane {
     @Override
     public void assumeLoss(MeasuredLoss loss) {
         assumedLoss = loss;
+    }
+
+    @Override
+    public void reportTiers(Consumer<SiteTiers> report) {
+        tierReport = report;
+    }
+
+    @Override
+    public void assumeTiers(SiteTiers tiers) {
+        tierReport.accept(tiers);
     }
 
     private void countUntil(long nowUs) {

@@ -5,12 +5,14 @@ import it.unimi.dsi.fastutil.longs.LongLists;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.PortList;
 import tv.tiercast.protocol.forwarder.SavedSkews;
+import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Loop;
 
@@ -72,6 +74,15 @@ public interface DataPlane {
 
     /** A simulation's loss, which a plane that sees real packets ignores. */
     default void assumeLoss(MeasuredLoss loss) {}
+
+    /** Gives each channel's tiers, rising, as far as the forwarder knows them. */
+    default void readCatalog(IntFunction<List<Feed>> tiersOfChannel) {}
+
+    /** Gives it a place to say how the site's tiers differ from the catalog. It may say the same again. */
+    default void reportTiers(Consumer<SiteTiers> report) {}
+
+    /** A simulation's findings, which a plane that sees real packets ignores. */
+    default void assumeTiers(SiteTiers tiers) {}
 
     /** The viewers that it can deliver to, or null if it needs no port for them. */
     default @Nullable PortList ports() {

@@ -1,6 +1,7 @@
 package tv.tiercast.forwarder.plane;
 
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.ledger.SiteTiers;
 
 /** What a site should be delivering, as its data plane reads it. */
 public interface Holdings {
@@ -19,6 +20,11 @@ public interface Holdings {
 
     /** False until the site has had a table, as after a start with an empty disk. */
     boolean isKnown();
+
+    /** What the table says of the site's tiers. */
+    default SiteTiers tiers() {
+        return SiteTiers.getDefaultInstance();
+    }
 
     /** What the groups cost, with those that handoffs keep open. */
     long loadKbps();

@@ -43,13 +43,15 @@ final class KeyFrameSwitcher {
 
     private final Tuners tuners;
     private final UpstreamMemberships upstream;
+    private final DeadTiers dead;
     private final KeyFrameClocks clocks = new KeyFrameClocks();
     final TierSkews skews = new TierSkews(clocks);
     private final LongSet finished = new LongOpenHashSet();
     private long handoffsBegun;
     private long learningUntilUs = Long.MIN_VALUE;
 
-    KeyFrameSwitcher(Tuners tuners, UpstreamMemberships upstream) {
+    KeyFrameSwitcher(Tuners tuners, UpstreamMemberships upstream, DeadTiers dead) {
+        this.dead = dead;
         this.tuners = tuners;
         this.upstream = upstream;
     }
@@ -296,6 +298,7 @@ final class KeyFrameSwitcher {
         long readyUs = Math.max(tuner.toldUs, nowUs);
         long likelyUs = keyFrameUs(from, to, readyUs, skews.measuredUs(from, to));
         boolean hasOld = tuner.stage != Stage.OPENING
+                && !dead.isDead(from)
                 && nowUs >= tuner.showsUs
                 && clocks.hasKeyFrameSince(from.flow(), tuner.swappedUs)
                 && from.channel() == to.channel();

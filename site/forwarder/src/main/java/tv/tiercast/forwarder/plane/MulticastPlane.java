@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.PortList;
 import tv.tiercast.protocol.forwarder.SavedSkews;
+import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Loop;
 
@@ -40,7 +42,7 @@ public final class MulticastPlane implements DataPlane {
     private final LeaveTime leaveTime;
     private final UpstreamMemberships upstream;
     private final UpstreamAudit audit;
-    private final SilentGroups silence;
+    private final TierWatch tiers;
     private final PortEntries entries;
     private final Tuners tuners;
     private final HandoffDeadlines deadlines;
@@ -51,6 +53,7 @@ public final class MulticastPlane implements DataPlane {
     private Map<Long, Feed> recalled = Map.of();
     private Supplier<List<BoxScreen>> boxes = List::of;
     private long handoffsTaken;
+    private Consumer<SiteTiers> tierReport = found -> {};
     private boolean started;
     private List<Concern> concerns = List.of();
 
@@ -72,11 +75,11 @@ public final class MulticastPlane implements DataPlane {
         leaveTime = new LeaveTime(statedLeaveTime, meter);
         upstream = new UpstreamMemberships(device, meter, leaveTime, loss::longestPauseUs);
         audit = new UpstreamAudit(device, upstream, meter, clockUs.getAsLong());
-        silence = new SilentGroups(meter);
+        tiers = new TierWatch(upstream, meter, loss);
         entries = new PortEntries(device);
         tuners = new Tuners(upstream, entries);
         deadlines = new HandoffDeadlines(device, tuners, entries);
-        switcher = new KeyFrameSwitcher(tuners, upstream);
+        switcher = new KeyFrameSwitcher(tuners, upstream, tiers.dead);
     }
 
     /** Names the viewers whose port is {@link BoxScreen#RELAYED}. */
@@ -160,6 +163,16 @@ public final class MulticastPlane implements DataPlane {
     }
 
     @Override
+    public void readCatalog(IntFunction<List<Feed>> tiersOfChannel) {
+        tiers.readCatalog(tiersOfChannel);
+    }
+
+    @Override
+    public void reportTiers(Consumer<SiteTiers> report) {
+        tierReport = report;
+    }
+
+    @Override
     public PortList ports() {
         tuners.setPorts(ports.get());
         return tuners.portList();
@@ -172,6 +185,7 @@ public final class MulticastPlane implements DataPlane {
 
     private void start(Holdings table) {
         started = true;
+        tiers.inherit(table.tiers());
         tuners.setPorts(ports.get());
         Set<MulticastSwitch.Entry> present = device.entries();
         seatAsFound(table, present);
@@ -209,6 +223,7 @@ public final class MulticastPlane implements DataPlane {
     }
 
     private void seat(Holdings table, LongList viewers, long nowUs) {
+        tiers.probes.yieldRoom();
         boolean isCut = table.roomKbps() < upstream.wantedKbps();
         for (int i = 0; i < viewers.size(); i++) {
             switcher.seat(viewers.getLong(i), table.seat(viewers.getLong(i)), isCut, nowUs);
@@ -218,10 +233,14 @@ public final class MulticastPlane implements DataPlane {
     private void step() {
         long nowUs = clockUs.getAsLong();
         long roomKbps = holdings == null ? 0 : holdings.roomKbps();
+        tiers.probes.yieldRoom();
         switcher.advance(roomKbps, nowUs);
+        tiers.probes.takeRoom(roomKbps);
         upstream.leaveUnwanted(nowUs);
         List<Flow> admitted = upstream.admit(roomKbps, nowUs);
+        tiers.probes.yieldRoom();
         long nextUs = switcher.finishOpenings(roomKbps);
+        tiers.probes.takeRoom(roomKbps);
         deadlines.flushEntries(clockUs.getAsLong());
         device.join(admitted);
         wakeAt(upstream.hasJoinsWaiting() ? Math.min(nextUs, nowUs + DRAIN_POLL_US) : nextUs);
@@ -240,6 +259,10 @@ public final class MulticastPlane implements DataPlane {
         long nowUs = clockUs.getAsLong();
         meter.read(nowUs);
         leaveTime.look(nowUs);
+        if (tiers.look(nowUs)) {
+            step();
+        }
+        tierReport.accept(tiers.findings());
     }
 
     private void tend() {
@@ -257,8 +280,7 @@ public final class MulticastPlane implements DataPlane {
                 untaken.stream().map(MulticastSwitch.Entry::port).distinct().toList());
         name(faults, "groups arrive though they were left", audit.unasked());
         name(faults, "other senders use the site's groups, and take room on the uplink", audit.intruders());
-        silence.look(tuners.shown(), nowUs);
-        List<Concern> next = new ArrayList<>(silence.concerns());
+        List<Concern> next = new ArrayList<>(tiers.concerns(tuners.shown()));
         if (!faults.isEmpty()) {
             next.add(Concern.newBuilder()
                     .setName("multicast")

@@ -8,6 +8,9 @@ final class Pauses {
     /** The longest time between key frames, after which an encoder's pattern repeats. */
     private static final long LEARNING_US = 2_000_000;
 
+    /** A gap this long is a stream that stopped. It is longer than a slide show's pictures are apart. */
+    static final long OUTAGE_US = 5_000_000;
+
     /** A pause is remembered for between one and two of these. */
     private static final long WINDOW_US = 60_000_000;
 
@@ -21,7 +24,7 @@ final class Pauses {
 
     /** A clock that steps forward shows one pause too many, which errs towards patience. */
     void onDatagram(long atUs) {
-        long gapUs = heard ? Math.max(0, atUs - lastUs) : 0;
+        long gapUs = heard && atUs - lastUs < OUTAGE_US ? Math.max(0, atUs - lastUs) : 0;
         heard = true;
         lastUs = atUs;
         seenUs += gapUs;

@@ -1,98 +1,129 @@
 package tv.tiercast.forwarder.plane;
 
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import tv.tiercast.protocol.Concerns;
-import tv.tiercast.protocol.GroupAddress;
-import tv.tiercast.protocol.vitals.Concern;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.forwarder.plane.UplinkLossMeter.Membership;
 
 /**
- * Notices the watched groups of which no packet comes. It goes by packets and never by rate, since a still picture or a
- * pause in a programme sends few, but goes on sending. A group is <em>dead</em> once it has been silent for long enough while
- * the uplink brought others. Time in which nothing came at all does not count, as the uplink may be cut.
+ * Times the silence of each joined group. It goes by packets and never by rate, since a still picture or a pause in a
+ * programme sends few, but goes on sending. A silence is judged only beside another tier of the same channel, which has the
+ * same pauses and the same uplink. See journal/dead-tiers.md.
  */
 final class SilentGroups {
-    /** Longer than a slide show's pictures, or a bursty sender's bursts, are apart. */
-    static final long SILENT_AFTER_US = 5_000_000;
+    /** MPEG-TS carries a clock reference at least every 100 ms. */
+    private static final long LEAST_PATIENCE_US = 300_000;
 
-    private static final class Watch {
-        long heardUs;
-        long outlivedUs;
+    /** For a group that was just joined, whose pauses are not known, and which may have far to come. */
+    private static final long FIRST_PATIENCE_US = 1_500_000;
 
-        Watch(long nowUs) {
-            heardUs = nowUs;
+    /** Another tier must have arrived at so many looks, so that one burst of it proves nothing. */
+    private static final int LOOKS_OUTLIVED = 4;
+
+    /** An uplink that has brought nothing for this long was cut, and its groups may return one by one. */
+    private static final long CUT_US = 1_000_000;
+
+    /** One joined group, and what has happened since its last packet. */
+    static final class Silence {
+        final Feed feed;
+        boolean wasHeard;
+        long lastedUs;
+        /** For how much of that time the uplink has brought others. */
+        long uplinkLivedUs;
+        /** For how long its room has been lent to {@link TierProbes}. */
+        long lentUs;
+
+        private long patienceUs = FIRST_PATIENCE_US;
+        private int looksOutlived;
+        private boolean doubtful;
+
+        Silence(Feed feed) {
+            this.feed = feed;
+        }
+
+        /** Long enough to start looking for a tier that lives. */
+        boolean isSuspect() {
+            return 2 * lastedUs >= patienceUs;
+        }
+
+        boolean isTooLong() {
+            return lastedUs >= patienceUs;
+        }
+
+        boolean isDeath() {
+            return isTooLong() && looksOutlived >= LOOKS_OUTLIVED && (!doubtful || uplinkLivedUs >= Pauses.OUTAGE_US);
+        }
+
+        private void end() {
+            wasHeard = true;
+            lastedUs = 0;
+            uplinkLivedUs = 0;
+            lentUs = 0;
+            looksOutlived = 0;
+            doubtful = false;
         }
     }
 
     private final UplinkMeter meter;
-    private final Map<Feed, Watch> watches = new HashMap<>();
+    private final ToLongFunction<Feed> pauses;
+    private Map<Feed, Silence> byFeed = Map.of();
     private long lookedUs;
-    private long totalBytes;
 
-    SilentGroups(UplinkMeter meter) {
+    SilentGroups(UplinkMeter meter, ToLongFunction<Feed> pauses) {
         this.meter = meter;
+        this.pauses = pauses;
     }
 
-    /** Call it at any steady pace, just after the meter was read. */
-    void look(Collection<Feed> watched, long nowUs) {
-        boolean uplinkLives = meter.totalBytes() > totalBytes;
-        watches.keySet().retainAll(watched);
-        watches.forEach((feed, watch) -> {
+    /**
+     * Call it just after each regular reading of the meter. It counts time by those, so the forwarder's own pause is none.
+     *
+     * @param overfull the uplink drops so much that a group may lose every packet for a while
+     */
+    void look(List<Membership> joined, boolean overfull, long nowUs) {
+        Map<Feed, Silence> next = new LinkedHashMap<>();
+        Set<Integer> arriving = new HashSet<>();
+        for (Membership membership : joined) {
+            Feed feed = membership.feed();
+            Silence known = byFeed.get(feed);
+            Silence silence = known == null ? new Silence(feed) : known;
+            next.put(feed, silence);
+            silence.lastedUs += UplinkMeter.EVERY_US;
             if (meter.hasMovedSince(feed.flow(), lookedUs)) {
-                watch.heardUs = nowUs;
-                watch.outlivedUs = 0;
-            } else if (uplinkLives) {
-                watch.outlivedUs += nowUs - lookedUs;
+                silence.end();
+                arriving.add(feed.channel());
             }
-        });
-        watched.forEach(feed -> watches.computeIfAbsent(feed, unseen -> new Watch(nowUs)));
-        totalBytes = meter.totalBytes();
+        }
+        boolean cut = meter.movedUs() < nowUs - CUT_US;
+        for (Silence silence : next.values()) {
+            if (silence.lastedUs > 0) {
+                silence.patienceUs = patienceUs(pauses.applyAsLong(silence.feed));
+                silence.uplinkLivedUs = cut ? 0 : silence.uplinkLivedUs + UplinkMeter.EVERY_US;
+                silence.looksOutlived += arriving.contains(silence.feed.channel()) ? 1 : 0;
+                silence.doubtful |= (cut && silence.lastedUs > CUT_US) || overfull;
+            }
+        }
+        byFeed = next;
         lookedUs = nowUs;
     }
 
-    /** The groups whose viewers would be better off on another tier. */
-    List<Feed> dead() {
-        return silent(true);
+    Collection<Silence> all() {
+        return byFeed.values();
     }
 
-    List<Concern> concerns() {
-        List<Concern> concerns = new ArrayList<>();
-        add(concerns, Concerns.TIER_DEAD, dead(), "though other groups arrive");
-        add(concerns, Concerns.UPLINK_SILENT, silent(false), "and no other group shows that the uplink works");
-        return concerns;
+    /** Null unless the group was joined at the last look. */
+    @Nullable
+    Silence of(Feed feed) {
+        return byFeed.get(feed);
     }
 
-    private List<Feed> silent(boolean outlived) {
-        return watches.entrySet().stream()
-                .filter(each -> lookedUs - each.getValue().heardUs >= SILENT_AFTER_US
-                        && (each.getValue().outlivedUs >= SILENT_AFTER_US) == outlived)
-                .map(Map.Entry::getKey)
-                .sorted(Comparator.comparingInt(Feed::channel).thenComparingInt(Feed::kbps))
-                .toList();
-    }
-
-    private void add(List<Concern> concerns, String name, List<Feed> feeds, String others) {
-        if (feeds.isEmpty()) {
-            return;
-        }
-        List<String> names = feeds.stream()
-                .map(feed -> "channel " + feed.channel() + " at " + feed.kbps() + " kbit/s ("
-                        + GroupAddress.format(feed.address(), feed.source()) + ")")
-                .toList();
-        Concern.Builder concern = Concern.newBuilder()
-                .setName(name)
-                .setCritical(true)
-                .setDetail("no packet comes of " + Concerns.few(names) + ", " + others);
-        for (Feed feed : feeds) {
-            concern.addSilentGroupsBuilder()
-                    .setChannel(feed.channel())
-                    .setKbps(feed.kbps())
-                    .setSilentMs((lookedUs - watches.getOrDefault(feed, new Watch(lookedUs)).heardUs) / 1_000);
-        }
-        concerns.add(concern.build());
+    private static long patienceUs(long pauseUs) {
+        return pauseUs == Pauses.UNKNOWN_US
+                ? FIRST_PATIENCE_US
+                : Math.min(Pauses.OUTAGE_US, Math.max(LEAST_PATIENCE_US, 3 * pauseUs));
     }
 }

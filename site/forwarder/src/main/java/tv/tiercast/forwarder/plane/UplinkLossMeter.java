@@ -15,12 +15,16 @@ public final class UplinkLossMeter implements MulticastSwitch.Tap {
     /** Any second lies within so many readings, 100 ms apart. */
     private static final int READINGS = 11;
 
+    private static final int HEAVY_PPM = 100_000;
+
     /** A group that is left and joined again has a gap, which is no loss, so each join is counted afresh. */
     public record Membership(Feed feed, long joinedUs) {}
 
     private Map<Membership, Stream> streams = Map.of();
     /** Replaced whole, since the tap's thread reads it. */
     private volatile Long2ObjectMap<List<Stream>> byAddress = new Long2ObjectOpenHashMap<>();
+
+    private boolean overfull;
 
     /** Call it every 100 ms. It counts these groups from now on. */
     public MeasuredLoss take(List<Membership> joined) {
@@ -40,7 +44,17 @@ public final class UplinkLossMeter implements MulticastSwitch.Tap {
         if (!same) {
             follow(joined);
         }
+        overfull = 2
+                        * loss.getGroupsList().stream()
+                                .filter(group -> group.getLossPpm() >= HEAVY_PPM)
+                                .count()
+                >= Math.max(1, joined.size());
         return loss.build();
+    }
+
+    /** Whether half of the groups lose a tenth of their packets. */
+    boolean isOverfull() {
+        return overfull;
     }
 
     long longestPauseUs(Feed feed) {

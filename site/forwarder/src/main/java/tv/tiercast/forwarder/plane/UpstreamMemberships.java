@@ -48,7 +48,7 @@ final class UpstreamMemberships {
         }
     }
 
-    private record Draining(int kbps, long pauseUs, long leftUs) {}
+    private record Draining(int kbps, long pauseUs, boolean hadStopped, long leftUs) {}
 
     private final MulticastSwitch device;
     private final UplinkMeter meter;
@@ -70,6 +70,10 @@ final class UpstreamMemberships {
 
     long leaveUs() {
         return leaveTime.longestUs();
+    }
+
+    long usualStayUs() {
+        return leaveTime.stayUs(0);
     }
 
     /** How long after its leave this group frees its room, if the upstream switch keeps its time. */
@@ -137,7 +141,9 @@ final class UpstreamMemberships {
                 if (demand.joined) {
                     left.add(demand.flow);
                     long pauseUs = demand.feed == null ? Pauses.UNKNOWN_US : pauses.applyAsLong(demand.feed);
-                    draining.put(demand.flow, new Draining(demand.kbps, pauseUs, nowUs));
+                    boolean hadStopped =
+                            Math.max(demand.joinedUs, meter.movedUs(demand.flow)) < nowUs - Pauses.OUTAGE_US;
+                    draining.put(demand.flow, new Draining(demand.kbps, hadStopped ? 0 : pauseUs, hadStopped, nowUs));
                     leaveTime.onLeft(demand.flow, pauseUs, nowUs);
                 }
             }
@@ -243,7 +249,7 @@ final class UpstreamMemberships {
         long sinceUs = nowUs - left.leftUs;
         long silenceUs = silenceUs(left.kbps);
         long doubtUs = sinceUs < leaveUs() ? leaveTime.doubtUs(left.pauseUs) : 0;
-        return sinceUs < leaveTime.stayUs(left.pauseUs) + silenceUs
+        return (!left.hadStopped && sinceUs < leaveTime.stayUs(left.pauseUs) + silenceUs)
                 || (sinceUs <= leaveUs() + LONGEST_OVERSTAY_US
                         && meter.hasMovedSince(flow, nowUs - doubtUs - silenceUs));
     }

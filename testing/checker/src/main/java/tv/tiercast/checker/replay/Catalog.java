@@ -10,6 +10,7 @@ import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TierConfig;
+import tv.tiercast.protocol.ledger.SiteTiers;
 
 /** The tiers that each device can play, with their scores worked out apart from the product's code. */
 public final class Catalog {
@@ -19,7 +20,14 @@ public final class Catalog {
     private final Map<String, Int2ObjectMap<PlayableTiers>> menus = new HashMap<>();
     private int highestKbps;
 
+    private final SiteTiers tiers;
+
     Catalog(NetworkConfig network) {
+        this(network, SiteTiers.getDefaultInstance());
+    }
+
+    private Catalog(NetworkConfig network, SiteTiers tiers) {
+        this.tiers = tiers;
         this.network = network;
         for (ChannelConfig channel : network.getChannelsList()) {
             channel.getTiersList().forEach(tier -> highestKbps = Math.max(highestKbps, tier.getKbps()));
@@ -28,6 +36,21 @@ public final class Catalog {
                         .put(channel.getNumber(), menu(channel, device));
             }
         }
+    }
+
+    /** At a site, a tier that is dead or disabled is no option, unless it is a device's lowest. It then shows nothing. */
+    Catalog at(SiteTiers site) {
+        return site.equals(tiers) ? this : new Catalog(network, site);
+    }
+
+    public SiteTiers tiers() {
+        return tiers;
+    }
+
+    public boolean isUnavailable(int channel, int kbps) {
+        return tiers.getDeadList().stream().anyMatch(tier -> tier.getChannel() == channel && tier.getKbps() == kbps)
+                || tiers.getDisabledList().stream()
+                        .anyMatch(tier -> tier.getChannel() == channel && tier.getKbps() == kbps);
     }
 
     public PlayableTiers menu(int channel, String device) {
@@ -55,14 +78,19 @@ public final class Catalog {
                 .filter(tier -> plays(device, tier))
                 .toList();
         boolean oneCodec = device.hasSwitchesCodec() && !device.getSwitchesCodec();
-        var playable = decoded.stream()
+        var sameCodec = decoded.stream()
                 .filter(tier -> !oneCodec || hasCodecOfCheapest(tier, decoded))
+                .toList();
+        var playable = sameCodec.stream()
+                .filter(tier -> tier.equals(sameCodec.get(0)) || !isUnavailable(channel.getNumber(), tier.getKbps()))
                 .toList();
         double lossEvents = network.getPolicy().getLossEventsConstant();
         return new PlayableTiers(
                 playable.stream().mapToInt(TierConfig::getKbps).toArray(),
                 playable.stream()
-                        .mapToDouble(tier -> tier.getScoresOrDefault(device.getName(), score(channel, tier, device)))
+                        .mapToDouble(tier -> isUnavailable(channel.getNumber(), tier.getKbps())
+                                ? 1
+                                : tier.getScoresOrDefault(device.getName(), score(channel, tier, device)))
                         .toArray(),
                 lossEvents == 0 ? DEFAULT_LOSS_EVENTS : lossEvents);
     }

@@ -4,8 +4,10 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.replay.Commit.Kind;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.Commit.Refused;
@@ -16,6 +18,7 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.ledger.SiteTiers;
 
 /** Follows a site's committed ledger, record by record where the forwarder shows them, and else by net effects. */
 abstract sealed class CommitFeed permits ChainFeed, MendFeed {
@@ -23,6 +26,9 @@ abstract sealed class CommitFeed permits ChainFeed, MendFeed {
     private final List<PromiseRule> rules;
     private long version;
     private long configVersion;
+    private SiteTiers tiers = SiteTiers.getDefaultInstance();
+    private @Nullable Catalog whole;
+    private @Nullable Catalog own;
     private long budgetKbps;
     private long decidedAfterUs = Long.MIN_VALUE / 2;
     private long undatedAfterUs;
@@ -100,6 +106,7 @@ abstract sealed class CommitFeed permits ChainFeed, MendFeed {
         touched.forEach(viewer -> placeIfNew(kind, viewer, viewer.place(), placements));
         version = delivery.getVersion();
         configVersion = delivery.getConfigVersion();
+        tiers = delivery.getTiers();
         budgetKbps = delivery.getBudgetKbps();
         commit(kind, placements, List.of());
     }
@@ -128,6 +135,7 @@ abstract sealed class CommitFeed permits ChainFeed, MendFeed {
             site.outages().onNewOwner(acceptedUs);
         }
         configVersion = record.getConfigVersion() == 0 ? configVersion : record.getConfigVersion();
+        tiers = record.hasBudget() ? record.getBudget().getTiers() : tiers;
         List<Placement> placements = new ArrayList<>(record.getChangesCount());
         for (Change change : record.getChangesList()) {
             ReplayedViewer viewer = site.table().viewer(change.getViewer());
@@ -168,6 +176,7 @@ abstract sealed class CommitFeed permits ChainFeed, MendFeed {
         budgetKbps = decision.getBudgetKbps();
         version = snapshot.getVersion();
         configVersion = snapshot.getConfigVersion();
+        tiers = snapshot.getBudget().getTiers();
         forEachPlace(snapshot, onPlace);
     }
 
@@ -222,12 +231,22 @@ abstract sealed class CommitFeed permits ChainFeed, MendFeed {
         return found;
     }
 
+    /** It is the same object for as long as nothing changes, which rules rely on. */
+    private @Nullable Catalog catalog() {
+        Catalog present = site.catalog(configVersion, atUs);
+        if (!Objects.equals(present, whole) || own == null || !own.tiers().equals(tiers)) {
+            whole = present;
+            own = present == null ? null : present.at(tiers);
+        }
+        return own;
+    }
+
     void commit(Kind kind, List<Placement> placements, List<Refused> refusals) {
         Commit commit = new Commit(
                 kind,
                 version,
                 budgetKbps,
-                site.catalog(configVersion, atUs),
+                catalog(),
                 decidedAfterUs,
                 acceptedUs,
                 version == lastVersion,

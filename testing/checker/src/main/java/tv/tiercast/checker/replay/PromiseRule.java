@@ -2,6 +2,7 @@ package tv.tiercast.checker.replay;
 
 import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.Delivery;
+import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.viewer.Answer;
 
 /** Judges one promise at one site. Times are on the lab's clock. */
@@ -15,6 +16,9 @@ public interface PromiseRule {
     default void onStep(DeliveryStep step) {}
 
     default void onCounters(Counters counters, long atUs) {}
+
+    /** How the encoders really differ from the catalog, from now on. */
+    default void onEncoders(SiteTiers tiers, long atUs) {}
 
     /** The forwarder can no longer be seen. */
     default void onGap(long atUs) {}

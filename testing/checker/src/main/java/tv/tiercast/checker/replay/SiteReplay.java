@@ -54,6 +54,7 @@ public final class SiteReplay {
                     feed.onLost(atUs);
                 }
             }
+            case TIERS -> rules.forEach(rule -> rule.onEncoders(event.getTiers(), atUs));
             case UPLINK ->
                 site.setReading(
                         event.getUplink().hasReadingKbps() ? event.getUplink().getReadingKbps() : Long.MAX_VALUE,

@@ -18,6 +18,7 @@ public final class Rules {
                 new NeverDroppedRule(site),
                 new PriorityRule(site),
                 new FreshRule(site),
+                new TierRule(site),
                 new CutOffRule(site),
                 new FallbackRule(site)));
         if (site.sitesPlan()) {

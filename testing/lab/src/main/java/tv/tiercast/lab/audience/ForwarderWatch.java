@@ -22,6 +22,7 @@ import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.protocol.forwarder.Watch;
+import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.CutStage;
 import tv.tiercast.runtime.Identity;
@@ -53,6 +54,7 @@ final class ForwarderWatch implements LinkHandler {
 
     private final Map<Integer, ForwarderCall> readings = new HashMap<>();
     private final Map<Integer, ForwarderCall> losses = new TreeMap<>();
+    private final Map<Integer, ForwarderCall> tiers = new TreeMap<>();
     private volatile @Nullable Link link;
     private volatile boolean beating;
     private int silentBeats;
@@ -101,6 +103,16 @@ final class ForwarderWatch implements LinkHandler {
         });
     }
 
+    /** The same for what a bridge would find of the tiers. */
+    void showTiers(int site, SiteTiers found) {
+        ForwarderCall call =
+                ForwarderCall.newBuilder().setSite(site).setSetTiers(found).build();
+        loop.execute(() -> {
+            tiers.put(site, call);
+            send(List.of(call));
+        });
+    }
+
     /** Whether pictures flow: a forwarder that is dead or paused delivers nothing. Any thread may ask. */
     boolean flowing() {
         return link != null && beating;
@@ -114,6 +126,7 @@ final class ForwarderWatch implements LinkHandler {
         link = opened;
         onSignOfLife();
         List<ForwarderCall> calls = new ArrayList<>(losses.values());
+        calls.addAll(tiers.values());
         for (SimSite site : sites.values()) {
             calls.add(readings.get(site.number));
             calls.add(ForwarderCall.newBuilder()

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Uplink;
 import tv.tiercast.client.KnownAgents;
+import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.lab.population.LastMileEvents;
 import tv.tiercast.lab.population.ViewerProfile;
 import tv.tiercast.lab.summary.DeliveryTable;
@@ -17,6 +18,7 @@ import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
@@ -35,6 +37,7 @@ final class SimSite {
     final LastMileEvents[] lastMile;
 
     FeedLosses feedLosses = FeedLosses.NONE;
+    private SiteTiers tiers = SiteTiers.getDefaultInstance();
 
     /** What comes with a newcomer's ticket: where the site's viewers were last sent. */
     KnownAgents agents;
@@ -108,6 +111,16 @@ final class SimSite {
         uplink.apply(step, dueUs);
         followOverload();
         recordUplink(dueUs);
+    }
+
+    void encode(SiteTiers next) {
+        tiers = next;
+        record(event().setTiers(next));
+        watch.showTiers(number, next);
+    }
+
+    boolean isStopped(int channel, int kbps) {
+        return tiers.getDeadCount() > 0 && tiers.getDeadList().contains(TierFacts.dead(channel, kbps));
     }
 
     void lose(FeedLosses losses) {

@@ -296,6 +296,11 @@ final class SimViewer {
             dropped = site.uplink.dropsAt(atUs, precedence);
             lossPpm += (int) ((PPM - lossPpm) * Math.min(1, site.uplink.lossBefore(atUs, precedence)));
         }
+        if (site.isStopped(heldChannel, heldKbps)) {
+            receivedKbps = 0;
+            lossPpm = 0;
+            dropped = true;
+        }
         int reportedKbps = paced ? Measurement.UNKNOWN : bandwidthKbps;
         measuredUs = atUs;
         session.measured(atUs - sleptUs, reportedKbps, receivedKbps, lossPpm, link.burstPackets());

@@ -37,6 +37,10 @@ final class SiteScript implements AudienceScript.Stage<SimViewer> {
                 at(event.atS(), () -> putToSleep(sleep.share(), event.untilS()));
             } else if (action instanceof Action.Renew renew) {
                 at(event.atS(), () -> renewTickets(renew.share()));
+            } else if (action instanceof Action.StopTier) {
+                for (double atS : List.of(event.atS(), event.untilS())) {
+                    at(atS, () -> site.encode(EncoderFaults.at(events, lane.population.lineup(), site.number, atS)));
+                }
             } else if (action instanceof Action.UpstreamLoss) {
                 site.lose(FeedLosses.NONE); // a real forwarder measures from its start
                 at(event.atS(), () -> site.lose(FeedLosses.at(events, site.number, event.atS())));

@@ -59,6 +59,14 @@ public sealed interface Action {
         }
     }
 
+    /** With {@link #ANY_CHANNEL}, it stops every tier of that rate. */
+    record StopTier(SiteSet sites, int channel, int kbps) implements OnSites {
+        @Override
+        public StopTier at(SiteSet others) {
+            return new StopTier(others, channel, kbps);
+        }
+    }
+
     record Tune(SiteSet sites, double share, int channel, double overS) implements OnSites {
         @Override
         public Tune at(SiteSet others) {

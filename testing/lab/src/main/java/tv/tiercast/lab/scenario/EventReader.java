@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.config.yaml.YamlValue;
+import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.lab.scenario.Action.Flow.Way;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
@@ -32,18 +33,21 @@ final class EventReader {
     private final int controllers;
     private final int agentsPerSite;
     private final Set<Integer> channels;
+    private final NetworkConfig network;
     private final Collection<String> devices;
 
     EventReader(int siteCount, int controllers, int agentsPerSite, NetworkConfig network) {
         this.agentsPerSite = agentsPerSite;
         this.siteCount = siteCount;
         this.controllers = controllers;
+        this.network = network;
         this.channels =
                 network.getChannelsList().stream().map(ChannelConfig::getNumber).collect(Collectors.toSet());
         this.devices =
                 network.getDevicesList().stream().map(DeviceConfig::getName).toList();
         kind("budget", EventReader::budget, "sites", "to_mbps", "to_share_of_need", "by");
         kind("last_mile", this::lastMile, "sites", "devices", "scale", "loss_percent");
+        kind("stop_tier", this::stopTier, "sites", "channel", "kbps");
         kind("upstream_loss", this::upstreamLoss, "sites", "channel", "loss_percent");
         kind("tune", this::tune, "sites", "share", "channel", "over_s");
         kind("arrive", event -> flow(event, Way.ARRIVE, 100), "sites", "share", "over_s", "priority", "channel");
@@ -128,6 +132,22 @@ final class EventReader {
     private Action upstreamLoss(YamlMap event) {
         return new Action.UpstreamLoss(
                 sites(event), channel(event), event.require("loss_percent").number(0, 100));
+    }
+
+    private Action stopTier(YamlMap event) {
+        return new Action.StopTier(sites(event), channel(event), tierKbps(event));
+    }
+
+    private int tierKbps(YamlMap event) {
+        int channel = channel(event);
+        int kbps = event.require("kbps").integer(1, Ladder.MAX_KBPS);
+        if (network.getChannelsList().stream()
+                .filter(each -> channel == Action.ANY_CHANNEL || each.getNumber() == channel)
+                .flatMap(each -> each.getTiersList().stream())
+                .noneMatch(tier -> tier.getKbps() == kbps)) {
+            throw event.require("kbps").error("there is no tier of " + kbps + " kbit/s");
+        }
+        return kbps;
     }
 
     private Action tune(YamlMap event) {

@@ -25,5 +25,7 @@ public enum Mix {
     /** Tiers come in two codecs, and devices differ in what they play. */
     CODECS,
     /** Viewers renew their tickets, often just before or after a fault. */
-    RENEWALS
+    RENEWALS,
+    /** Encoders stop and start again. */
+    TIERS
 }

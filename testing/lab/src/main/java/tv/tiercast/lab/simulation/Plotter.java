@@ -134,6 +134,7 @@ public final class Plotter {
             }
             case LONG -> Traps.addTakeoversOverSleepers(script, LONG_RUN_S);
             case FALLBACK -> FallbackTraps.addSome(script);
+            case TIERS -> Traps.addEncoderFaults(script);
             case RENEWALS -> Traps.addRenewals(script);
             case STEADY -> Traps.addFlapsAndWobbles(script, STEADY_RUN_S);
             default -> {}

@@ -108,6 +108,14 @@ final class Traps {
         script.add(script.random.nextInt(45, 80), "last_mile, devices: tv, scale: " + script.one(0.003, 0.02, 1.0));
     }
 
+    static void addEncoderFaults(Script script) {
+        for (int left = script.random.nextInt(2, 7); left > 0; left--) {
+            String tier = "sites: " + script.someSites() + ", channel: " + script.one("any", "1", "2") + ", kbps: "
+                    + script.one(400, 800, 1_500, 2_500, 4_500);
+            script.add(script.moment(), script.length() + script.one(0, 8), "stop_tier, " + tier);
+        }
+    }
+
     static void addRenewals(Script script) {
         for (int left = script.random.nextInt(1, 5); left > 0; left--) {
             double atS = script.moment();

@@ -38,7 +38,8 @@ class SimulationTest {
         "SLOW, 3",
         "STEADY, 3",
         "CODECS, 10",
-        "RENEWALS, 10"
+        "RENEWALS, 10",
+        "TIERS, 10"
     })
     void theHarderMixesKeepEveryPromise(Mix mix, int seeds) {
         assertThat(Campaign.run(mix, Planning.AT_CONTROLLERS, 1, seeds, 2, (outcome, done) -> {})

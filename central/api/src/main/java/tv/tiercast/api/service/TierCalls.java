@@ -1,0 +1,134 @@
+package tv.tiercast.api.service;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.api.model.DisabledTiers;
+import tv.tiercast.api.model.TierDisabling;
+import tv.tiercast.api.model.TierRequest;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.operator.SiteOrigins;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.TierFacts;
+import tv.tiercast.protocol.config.DisabledTier;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.TierConfig;
+import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.SiteSet;
+
+/** Takes tiers out of service and back. The list is part of the catalog, so it reaches sites and outlasts a restore as that does. */
+public final class TierCalls {
+    private static final long LONGEST_DAYS = 366;
+
+    private final Backend backend;
+    private final AuditLog audit;
+
+    public TierCalls(Backend backend, AuditLog audit) {
+        this.backend = backend;
+        this.audit = audit;
+    }
+
+    /** A network that is applied keeps what is disabled, as far as it has those tiers. */
+    static NetworkConfig keepingDisabled(NetworkConfig next, NetworkConfig running) {
+        return next.toBuilder()
+                .clearDisabledTiers()
+                .addAllDisabledTiers(running.getDisabledTiersList().stream()
+                        .filter(tier -> ratesOf(next, tier.getChannel()).contains(tier.getKbps()))
+                        .toList())
+                .build();
+    }
+
+    public DisabledTiers list() {
+        return listOf(backend.settings());
+    }
+
+    public DisabledTiers disable(TierDisabling request, String who) {
+        long lastsS = request.getExpiresInS();
+        if (lastsS < 0 || lastsS > TimeUnit.DAYS.toSeconds(LONGEST_DAYS)) {
+            throw new BadInputException("an expiry is at most " + LONGEST_DAYS + " days away");
+        }
+        DisabledTier tier = named(request.getChannel(), request.getKbps())
+                .setUntilWallMs(lastsS == 0 ? 0 : backend.wallMs() + lastsS * 1_000)
+                .build();
+        String detail = describe(tier) + (lastsS == 0 ? "" : ", for " + lastsS + " s");
+        return listOf(audit.change(who, "tier disable", detail, settings -> replace(settings, tier, tier)));
+    }
+
+    /** Enabling a tier that is in service changes nothing. */
+    public DisabledTiers enable(TierRequest request, String who) {
+        DisabledTier tier = named(request.getChannel(), request.getKbps()).build();
+        DisabledTiers before = list();
+        return before.getTiersList().stream().noneMatch(other -> isSame(other, tier))
+                ? before
+                : listOf(audit.change(who, "tier enable", describe(tier), settings -> replace(settings, tier, null)));
+    }
+
+    private Settings replace(Settings settings, DisabledTier tier, @Nullable DisabledTier ruling) {
+        SiteSet inDoubt = SiteOrigins.inDoubt(settings);
+        if (inDoubt.size() > 0) {
+            throw ApiException.conflict(
+                    "nothing was changed: sites " + inDoubt + " have not reported since the controllers lost"
+                            + " history, and may hold a later network. Wait for them, or apply one with --give-up-unreported");
+        }
+        List<DisabledTier> tiers = new ArrayList<>(listOf(settings).getTiersList());
+        tiers.removeIf(other -> isSame(other, tier));
+        if (ruling != null) {
+            tiers.add(ruling);
+            requireRoom(tiers, settings.getConfig(), tier.getChannel());
+        }
+        tiers.sort(Comparator.comparingInt(DisabledTier::getChannel).thenComparingInt(DisabledTier::getKbps));
+        NetworkConfig next = settings.getConfig().toBuilder()
+                .clearDisabledTiers()
+                .addAllDisabledTiers(tiers)
+                .build();
+        return SettingsEdits.trimmed(SettingsEdits.withConfig(settings, next));
+    }
+
+    private static void requireRoom(List<DisabledTier> tiers, NetworkConfig network, int channel) {
+        if (tiers.size() > TierFacts.MOST_LISTED) {
+            throw ApiException.conflict("at most " + TierFacts.MOST_LISTED + " tiers can be disabled at once");
+        }
+        if (tiers.stream().filter(tier -> tier.getChannel() == channel).count()
+                >= ratesOf(network, channel).size()) {
+            throw ApiException.conflict(
+                    "nothing was changed: it is the last tier of channel " + channel + " that is in service");
+        }
+    }
+
+    private DisabledTier.Builder named(String channel, int kbps) {
+        Ladder ladder = backend.index().ladder(channel);
+        if (ladder.tierOf(kbps) < 0) {
+            throw ApiException.notFound("channel " + channel + " has no tier of " + kbps + " kbit/s; it has "
+                    + ladder.config().getTiersList().stream()
+                            .map(TierConfig::getKbps)
+                            .toList());
+        }
+        return DisabledTier.newBuilder().setChannel(ladder.number()).setKbps(kbps);
+    }
+
+    private DisabledTiers listOf(Settings settings) {
+        return DisabledTiers.newBuilder()
+                .addAllTiers(TierFacts.running(settings.getConfig().getDisabledTiersList(), backend.wallMs()))
+                .setConfigVersion(settings.getConfig().getVersion())
+                .build();
+    }
+
+    private static List<Integer> ratesOf(NetworkConfig network, int number) {
+        return network.getChannelsList().stream()
+                .filter(channel -> channel.getNumber() == number)
+                .flatMap(channel -> channel.getTiersList().stream())
+                .map(TierConfig::getKbps)
+                .toList();
+    }
+
+    private static boolean isSame(DisabledTier one, DisabledTier other) {
+        return one.getChannel() == other.getChannel() && one.getKbps() == other.getKbps();
+    }
+
+    private static String describe(DisabledTier tier) {
+        return "channel " + tier.getChannel() + " at " + tier.getKbps() + " kbit/s";
+    }
+}

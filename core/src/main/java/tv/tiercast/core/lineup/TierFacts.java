@@ -1,0 +1,65 @@
+package tv.tiercast.core.lineup;
+
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.config.DisabledTier;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.DeadTier;
+import tv.tiercast.protocol.ledger.SiteTiers;
+
+/** Brings what the forwarder finds of a site's tiers, and what the operator rules, into the site's budget. */
+public final class TierFacts {
+    /** The most tiers that a site lists for one cause. It bounds a budget's size, whatever a forwarder says. */
+    public static final int MOST_LISTED = 4_096;
+
+    private TierFacts() {}
+
+    /**
+     * The budget for the site's next record. Returns the very same one if nothing has changed.
+     *
+     * @param found {@link #tidied}; null until the forwarder has said, when the ledger's word stands
+     */
+    public static Budget applyTo(Budget budget, @Nullable SiteTiers found, Lineup catalog, long wallMs) {
+        List<DisabledTier> disabled = catalog.config().getDisabledTiersList();
+        SiteTiers next = found == null ? budget.getTiers() : found;
+        if (!disabled.isEmpty() || next.getDisabledCount() > 0) {
+            next = next.toBuilder()
+                    .clearDisabled()
+                    .addAllDisabled(running(disabled, wallMs))
+                    .build();
+        }
+        if (next.equals(budget.getTiers())) {
+            return budget;
+        }
+        return next.equals(SiteTiers.getDefaultInstance())
+                ? budget.toBuilder().clearTiers().build()
+                : budget.toBuilder().setTiers(next).build();
+    }
+
+    /** Those that have not run out. */
+    public static List<DisabledTier> running(List<DisabledTier> disabled, long wallMs) {
+        return disabled.stream()
+                .filter(tier -> tier.getUntilWallMs() == 0 || tier.getUntilWallMs() > wallMs)
+                .toList();
+    }
+
+    /** What a forwarder may say, in the order of a ledger. */
+    public static SiteTiers tidied(SiteTiers found) {
+        if (found.equals(SiteTiers.getDefaultInstance())) {
+            return SiteTiers.getDefaultInstance();
+        }
+        return SiteTiers.newBuilder()
+                .addAllDead(found.getDeadList().stream()
+                        .limit(MOST_LISTED)
+                        .map(tier -> dead(tier.getChannel(), tier.getKbps()))
+                        .sorted(Comparator.comparingInt(DeadTier::getChannel).thenComparingInt(DeadTier::getKbps))
+                        .distinct()
+                        .toList())
+                .build();
+    }
+
+    public static DeadTier dead(int channel, int kbps) {
+        return DeadTier.newBuilder().setChannel(channel).setKbps(kbps).build();
+    }
+}

@@ -1,0 +1,107 @@
+package tv.tiercast.core.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.ledger.Priority.BASIC;
+import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.TierFacts;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ledger.DeadTier;
+import tv.tiercast.protocol.ledger.SiteTiers;
+import tv.tiercast.testing.KnownBug;
+
+class UnavailableTiersTest {
+    private static final int[] LADDER = {400, 1_000, 2_000, 5_000};
+
+    private final TestSite site = new TestSite(SmallLineups.lineup(4, LADDER, LADDER), 100_000);
+
+    @Test
+    void aDeadTierIsLeftInTheSameRecordWithNoReportAndNobodyJoinsIt() {
+        site.join(1, 1, BASIC, 9_000);
+        stopReports();
+        kill(TierFacts.dead(1, 5_000));
+        assertThat(site.kbps(1)).isEqualTo(2_000);
+
+        site.reporting = true;
+        site.join(2, 1, BASIC, 9_000);
+        site.join(3, 2, BASIC, 9_000);
+        assertThat(List.of(site.kbps(2), site.kbps(3))).containsExactly(2_000, 5_000);
+        kill();
+        assertThat(List.of(site.kbps(1), site.kbps(2))).containsOnly(5_000);
+    }
+
+    @Test
+    void aDeadLowestTierIsLeftOnlyOnAFreshReportThatShowsRoom() {
+        site.join(1, 1, BASIC, 400);
+        kill(TierFacts.dead(1, 400));
+        stopReports();
+        assertThat(site.kbps(1)).isEqualTo(400);
+
+        site.reporting = true;
+        site.report(1, LinkState.of(1_000, 0));
+        site.run(1_000);
+        assertThat(site.kbps(1)).isEqualTo(1_000);
+    }
+
+    @Test
+    void inAShortageTheHigherPriorityLeavesADeadLowestTierAndNobodyIsParked() {
+        site.budget(800);
+        site.join(1, 1, BASIC, 9_000);
+        site.join(2, 2, PREMIUM, 9_000);
+        kill(TierFacts.dead(1, 400), TierFacts.dead(2, 400));
+        site.commit(Work.of(site.ledger.budget().toBuilder().setBaseKbps(1_500).build()));
+        site.run(10_000);
+
+        assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(400, 1_000);
+    }
+
+    @Test
+    void aCutPutsNobodyOnADeadTier() {
+        site.join(1, 1, BASIC, 9_000);
+        kill(TierFacts.dead(1, 2_000));
+        site.cut(3_000);
+
+        assertThat(site.kbps(1)).isEqualTo(1_000);
+    }
+
+    @Test
+    void aDisabledTierReturnsWhenItsTimeIsUp() {
+        site.join(1, 1, BASIC, 9_000);
+        NetworkConfig.Builder network = site.lineup.config().toBuilder().setVersion(9);
+        network.addDisabledTiersBuilder().setChannel(1).setKbps(5_000).setUntilWallMs(site.wallMs() + 60_000);
+        site.lineup = Lineup.of(network.build());
+        kill();
+        assertThat(site.kbps(1)).isEqualTo(2_000);
+
+        site.run(60_000);
+        kill();
+        assertThat(site.kbps(1)).isEqualTo(5_000);
+        assertThat(site.ledger.budget().hasTiers()).isFalse();
+    }
+
+    @Test
+    @KnownBug("a lowest tier that is removed from the network is left at once, with or without a report")
+    void removingTheLowestTierRaisesNobodyUnmeasured() {
+        site.join(1, 1, BASIC, 400);
+        stopReports();
+        NetworkConfig.Builder network = site.lineup.config().toBuilder().setVersion(9);
+        network.getChannelsBuilder(0).removeTiers(0);
+        site.lineup = Lineup.of(network.build());
+        site.commit(Work.NONE);
+
+        assertThat(site.kbps(1)).isLessThanOrEqualTo(400);
+    }
+
+    private void stopReports() {
+        site.reporting = false;
+        site.run(30_000);
+    }
+
+    private void kill(DeadTier... tiers) {
+        site.find(SiteTiers.newBuilder().addAllDead(List.of(tiers)).build());
+    }
+}

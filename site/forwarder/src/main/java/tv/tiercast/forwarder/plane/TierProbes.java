@@ -1,0 +1,107 @@
+package tv.tiercast.forwarder.plane;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.forwarder.plane.SilentGroups.Silence;
+
+/**
+ * The groups that a site joins only to hear whether they arrive: the other tiers of a channel that has fallen silent, and the
+ * tiers that are dead. No port gets them. They use spare room, and give it up at once to viewers.
+ */
+final class TierProbes {
+    /** A cut uplink silences every channel, and should not be answered with thousands of joins. */
+    private static final int MOST_CHANNELS = 64;
+
+    /** Without spare room, one silent group at a time lends its own, for this long to each other tier. */
+    private static final long LOAN_US = 500_000;
+
+    private static final long LOANS_AGAIN_US = 30_000_000;
+
+    private record Loan(Silence lender, Feed borrower) {}
+
+    private final UpstreamMemberships upstream;
+    private final Set<Feed> wished = new LinkedHashSet<>();
+    private final Set<Feed> held = new LinkedHashSet<>();
+    private @Nullable Loan loan;
+
+    TierProbes(UpstreamMemberships upstream) {
+        this.upstream = upstream;
+    }
+
+    /** Call it after each look. Returns whether there is anything to join or leave. */
+    boolean choose(SilentGroups silences, DeadTiers dead, IntFunction<List<Feed>> catalog) {
+        wished.clear();
+        loan = null;
+        for (Silence silence : unexplained(silences, dead)) {
+            List<Feed> others = new ArrayList<>(catalog.apply(silence.feed.channel()));
+            others.removeIf(this::isWatched);
+            wished.addAll(others);
+            loan = loan == null ? lend(silence, others, silences) : loan;
+        }
+        dead.all().stream()
+                .filter(feed -> catalog.apply(feed.channel()).contains(feed))
+                .forEach(wished::add);
+        return !wished.isEmpty() || !held.isEmpty();
+    }
+
+    /** Call it before viewers' needs are weighed. Nothing is left upstream if {@link #takeRoom} takes it again. */
+    void yieldRoom() {
+        held.forEach(upstream::release);
+        held.clear();
+    }
+
+    void takeRoom(long roomKbps) {
+        if (loan != null && upstream.viewers(loan.lender.feed.flow()) > 0) {
+            take(loan.borrower, roomKbps + loan.lender.feed.kbps());
+        }
+        wished.forEach(feed -> take(feed, roomKbps));
+    }
+
+    private void take(Feed feed, long roomKbps) {
+        if (upstream.viewers(feed.flow()) == 0 && upstream.wantedKbps() + feed.kbps() <= roomKbps) {
+            upstream.want(feed, Integer.MAX_VALUE);
+            held.add(feed);
+        }
+    }
+
+    /** The suspect groups with viewers, in channels where no other group with viewers can settle the question. */
+    private List<Silence> unexplained(SilentGroups silences, DeadTiers dead) {
+        List<Silence> suspects = silences.all().stream()
+                .filter(silence -> silence.isSuspect() && isWatched(silence.feed) && !dead.isDead(silence.feed))
+                .toList();
+        Set<Integer> settled = new HashSet<>();
+        if (!suspects.isEmpty()) {
+            silences.all().stream()
+                    .filter(silence -> !silence.isSuspect() && isWatched(silence.feed))
+                    .forEach(silence -> settled.add(silence.feed.channel()));
+        }
+        return suspects.stream()
+                .filter(silence -> settled.add(silence.feed.channel()))
+                .limit(MOST_CHANNELS)
+                .toList();
+    }
+
+    /** If the lender returns, both arrive until the switch has let the borrower go. So a slow switch means a longer wait. */
+    private @Nullable Loan lend(Silence lender, List<Feed> others, SilentGroups silences) {
+        if (lender.lastedUs % LOANS_AGAIN_US == 0) {
+            lender.lentUs = 0;
+        }
+        int turn = (int) (lender.lentUs / LOAN_US);
+        if (turn >= others.size() || lender.lastedUs < upstream.usualStayUs()) {
+            return null;
+        }
+        Silence borrower = silences.of(others.get(turn));
+        lender.lentUs =
+                borrower != null && borrower.lastedUs == 0 ? turn * LOAN_US : lender.lentUs + UplinkMeter.EVERY_US;
+        return new Loan(lender, others.get(turn));
+    }
+
+    private boolean isWatched(Feed feed) {
+        return upstream.viewers(feed.flow()) > 0 && !held.contains(feed);
+    }
+}

@@ -1,0 +1,120 @@
+package tv.tiercast.forwarder.plane;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import tv.tiercast.core.lineup.TierFacts;
+import tv.tiercast.forwarder.plane.SilentGroups.Silence;
+import tv.tiercast.protocol.Concerns;
+import tv.tiercast.protocol.GroupAddress;
+import tv.tiercast.protocol.ledger.DeadTier;
+import tv.tiercast.protocol.ledger.SiteTiers;
+import tv.tiercast.protocol.vitals.Concern;
+
+/** Finds out which of a site's tiers are dead, for the planner, and which groups are silent, for the operator. */
+final class TierWatch {
+    final TierProbes probes;
+    final DeadTiers dead = new DeadTiers();
+    private final UpstreamMemberships upstream;
+    private final UplinkLossMeter loss;
+    private final SilentGroups silences;
+    private IntFunction<List<Feed>> catalog = channel -> List.of();
+
+    TierWatch(UpstreamMemberships upstream, UplinkMeter meter, UplinkLossMeter loss) {
+        this.upstream = upstream;
+        this.loss = loss;
+        probes = new TierProbes(upstream);
+        silences = new SilentGroups(meter, loss::longestPauseUs);
+    }
+
+    void readCatalog(IntFunction<List<Feed>> tiersOfChannel) {
+        catalog = tiersOfChannel;
+    }
+
+    /** Goes on from an earlier forwarder's findings. */
+    void inherit(SiteTiers table) {
+        for (DeadTier tier : table.getDeadList()) {
+            catalog.apply(tier.getChannel()).stream()
+                    .filter(feed -> feed.kbps() == tier.getKbps())
+                    .forEach(dead::onDeath);
+        }
+    }
+
+    /** Call it just after each regular reading of the meter. Returns whether the probes may have changed. */
+    boolean look(long nowUs) {
+        silences.look(upstream.memberships(), loss.isOverfull(), nowUs);
+        dead.judge(silences);
+        dead.forget(this::hasNewAddress);
+        return probes.choose(silences, dead, catalog);
+    }
+
+    SiteTiers findings() {
+        SiteTiers.Builder found = SiteTiers.newBuilder();
+        dead.all().forEach(feed -> found.addDead(TierFacts.dead(feed.channel(), feed.kbps())));
+        return found.build();
+    }
+
+    /** @param shown the groups that some port's picture comes from */
+    List<Concern> concerns(Set<Feed> shown) {
+        List<Feed> ofDeadChannels = new ArrayList<>();
+        List<Feed> ofSilentUplink = new ArrayList<>();
+        for (Silence silence : silences.all()) {
+            if (silence.lastedUs >= Pauses.OUTAGE_US
+                    && shown.contains(silence.feed)
+                    && !arrives(silence.feed.channel())) {
+                (silence.uplinkLivedUs >= Pauses.OUTAGE_US ? ofDeadChannels : ofSilentUplink).add(silence.feed);
+            }
+        }
+        boolean darkens = dead.all().stream().anyMatch(shown::contains);
+        List<Concern> concerns = new ArrayList<>();
+        add(
+                concerns,
+                Concerns.TIER_DEAD,
+                darkens,
+                dead.all(),
+                darkens ? "and some viewers are still on it" : "so its viewers get other tiers");
+        add(
+                concerns,
+                Concerns.CHANNEL_DEAD,
+                true,
+                ofDeadChannels,
+                "nor of any other tier, though other channels arrive");
+        add(concerns, Concerns.UPLINK_SILENT, true, ofSilentUplink, "and no other group shows that the uplink works");
+        return concerns;
+    }
+
+    private boolean arrives(int channel) {
+        return silences.all().stream()
+                .anyMatch(silence -> silence.feed.channel() == channel && silence.wasHeard && !silence.isTooLong());
+    }
+
+    private boolean hasNewAddress(Feed feed) {
+        return catalog.apply(feed.channel()).stream()
+                .anyMatch(tier -> tier.kbps() == feed.kbps() && !tier.equals(feed));
+    }
+
+    private void add(List<Concern> concerns, String name, boolean critical, List<Feed> feeds, String rest) {
+        Concern.Builder concern = Concern.newBuilder().setName(name).setCritical(critical);
+        List<String> names = new ArrayList<>();
+        for (Feed feed : feeds.stream()
+                .sorted(Comparator.comparingInt(Feed::channel).thenComparingInt(Feed::kbps))
+                .toList()) {
+            Silence silence = silences.of(feed);
+            // A dead tier that arrives again only waits out its hold.
+            if (silence == null || !silence.wasHeard || silence.isTooLong()) {
+                names.add("channel " + feed.channel() + " at " + feed.kbps() + " kbit/s ("
+                        + GroupAddress.format(feed.address(), feed.source()) + ")");
+                concern.addSilentGroupsBuilder()
+                        .setChannel(feed.channel())
+                        .setKbps(feed.kbps())
+                        .setSilentMs(silence == null ? 0 : silence.lastedUs / 1_000);
+            }
+        }
+        if (!names.isEmpty()) {
+            concerns.add(concern.setDetail("no packet comes of " + Concerns.few(names) + ", " + rest)
+                    .build());
+        }
+    }
+}

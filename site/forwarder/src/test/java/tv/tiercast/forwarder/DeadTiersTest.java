@@ -1,0 +1,262 @@
+package tv.tiercast.forwarder;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.core.lineup.TierFacts;
+import tv.tiercast.forwarder.plane.MulticastPlane;
+import tv.tiercast.protocol.config.ChannelConfig;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.SavedCatalog;
+import tv.tiercast.protocol.forwarder.ToForwarder;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.DeadTier;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteTiers;
+import tv.tiercast.protocol.site.SealedCatalogs;
+import tv.tiercast.runtime.Identity.Role;
+
+/** Viewer 1 watches channel 7 at 4,500 kbit/s. With a budget of 4,500, the site has no room to spare. */
+class DeadTiersTest {
+    private static final DeadTier HD = TierFacts.dead(7, 4_500);
+
+    private final ForwarderRig rig = new ForwarderRig(
+            1,
+            (site, loop, clockUs) ->
+                    new MulticastPlane(device(), null, () -> Map.of(1L, "p1", 2L, "p2"), loop, clockUs));
+    private final FakeSwitch device = new FakeSwitch(rig.world);
+    private ForwarderRig.Peer agent = rig.connect(Role.AGENT, "0");
+    private long version;
+
+    @BeforeEach
+    void giveTheCatalog() {
+        SealedCatalogs.Builder sealed = SealedCatalogs.newBuilder();
+        NetworkConfig.Builder network = sealed.addCatalogsBuilder().getConfigBuilder();
+        for (int number : List.of(7, 8)) {
+            ChannelConfig.Builder channel = network.addChannelsBuilder().setNumber(number);
+            List.of(800, 2_500, 4_500)
+                    .forEach(kbps ->
+                            channel.addTiersBuilder().setKbps(kbps).setAddress(FakeSwitch.address(number, kbps)));
+        }
+        agent.link.send(ToForwarder.newBuilder()
+                .setCatalog(SavedCatalog.newBuilder()
+                        .setTag(1)
+                        .setSealed(sealed.build().toByteString()))
+                .build()
+                .toByteArray());
+        agent.open(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {4_500, 10_000})
+    void aSitesOnlyGroupIsFoundDeadWithinItsBudgetAndIsLeftAtOnce(long budgetKbps) {
+        watch(budgetKbps);
+        device.deadKbps = 4_500;
+        run(420);
+        assertThat(dead()).containsExactly(HD);
+
+        commit(budgetKbps, place(1, 7, 2_500));
+        assertThat(device.gets("p1")).containsExactly(2_500);
+        run(10_000);
+        assertThat(alarms()).containsExactly("tier_dead");
+        assertThat(device.peakArrivingKbps).isLessThanOrEqualTo(budgetKbps);
+    }
+
+    @Test
+    void aTierReturnsAfterASteadySpellThatDoubles() {
+        for (long holdMs : List.of(5_000L, 10_000L, 20_000L)) {
+            killAndLeave(10_000);
+            run(6_000);
+            device.deadKbps = 0;
+            run(holdMs - 200);
+            assertThat(dead()).containsExactly(HD);
+            assertThat(device.gets("p1")).containsExactly(2_500);
+            run(400);
+            assertThat(dead()).isEmpty();
+            assertThat(device.loadKbps()).isEqualTo(2_500);
+        }
+    }
+
+    @Test
+    void anEncoderThatKeepsCrashingNeverReturns() {
+        killAndLeave(10_000);
+        for (int crash = 0; crash < 6; crash++) {
+            run(6_000);
+            device.deadKbps = 0;
+            run(4_000);
+            device.deadKbps = 4_500;
+        }
+        assertThat(findings()).hasSize(1);
+    }
+
+    @Test
+    void aFullSiteDoesNotListenToADeadTierButTriesItAgainLater() {
+        killAndLeave(4_500);
+        device.deadKbps = 0;
+        run(55_000);
+        assertThat(dead()).containsExactly(HD);
+        run(10_000);
+        assertThat(dead()).isEmpty();
+        assertThat(device.peakArrivingKbps).isLessThanOrEqualTo(4_500);
+    }
+
+    @Test
+    void listeningGivesItsRoomToAViewer() {
+        killAndLeave(7_000);
+        run(6_000);
+        device.deadKbps = 0;
+        run(2_500);
+        commit(7_000, place(2, 8, 2_500));
+
+        assertThat(device.gets("p2")).containsExactly(2_500);
+        assertThat(device.peakArrivingKbps).isLessThanOrEqualTo(7_000);
+    }
+
+    @Test
+    void aRestartedForwarderKnowsWhatIsDeadAndHearsItReturn() {
+        killAndLeave(10_000);
+        rig.restart();
+        agent = rig.connect(Role.AGENT, "0");
+        agent.open(0);
+        run(8_000);
+        assertThat(dead()).containsExactly(HD);
+        assertThat(findings()).isEmpty();
+
+        device.deadKbps = 0;
+        run(6_000);
+        assertThat(dead()).isEmpty();
+    }
+
+    @Test
+    void aTierThatNeverArrivesIsDead() {
+        device.deadKbps = 4_500;
+        commit(4_500, place(1, 7, 4_500));
+        run(4_000);
+        assertThat(dead()).containsExactly(HD);
+        run(2_000);
+        assertThat(alarms()).containsExactly("tier_dead, critical");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {400, 3_000, 40_000})
+    void aCutUplinkKillsNoTierThoughTheGroupsReturnOneByOne(long cutMs) {
+        watch(10_000);
+        device.mutedUntilMs = rig.world.nowMs() + cutMs;
+        device.deadKbps = 4_500;
+        run(cutMs);
+        run(cutMs < 1_000 ? 100 : 3_000);
+        device.deadKbps = 0;
+        run(10_000);
+
+        assertThat(findings()).isEmpty();
+        assertThat(device.loadKbps()).isEqualTo(4_500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {200, 700, 2_000, 4_000})
+    void aPictureThatSuddenlyStandsStillIsAlive(long gapMs) {
+        device.pacedChannels.add(8);
+        commit(20_000, place(2, 8, 800));
+        watch(20_000);
+        device.burstMs = gapMs;
+        run(30_000);
+
+        assertThat(findings()).isEmpty();
+        assertThat(alarms()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {5_300, 20_000})
+    void aChannelWithNoLiveTierPagesAndMovesNobodyUntilOneReturns(long budgetKbps) {
+        commit(budgetKbps, place(2, 8, 800));
+        watch(budgetKbps);
+        device.deadChannel = 7;
+        run(8_000);
+        assertThat(findings()).isEmpty();
+        assertThat(alarms()).containsExactly("channel_dead, critical");
+
+        device.deadKbps = 4_500;
+        device.deadChannel = 0;
+        run(25_000);
+        assertThat(dead()).containsExactly(HD);
+    }
+
+    private void killAndLeave(long budgetKbps) {
+        watch(budgetKbps);
+        device.deadKbps = 4_500;
+        run(500);
+        assertThat(dead()).containsExactly(HD);
+        commit(budgetKbps, place(1, 7, 2_500));
+    }
+
+    private void watch(long budgetKbps) {
+        commit(budgetKbps, place(1, 7, 4_500));
+        run(4_000);
+    }
+
+    /** As a planner does, it writes the forwarder's findings into the ledger. */
+    private void commit(long budgetKbps, Change change) {
+        SiteRecord.Builder record = ForwarderRig.record(0, ++version, budgetKbps, change).toBuilder();
+        record.getBudgetBuilder().setTiers(told());
+        assertThat(agent.install(ForwarderRig.install(1, record.build()))
+                        .getInstalled()
+                        .getVersion())
+                .isEqualTo(version);
+    }
+
+    private static Change place(long viewer, int channel, int kbps) {
+        return ForwarderRig.place(viewer, channel, kbps, Reason.CATALOG).toBuilder()
+                .setAddress(FakeSwitch.address(channel, kbps))
+                .build();
+    }
+
+    /** Each change that the agent was told of. */
+    private List<SiteTiers> findings() {
+        return agent.events.stream()
+                .filter(ForwarderEvent::hasTiers)
+                .map(ForwarderEvent::getTiers)
+                .toList();
+    }
+
+    private SiteTiers told() {
+        return agent.events.stream()
+                .filter(event -> event.hasTiers() || event.hasCounters())
+                .map(event -> event.hasTiers()
+                        ? event.getTiers()
+                        : event.getCounters().getTiers())
+                .reduce(SiteTiers.getDefaultInstance(), (earlier, later) -> later);
+    }
+
+    private List<DeadTier> dead() {
+        return told().getDeadList();
+    }
+
+    private List<String> alarms() {
+        return agent
+                .last(ForwarderEvent::hasCounters, ForwarderEvent::getCounters)
+                .getVitals()
+                .getConcernsList()
+                .stream()
+                .map(concern -> concern.getName() + (concern.getCritical() ? ", critical" : ""))
+                .toList();
+    }
+
+    private void run(long ms) {
+        for (long leftMs = ms; leftMs > 0; leftMs -= 250) {
+            agent.link.send(ToForwarder.getDefaultInstance().toByteArray());
+            rig.world.runFor(ofMillis(Math.min(250, leftMs)));
+        }
+    }
+
+    private FakeSwitch device() {
+        return device;
+    }
+}

@@ -1,0 +1,83 @@
+package tv.tiercast.checker.rules;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.replay.Catalog;
+import tv.tiercast.checker.replay.Check;
+import tv.tiercast.checker.replay.Commit;
+import tv.tiercast.checker.replay.Place;
+import tv.tiercast.checker.replay.Promise;
+import tv.tiercast.checker.replay.PromiseRule;
+import tv.tiercast.checker.replay.ReplayedSite;
+import tv.tiercast.checker.replay.ReplayedViewer;
+import tv.tiercast.protocol.ledger.SiteTiers;
+
+/** A group that brings nothing is as good as none. So the ledger must soon list the dead tiers, and keep viewers off them. */
+final class TierRule implements PromiseRule {
+    private final ReplayedSite site;
+    private @Nullable Catalog planned;
+    private @Nullable SiteTiers real;
+    private long realSinceUs;
+
+    TierRule(ReplayedSite site) {
+        this.site = site;
+    }
+
+    @Override
+    public void onEncoders(SiteTiers tiers, long atUs) {
+        real = tiers;
+        realSinceUs = atUs;
+    }
+
+    @Override
+    public void onCommit(Commit commit) {
+        Catalog catalog = commit.catalog();
+        if (catalog != null
+                && !catalog.tiers().equals(SiteTiers.getDefaultInstance())
+                && commit.kind() != Commit.Kind.FALLBACK) {
+            if (Objects.equals(catalog, planned)) {
+                commit.placements().forEach(move -> check(move.viewer(), catalog, commit));
+            } else {
+                site.table().viewers().forEach(viewer -> check(viewer, catalog, commit));
+            }
+        }
+        planned = catalog;
+    }
+
+    @Override
+    public void onTime(long atUs) {
+        long fromUs = atUs - ReplayedSite.SETTLE_US;
+        if (real == null
+                || planned == null
+                || realSinceUs > fromUs
+                || !site.watched(fromUs, fromUs)
+                || !site.isInSight(atUs)
+                || !site.outages().calm(fromUs, atUs)) {
+            return;
+        }
+        site.judge(Check.ENCODERS);
+        if (!planned.tiers().toBuilder().clearDisabled().build().equals(real)) {
+            site.report(
+                    Promise.NEVER_DROPPED,
+                    null,
+                    atUs,
+                    "the ledger does not say what the encoders have done for 5 s: it lists "
+                            + planned.tiers().getDeadCount() + " dead tiers, and " + real.getDeadCount()
+                            + " have stopped");
+            real = null;
+        }
+    }
+
+    private void check(ReplayedViewer viewer, Catalog catalog, Commit commit) {
+        Place place = viewer.committed();
+        site.judge(Check.UNAVAILABLE_TIER);
+        if (catalog.isUnavailable(place.channel(), place.kbps())
+                && !catalog.menu(place.channel(), viewer.device()).offers(place.kbps())) {
+            site.report(
+                    Promise.NEVER_DROPPED,
+                    viewer,
+                    commit.acceptedUs(),
+                    "it is committed to " + place + ", which the ledger lists as unavailable");
+        }
+    }
+}
