@@ -23,6 +23,7 @@
     <module>central/replication</module>
     <module>central/config</module>
     <module>central/controller</module>
+    <module>central/history</module>
     <module>central/api</module>
     <module>site/agent</module>
     <module>site/forwarder</module>
@@ -39,6 +40,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
+    <duckdb.version>1.5.6.0</duckdb.version>
     <skipped.tags>browser,linux</skipped.tags>
     <!-- Modules whose tests run on simulated time use one JVM for every eight cores. -->
     <simulation.forks>0.125C</simulation.forks>

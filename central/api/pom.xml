@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>tv.tiercast</groupId>
-      <artifactId>tiercast-controller</artifactId>
+      <artifactId>tiercast-history</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -43,6 +43,7 @@
           <importPaths>
             <importPath>${project.basedir}/../../common/protocol/src/main/protobuf</importPath>
             <importPath>${project.basedir}/../../central/controller/src/main/protobuf</importPath>
+            <importPath>${project.basedir}/../../central/history/src/main/protobuf</importPath>
           </importPaths>
         </configuration>
       </plugin>

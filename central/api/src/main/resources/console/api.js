@@ -2,6 +2,7 @@
 
 const TOKEN = 'tiercast-token';
 const TIMEOUT_MS = 8000;
+const SEARCH_TIMEOUT_MS = 120_000;
 
 export const token = () => sessionStorage.getItem(TOKEN);
 
@@ -17,17 +18,29 @@ export class Refusal extends Error {
   }
 }
 
-/** GET, or POST if there is a body. The path counts from the page, which a proxy may serve under a path of its own. */
-export async function call(path, body) {
+/** GET, or POST if there is a body. */
+export const call = async (path, body) => (await send(path, TIMEOUT_MS, {}, body)).json();
+
+/** A GET that reads the history, which may take a while. */
+export const search = async path => (await send(path, SEARCH_TIMEOUT_MS, {})).json();
+
+/** Saves the answer of such a call as CSV. */
+export async function download(path, name) {
+  const href = URL.createObjectURL(await (await send(path, SEARCH_TIMEOUT_MS, {Accept: 'text/csv'})).blob());
+  Object.assign(document.createElement('a'), {href, download: name}).click();
+  setTimeout(() => URL.revokeObjectURL(href), SEARCH_TIMEOUT_MS);
+}
+
+/** The path counts from the page, which a proxy may serve under a path of its own. */
+async function send(path, timeoutMs, headers, body) {
   const response = await fetch(`.${path}`, {
     method: body ? 'POST' : 'GET',
-    headers: {Authorization: `Bearer ${encodeURIComponent(token())}`},
+    headers: {...headers, Authorization: `Bearer ${encodeURIComponent(token())}`},
     body: body && JSON.stringify(body),
-    signal: AbortSignal.timeout(TIMEOUT_MS),
+    signal: AbortSignal.timeout(timeoutMs),
   });
-  const answer = await response.json();
   if (!response.ok) {
-    throw new Refusal(response.status, answer.error);
+    throw new Refusal(response.status, (await response.json()).error);
   }
-  return answer;
+  return response;
 }

@@ -43,7 +43,7 @@ export function loadChart(series, room, simulated) {
   ];
 }
 
-function roundUp(value) {
+export function roundUp(value) {
   const power = 10 ** Math.floor(Math.log10(value));
   return power * [1, 1.5, 2, 2.5, 3, 4, 5, 7.5, 10].find(step => step * power >= value);
 }

@@ -1,11 +1,15 @@
 // Picks the page from the address, and keeps it fresh. A page is {title, nodes, refresh(status), everyMs}.
 
 import {call, Refusal, signIn, signOut, token} from './api.js';
+import {channelPage, channelsPage} from './channels.js';
 import {auditPage, controllersPage} from './cluster.js';
 import {badge, card, el, link, show} from './dom.js';
 import {fleetPage} from './fleet.js';
 import {moment, words} from './format.js';
+import {pastViewerPage} from './past-viewer.js';
+import {reportPage} from './report.js';
 import {sitePage} from './site.js';
+import {timelinePage} from './timeline.js';
 import {viewerPage} from './viewer.js';
 import {visit} from './visit.js';
 
@@ -13,6 +17,11 @@ const PAGES = [
   [/^#\/site\/(\d+)$/, sitePage],
   [/^#\/viewer\/(\d+)(?:\/(\d+))?$/, viewerPage],
   [/^#\/sites\/([\d,/-]+)$/, fleetPage],
+  [/^#\/viewer\/(\d+)\/at\/(\d{1,14})$/, pastViewerPage],
+  [/^#\/channels(\?.*)?$/, channelsPage],
+  [/^#\/channel\/(\d+)(\?.*)?$/, channelPage],
+  [/^#\/timeline(\?.*)?$/, timelinePage],
+  [/^#\/report(\?.*)?$/, reportPage],
   [/^#\/controllers$/, controllersPage],
   [/^#\/audit$/, auditPage],
   [/^/, fleetPage],
@@ -38,7 +47,7 @@ function route() {
   }
   notes = visit();
   for (const tab of document.querySelectorAll('nav a')) {
-    tab.ariaCurrent = tab.hash === (location.hash || '#/') ? 'page' : null;
+    tab.ariaCurrent = tab.hash === (location.hash.split('?')[0] || '#/') ? 'page' : null;
   }
   if (!token()) {
     askForToken('');

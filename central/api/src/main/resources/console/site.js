@@ -36,7 +36,8 @@ export function sitePage(caller, number) {
     loadAndBudget.hidden = groupsCard.hidden = false;
     const facts = [`number ${now.site}`, now.region, `shard ${site.shard} on controller ${site.controller}`, site.agent && `agent ${site.agent}`];
     show(heading, el('h1', {}, siteName(now)), condition(now),
-      site.hold_ends_wall_ms > Date.now() && `Its viewers are raised by ${moment(site.hold_ends_wall_ms)}.`, muted(facts.filter(Boolean).join(' · ')));
+      site.hold_ends_wall_ms > Date.now() && `Its viewers are raised by ${moment(site.hold_ends_wall_ms)}.`, muted(facts.filter(Boolean).join(' · ')),
+      link(`#/timeline?sites=${now.site}`, 'Its last day'));
     page.title = siteName(now);
     show(tiles, figures(site));
     show(chart, loadChart(site.series, chart.clientWidth, site.summary.simulated));

@@ -3,6 +3,7 @@
 import {call} from './api.js';
 import {card, el, link, meter, muted, show, table, tile} from './dom.js';
 import {condition, moment, rate, siteName} from './format.js';
+import {earlierForm} from './past-viewer.js';
 
 const SEARCH_EVERY_MS = 5000;
 
@@ -29,7 +30,7 @@ export function viewerPage(caller, number, chosenSite) {
     show(detail, card('Recent moves, newest first', story(viewer.events)), place ? card('Its channel’s tiers', ladder(place)) : null);
   }
 
-  return {title: `Viewer ${number}`, nodes: [heading, home, tiles, why, detail], refresh, everyMs: 1000};
+  return {title: `Viewer ${number}`, nodes: [heading, home, earlierForm(caller, number, Date.now()), tiles, why, detail], refresh, everyMs: 1000};
 }
 
 function figures(place) {

@@ -26,17 +26,22 @@ import tv.tiercast.cli.operate.AccessCommand;
 import tv.tiercast.cli.operate.AuditCommand;
 import tv.tiercast.cli.operate.BackupCommand;
 import tv.tiercast.cli.operate.BudgetCommand;
+import tv.tiercast.cli.operate.ChannelCommand;
+import tv.tiercast.cli.operate.ChannelsCommand;
 import tv.tiercast.cli.operate.ClusterCommand;
 import tv.tiercast.cli.operate.ConfigCommand;
 import tv.tiercast.cli.operate.ConsoleCommand;
+import tv.tiercast.cli.operate.EventsCommand;
 import tv.tiercast.cli.operate.InitCommand;
 import tv.tiercast.cli.operate.KeysCommand;
 import tv.tiercast.cli.operate.PriorityCommand;
+import tv.tiercast.cli.operate.ReportCommand;
 import tv.tiercast.cli.operate.RestoreCommand;
 import tv.tiercast.cli.operate.SiteCommand;
 import tv.tiercast.cli.operate.SitesCommand;
 import tv.tiercast.cli.operate.StatusCommand;
 import tv.tiercast.cli.operate.TicketCommand;
+import tv.tiercast.cli.operate.TimelineCommand;
 import tv.tiercast.cli.operate.WhatIfCommand;
 import tv.tiercast.cli.operate.WhyCommand;
 import tv.tiercast.cli.viewer.WatchCommand;
@@ -81,6 +86,14 @@ final class CommandGroups {
                             BudgetCommand.class,
                             AuditCommand.class,
                             ConsoleCommand.class)),
+            new Group(
+                    "Running it: looking back",
+                    List.of(
+                            ReportCommand.class,
+                            TimelineCommand.class,
+                            ChannelsCommand.class,
+                            ChannelCommand.class,
+                            EventsCommand.class)),
             new Group("Connecting players", List.of(TicketCommand.class, WatchCommand.class, PriorityCommand.class)),
             new Group(
                     "Changing it: the lab",

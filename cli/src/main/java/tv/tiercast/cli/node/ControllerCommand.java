@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParentCommand;
@@ -22,6 +23,9 @@ import tv.tiercast.cli.WarmStart;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.ControllerSettings;
 import tv.tiercast.controller.query.Queries;
+import tv.tiercast.history.ControllerHistory;
+import tv.tiercast.history.HistorySettings;
+import tv.tiercast.history.ask.InquiryExchange;
 import tv.tiercast.replication.ClusterSettings;
 import tv.tiercast.replication.RemovedException;
 import tv.tiercast.runtime.Address;
@@ -78,8 +82,12 @@ public final class ControllerCommand implements Runnable {
             description = "Reach another controller's peer port through a different address, such as a proxy.")
     private Map<Address, Address> routes = new LinkedHashMap<>();
 
+    @Mixin
+    private HistoryOptions historyOptions;
+
     @Override
     public void run() {
+        HistorySettings kept = historyOptions.settings(data);
         HeapHeadroom headroom = HeapHeadroom.keep();
         WarmStart.beside(RealPlatform::loadLibraries);
         WarmStart.beside(ControllerCommand::keepHalfTheHeapForStorms);
@@ -93,9 +101,12 @@ public final class ControllerCommand implements Runnable {
                 new Queries(),
                 ClusterInit.foundingKey(keys));
         try (RealPlatform platform = RealPlatform.startNode(credentials)) {
-            ControllerNode node = new ControllerNode(main.adapt(platform), settings);
+            ControllerHistory history = new ControllerHistory(kept, platform::wallMs);
+            ControllerNode node = new ControllerNode(main.adapt(platform), settings, history.chronicler());
+            InquiryExchange exchange = history.join(node);
+            Runtime.getRuntime().addShutdownHook(new Thread(history::close));
             node.startDrills();
-            Thread joining = new Thread(() -> serveApi(platform, node, credentials, headroom), "api-start");
+            Thread joining = new Thread(() -> serveApi(platform, node, exchange, credentials, headroom), "api-start");
             joining.setDaemon(true);
             joining.start();
             platform.awaitFailure();
@@ -117,13 +128,18 @@ public final class ControllerCommand implements Runnable {
     }
 
     /** Waits until the node has its addresses and its shards, which may never happen if it fails first. */
-    private void serveApi(RealPlatform platform, ControllerNode node, Credentials credentials, HeapHeadroom headroom) {
+    private void serveApi(
+            RealPlatform platform,
+            ControllerNode node,
+            InquiryExchange history,
+            Credentials credentials,
+            HeapHeadroom headroom) {
         try {
             Address listed = node.listing().join().apiAddress();
             headroom.expect(
                     HEAP_BYTES_PER_SITE * node.operator().settings().getConfig().getSitesCount());
             WarmStart.begin(ControllerNode.class, ClusterSettings.class);
-            ApiServer.start(node, credentials, keys, bind == null ? listed : new Address(bind, listed.port()));
+            ApiServer.start(node, history, credentials, keys, bind == null ? listed : new Address(bind, listed.port()));
             spec.commandLine().getOut().println("controller ready: API at " + listed);
         } catch (RuntimeException e) {
             platform.fail("the API did not start", e);

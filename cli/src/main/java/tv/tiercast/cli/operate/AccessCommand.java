@@ -57,7 +57,13 @@ public final class AccessCommand {
                 description = "Let it issue tickets and set viewers' priorities, and nothing else.")
         private boolean subscriberSystem;
 
+        @Option(names = "--viewing-history", description = "Let it also read what single viewers have watched.")
+        private boolean viewingHistory;
+
         Role role() {
+            if (viewingHistory) {
+                return Role.VIEWING_HISTORY;
+            }
             if (poller || subscriberSystem) {
                 return poller ? Role.POLLER : Role.SUBSCRIBER_SYSTEM;
             }

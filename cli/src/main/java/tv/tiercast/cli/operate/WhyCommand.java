@@ -6,29 +6,60 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tv.tiercast.api.client.OperatorClient;
+import tv.tiercast.api.model.PastViewer;
+import tv.tiercast.api.model.PastViewerRequest;
 import tv.tiercast.api.model.Place;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.Tier;
 import tv.tiercast.api.model.Viewer;
 import tv.tiercast.api.model.ViewerRequest;
 import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.api.wire.HistoryEndpoints;
 import tv.tiercast.cli.Screen;
 
 @Command(name = "why", description = "Explains a viewer's tier, and lists its recent moves with their causes.")
-public final class WhyCommand extends ClientCommand {
+public final class WhyCommand extends HistoryCommand {
     @Parameters(paramLabel = "VIEWER", description = "The viewer's number. 'tiercast site ID' names one in each group.")
     private Long viewer;
 
     @Option(names = "--site", paramLabel = "ID", description = "Look only at this site.")
     private @Nullable String site;
 
+    @Option(names = "--at", paramLabel = "TIME", description = "Explain an earlier time, " + Moments.FORMS + ".")
+    private @Nullable String at;
+
     @Override
     int run(OperatorClient client) {
+        if (at != null || csv) {
+            PastViewerRequest request = PastViewerRequest.newBuilder()
+                    .setViewer(viewer)
+                    .setAtMs(Moments.wallMs(at))
+                    .setSite(site == null ? "" : site)
+                    .build();
+            return showPast(client.call(HistoryEndpoints.VIEWER, request), WhyCommand::printPast);
+        }
         ViewerRequest request = ViewerRequest.newBuilder()
                 .setViewer(viewer)
                 .setSite(site == null ? "" : site)
                 .build();
         return show(client.call(Endpoints.VIEWER, request), WhyCommand::print);
+    }
+
+    private static void printPast(PastViewer viewer, Screen screen) {
+        screen.line("Viewer " + viewer.getViewer()
+                        + (viewer.hasSite() ? " at " + Screen.site(viewer.getSite(), viewer.getSiteName()) : "")
+                        + ", at " + Screen.time(viewer.getAtMs()))
+                .line(viewer.getExplanation());
+        if (viewer.getEventsCount() > 0) {
+            screen.gap()
+                    .table(
+                            "WHEN||WHAT",
+                            viewer.getEventsList(),
+                            told -> List.of(
+                                    Screen.time(told.getEvent().getAtMs()),
+                                    told.getEvent().equals(viewer.getPlace()) ? "->" : "",
+                                    told.getExplanation()));
+        }
     }
 
     private static void print(Viewer viewer, Screen screen) {

@@ -215,6 +215,12 @@ final class LocalCluster implements AutoCloseable {
                         controllers.get(id).process().destroyForcibly().onExit().join());
     }
 
+    /** As a service manager stops them. */
+    void stop(int... ids) {
+        Arrays.stream(ids).forEach(id -> controllers.get(id).process().destroy());
+        Arrays.stream(ids).forEach(id -> controllers.get(id).process().onExit().join());
+    }
+
     void killBothAgents() {
         standbyProcess.process().destroyForcibly().onExit().join();
         killAgent();

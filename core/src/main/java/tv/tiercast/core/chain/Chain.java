@@ -158,7 +158,8 @@ public final class Chain {
         return count;
     }
 
-    private static Ledger follow(Ledger ledger, ChainStep step) {
+    /** The ledger after a step that is known to fit. It may be the same one, changed. */
+    public static Ledger follow(Ledger ledger, ChainStep step) {
         if (step.hasOpening()) {
             return Ledger.fromSnapshot(step.getOpening());
         }

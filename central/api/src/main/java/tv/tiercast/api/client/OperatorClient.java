@@ -51,6 +51,7 @@ public final class OperatorClient implements AutoCloseable {
     private static final HedgedCall.Pace DECLARING = new HedgedCall.Pace(2, 100, 10_000);
 
     private static final HedgedCall.Pace READING = new HedgedCall.Pace(1, 400, 0);
+    private static final HedgedCall.Pace SEARCHING = new HedgedCall.Pace(1, 30_000, 0);
     private static final Set<Endpoint.Kind> SENT_ONCE =
             Set.of(Endpoint.Kind.CHANGE, Endpoint.Kind.PRIORITY, Endpoint.Kind.STUDY);
     private static final int TIMEOUT_MS = 10_000;
@@ -99,6 +100,10 @@ public final class OperatorClient implements AutoCloseable {
 
     /** Makes any call. One that changes something, or takes long, is sent once, to a controller that has just answered. */
     public <Q extends Message, A extends Message> A call(Endpoint<Q, A> endpoint, Q request) {
+        if (endpoint.readsHistory()) {
+            await(hedged(Endpoints.LEADERS, Empty.getDefaultInstance(), READING, OperatorClient::hasQuorum));
+            return await(hedged(to -> to.call(endpoint, request, LONG_TIMEOUT_MS), SEARCHING, answer -> true));
+        }
         if (!SENT_ONCE.contains(endpoint.kind())) {
             return await(hedged(endpoint, request, READING, OperatorClient::hasQuorum));
         }

@@ -11,6 +11,7 @@ import io.javalin.util.JavalinBindException;
 import io.javalin.util.JavalinLogger;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -25,7 +26,9 @@ import tv.tiercast.api.service.ApiException;
 import tv.tiercast.api.service.AuditLog;
 import tv.tiercast.api.service.Backend;
 import tv.tiercast.api.service.FleetQueries;
+import tv.tiercast.api.service.HistoryAccess;
 import tv.tiercast.api.service.Metrics;
+import tv.tiercast.api.service.PastViewerCalls;
 import tv.tiercast.api.service.RestoredTokens;
 import tv.tiercast.api.service.StatusCalls;
 import tv.tiercast.api.service.TokenLease;
@@ -33,6 +36,7 @@ import tv.tiercast.api.setup.KeyFolderTokens;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.query.QueryWarmUp;
+import tv.tiercast.history.ask.InquiryExchange;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
@@ -65,7 +69,8 @@ public final class ApiServer implements AutoCloseable {
     private final Supplier<Metrics> metrics;
     private final Javalin javalin;
 
-    private ApiServer(ControllerNode node, Credentials credentials, Path keys, Address address) {
+    private ApiServer(
+            ControllerNode node, InquiryExchange exchange, Credentials credentials, Path keys, Address address) {
         backend = new Backend(node);
         settings = new SettingsGate(backend, credentials::identity);
         TokenLease lease = new TokenLease(
@@ -76,7 +81,10 @@ public final class ApiServer implements AutoCloseable {
         gate = new ApiAuthorizer(backend::access, settings::confirmForStranger, lease::require, System::nanoTime);
         FleetQueries fleet = new FleetQueries(backend);
         StatusCalls status = new StatusCalls(backend, fleet, credentials);
-        routes = Routes.of(backend, fleet, status, new AuditLog(backend, timer), credentials);
+        HistoryAccess history = new HistoryAccess(backend, exchange);
+        PastViewerCalls past = new PastViewerCalls(history, fleet);
+        routes = new ArrayList<>(Routes.of(backend, fleet, status, past, new AuditLog(backend, timer), credentials));
+        routes.addAll(HistoryRoutes.of(history, past));
         RestoredTokens.watch(backend, timer);
         metrics = Suppliers.memoize(() -> new Metrics(backend, fleet, status, credentials));
         listener = new HttpsListener(credentials, address);
@@ -84,9 +92,10 @@ public final class ApiServer implements AutoCloseable {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // refresh() catches what it can throw
-    public static ApiServer start(ControllerNode node, Credentials credentials, Path keys, Address address) {
+    public static ApiServer start(
+            ControllerNode node, InquiryExchange history, Credentials credentials, Path keys, Address address) {
         JavalinLogger.startupInfo = false;
-        ApiServer server = new ApiServer(node, credentials, keys, address);
+        ApiServer server = new ApiServer(node, history, credentials, keys, address);
         server.ticker.scheduleWithFixedDelay(server.pauses::tick, 0, PauseWatch.TICK_MS, TimeUnit.MILLISECONDS);
         try {
             server.javalin.start();

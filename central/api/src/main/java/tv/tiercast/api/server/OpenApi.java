@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import tv.tiercast.api.model.Health;
 import tv.tiercast.api.model.Problem;
+import tv.tiercast.api.wire.AnswerCsv;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.JsonWriter;
@@ -86,6 +87,9 @@ final class OpenApi {
         content(
                 responses.putObject("200").put("description", "Done"),
                 endpoint.answer().getDescriptorForType());
+        if (endpoint.readsHistory()) {
+            responses.withObject("/200/content").putObject(AnswerCsv.TYPE).set("schema", type("string"));
+        }
         if (endpoint.equals(Endpoints.READY)) {
             content(responses.putObject("503").put("description", "Not ready"), Health.getDescriptor());
         }

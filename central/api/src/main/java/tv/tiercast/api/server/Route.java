@@ -10,9 +10,11 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import tv.tiercast.api.model.EventPage;
 import tv.tiercast.api.model.Health;
 import tv.tiercast.api.server.SettingsGate.Need;
 import tv.tiercast.api.service.Caller;
+import tv.tiercast.api.wire.AnswerCsv;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.JsonReader;
@@ -47,6 +49,10 @@ record Route<Q extends Message, A extends Message>(
         A answer = endpoint.hasBody()
                 ? bodies.withBody(http, who, endpoint.kind().maxBodyBytes, call)
                 : call.apply(new byte[0]);
+        if (endpoint.readsHistory() && String.valueOf(http.header("Accept")).startsWith(AnswerCsv.TYPE)) {
+            replyInCsv(http, answer);
+            return;
+        }
         boolean unready = endpoint.equals(Endpoints.READY) && answer instanceof Health health && !health.getReady();
         reply(http, unready ? 503 : 200, answer);
     }
@@ -60,6 +66,15 @@ record Route<Q extends Message, A extends Message>(
         http.status(status)
                 .contentType(binary ? Endpoint.PROTOBUF : Endpoint.JSON)
                 .result(binary ? answer.toByteArray() : JsonWriter.compact(answer));
+    }
+
+    private static void replyInCsv(Context http, Message answer) {
+        if (answer instanceof EventPage page) {
+            http.header("Tiercast-Cursor", page.getCursor());
+        }
+        http.header("Tiercast-Gaps", Integer.toString(AnswerCsv.gapsOf(answer).size()))
+                .contentType(AnswerCsv.TYPE + "; charset=utf-8")
+                .result(AnswerCsv.of(answer, true).getBytes(StandardCharsets.UTF_8));
     }
 
     private Q read(Context http, byte[] body) {

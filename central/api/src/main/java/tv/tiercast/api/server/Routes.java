@@ -11,6 +11,7 @@ import tv.tiercast.api.service.BudgetCalls;
 import tv.tiercast.api.service.ConfigCalls;
 import tv.tiercast.api.service.FleetQueries;
 import tv.tiercast.api.service.MembershipCalls;
+import tv.tiercast.api.service.PastViewerCalls;
 import tv.tiercast.api.service.PriorityCalls;
 import tv.tiercast.api.service.Replanner;
 import tv.tiercast.api.service.RestartSafety;
@@ -29,7 +30,12 @@ final class Routes {
     private Routes() {}
 
     static List<Route<?, ?>> of(
-            Backend backend, FleetQueries fleet, StatusCalls status, AuditLog audit, Credentials credentials) {
+            Backend backend,
+            FleetQueries fleet,
+            StatusCalls status,
+            PastViewerCalls past,
+            AuditLog audit,
+            Credentials credentials) {
         SiteCalls sites = new SiteCalls(backend);
         ViewerCalls viewers = new ViewerCalls(backend);
         BudgetCalls budgets = new BudgetCalls(backend);
@@ -51,7 +57,10 @@ final class Routes {
                 new Route<>(Endpoints.SITES, Need.PREFERRED, (request, who) -> fleet.sites(request)),
                 new Route<>(Endpoints.SITE, Need.PREFERRED, (request, who) -> sites.site(request)),
                 new Route<>(Endpoints.LEDGER, Need.FOR_REFUSALS, (request, who) -> sites.ledger(request)),
-                new Route<>(Endpoints.VIEWER, Need.PREFERRED, (request, who) -> viewers.viewer(request)),
+                new Route<>(
+                        Endpoints.VIEWER,
+                        Need.PREFERRED,
+                        (request, who) -> past.presentOrPast(request, who, viewers::viewer)),
                 new Route<>(
                         Endpoints.BUDGETS,
                         Routes::ofBudgets,

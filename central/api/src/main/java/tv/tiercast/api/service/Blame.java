@@ -22,6 +22,8 @@ import tv.tiercast.protocol.vitals.NodeVitals;
  * @param ownedSinceWallMs the site's agent knows of no upstream loss before this
  */
 record Blame(SiteSummary site, List<Concern> concerns, boolean measuresLoss, long siteAheadMs, long ownedSinceWallMs) {
+    static final String AS_REPORTED = "what its player reported";
+
     /** A report covers the second before it, and a move follows up to four reports. */
     private static final long MOVE_FOLLOWS_MS = 6_000;
     /** Vitals are up to 2 s old, and a spell is listed only once it has lasted. */
@@ -100,6 +102,6 @@ record Blame(SiteSummary site, List<Concern> concerns, boolean measuresLoss, lon
         // Loss in a link state is what was left once upstream loss had been taken off.
         boolean mayBeUpstream = down && event.getReason() != Reason.LOSS;
         return (mayBeUpstream ? heavyLoss(event.getChannel(), event.getWallMs()) : Optional.<String>empty())
-                .or(() -> doubt(event.getWallMs()).map(unused -> "what its player reported"));
+                .or(() -> doubt(event.getWallMs()).map(unused -> AS_REPORTED));
     }
 }

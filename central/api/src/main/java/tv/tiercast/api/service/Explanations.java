@@ -2,6 +2,7 @@ package tv.tiercast.api.service;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.SiteSummary;
@@ -148,7 +149,12 @@ final class Explanations {
 
     /** @param previous the last event that was not a refusal */
     static String event(ViewerEvent event, @Nullable ViewerEvent previous, String channel, Blame blame) {
-        String cause = blame.ofMove(event, isDown(event, previous)).orElseGet(() -> cause(event));
+        return event(event, previous, channel, blame.ofMove(event, isDown(event, previous)));
+    }
+
+    static String event(
+            ViewerEvent event, @Nullable ViewerEvent previous, String channel, Optional<String> otherCause) {
+        String cause = otherCause.orElseGet(() -> cause(event));
         if (event.getRefused()) {
             String figures = event.getKbps() == 0
                     ? ""

@@ -53,7 +53,8 @@ public final class TokenCalls {
                     "a token's 'name' is 1 to 64 letters, digits and, after the first, any of _ . @ -");
         }
         if (request.getRole() == Role.ROLE_UNSPECIFIED || request.getRole() == Role.UNRECOGNIZED) {
-            throw new BadInputException("a token's 'role' is read_only, operator, poller or subscriber_system");
+            throw new BadInputException(
+                    "a token's 'role' is read_only, viewing_history, operator, poller or subscriber_system");
         }
         if (!request.getToken().isEmpty()) {
             throw new BadInputException("leave 'token' out: the cluster chooses it");

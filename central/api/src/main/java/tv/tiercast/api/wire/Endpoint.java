@@ -29,10 +29,14 @@ public record Endpoint<Q extends Message, A extends Message>(
         /** Needs no token. Its rate is for each address. */
         OPEN(1000, 8, 0),
         /** How a client finds a controller that has a quorum. */
-        LOCATE(1000, 8, 0, Role.OPERATOR, Role.READ_ONLY, Role.POLLER, Role.SUBSCRIBER_SYSTEM),
-        READ(1000, 24, 0, Role.OPERATOR, Role.READ_ONLY),
+        LOCATE(1000, 8, 0, Role.OPERATOR, Role.READ_ONLY, Role.VIEWING_HISTORY, Role.POLLER, Role.SUBSCRIBER_SYSTEM),
+        READ(1000, 24, 0, Role.OPERATOR, Role.READ_ONLY, Role.VIEWING_HISTORY),
+        /** Reads the history's files. */
+        HISTORY(20, 8, 0, Role.OPERATOR, Role.READ_ONLY, Role.VIEWING_HISTORY),
+        /** Reads one viewer's history. */
+        VIEWING(20, 8, 0, Role.OPERATOR, Role.VIEWING_HISTORY),
         /** Replans sites, and changes nothing. */
-        STUDY(20, 2, 16 << 20, Role.OPERATOR, Role.READ_ONLY),
+        STUDY(20, 2, 16 << 20, Role.OPERATOR, Role.READ_ONLY, Role.VIEWING_HISTORY),
         /** Kept apart, so that nothing else can crowd a cut out. */
         BUDGET(1000, 64, 4 << 20, Role.OPERATOR),
         READING(1000, 16, 4 << 20, Role.OPERATOR, Role.POLLER),
@@ -56,6 +60,11 @@ public record Endpoint<Q extends Message, A extends Message>(
         public String rolesInWords() {
             return roles.stream().map(JsonWriter::label).collect(Collectors.joining(" or "));
         }
+    }
+
+    /** Such a call may take seconds, and can be answered in CSV. */
+    public boolean readsHistory() {
+        return kind == Kind.HISTORY || kind == Kind.VIEWING;
     }
 
     public boolean hasBody() {

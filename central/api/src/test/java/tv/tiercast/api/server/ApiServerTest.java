@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ObjectArrays;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,6 +36,7 @@ import tv.tiercast.api.model.Status;
 import tv.tiercast.api.server.ThreeControllers.Response;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.api.wire.HistoryEndpoints;
 import tv.tiercast.controller.query.QueryWarmUp;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.replication.Member;
@@ -65,7 +67,8 @@ class ApiServerTest {
         String manual = Files.readString(Path.of("../../docs/api.md"));
         String readOnly =
                 ClientProfile.load(cluster.keys.readOnlyProfile()).contents().getToken();
-        Field[] constants = Endpoints.class.getFields();
+        Field[] constants =
+                ObjectArrays.concat(Endpoints.class.getFields(), HistoryEndpoints.class.getFields(), Field.class);
         for (Field constant : constants) {
             Endpoint<?, ?> endpoint = (Endpoint<?, ?>) constant.get(null);
             String name = endpoint.method() + " " + endpoint.path();
@@ -75,7 +78,7 @@ class ApiServerTest {
                     .isTrue();
             assertThat(manual).contains("`" + name + "`");
             boolean open = name.endsWith("/readyz") || name.endsWith("/healthz");
-            boolean reads = (endpoint.method().equals("GET") && !name.endsWith("/backup"))
+            boolean reads = (endpoint.method().equals("GET") && !name.matches(".*/(backup|history/viewers/.*)"))
                     || name.matches(".*/(whatif|preview)");
             assertThat(cluster.call("", endpoint.method(), path, "").status() == 401)
                     .as(name)
@@ -374,6 +377,23 @@ class ApiServerTest {
                                         .at("/properties/" + field.getName())
                                         .toString())
                         .doesNotContain("int32"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            400 | /v1/history/report?from_ms=1800000000     | at most 400 days
+            400 | /v1/history/report?from_ms=9&to_ms=8      | must end after it starts
+            400 | /v1/history/timeline?steps=2000           | at most 1500
+            404 | /v1/history/timeline?region=x'--          | no site is in region
+            400 | /v1/history/viewers/1?at_ms=9223372036854775807 | has not come yet
+            404 | /v1/channels/70000                        | there is no channel
+            400 | /v1/events?after=yesterday                | the 'cursor' of an earlier answer
+            400 | /v1/events?limit=50001                    | at most 50000
+            """)
+    void aWrongQuestionToTheHistoryIsRefusedWithItsCause(int status, String path, String cause) {
+        var answer = cluster.get(path);
+        assertThat(answer.status()).isEqualTo(status);
+        assertThat(answer.body()).contains(cause);
     }
 
     @Test

@@ -29,6 +29,8 @@ import tv.tiercast.config.network.NetworkFile;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.ControllerSettings;
 import tv.tiercast.controller.query.Queries;
+import tv.tiercast.history.ControllerHistory;
+import tv.tiercast.history.HistorySettings;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.replication.ClusterSettings;
 import tv.tiercast.replication.Member;
@@ -43,6 +45,7 @@ final class ThreeControllers implements AutoCloseable {
     final List<Member> members = new ArrayList<>();
 
     private final List<RealPlatform> platforms = new ArrayList<>();
+    private final List<ControllerHistory> histories = new ArrayList<>();
     private final List<ApiServer> servers = new ArrayList<>();
     private final HttpClient http;
 
@@ -93,9 +96,15 @@ final class ThreeControllers implements AutoCloseable {
             Credentials credentials = Credentials.load(keys.controllerKeys(member.id()));
             RealPlatform platform = RealPlatform.start(credentials);
             platforms.add(platform);
+            ControllerHistory history =
+                    new ControllerHistory(HistorySettings.usual(data.resolve("history")), platform::wallMs);
+            histories.add(history);
             ControllerNode node = new ControllerNode(
-                    platform, new ControllerSettings(ClusterSettings.of(member.id(), data), null, new Queries()));
-            servers.add(ApiServer.start(node, credentials, keys.controllerKeys(member.id()), member.apiAddress()));
+                    platform,
+                    new ControllerSettings(ClusterSettings.of(member.id(), data), null, new Queries()),
+                    history.chronicler());
+            servers.add(ApiServer.start(
+                    node, history.join(node), credentials, keys.controllerKeys(member.id()), member.apiAddress()));
         }
         try (OperatorClient client = new OperatorClient(profile())) {
             await(client::ready);
@@ -154,6 +163,7 @@ final class ThreeControllers implements AutoCloseable {
 
     @Override
     public void close() {
+        histories.forEach(ControllerHistory::close);
         servers.forEach(ApiServer::close);
         platforms.forEach(RealPlatform::close);
     }

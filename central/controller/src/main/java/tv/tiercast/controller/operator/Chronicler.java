@@ -13,7 +13,7 @@ public interface Chronicler {
     Chronicler NONE = new Chronicler() {};
 
     /**
-     * A record has become part of the site's ledger. After a restart, the log's records come again.
+     * A record has become part of the site's ledger. It has a change for each viewer that it moves. After a restart, the log's records come again.
      *
      * @param loggedWallMs when the shard's log took it, which is the same at every replica
      * @param pending the site is out of reach, so it has not been delivered

@@ -51,7 +51,7 @@ public final class Darkness {
         return own != null ? own : ofGroup(ledger.channel(slot), ledger.kbps(slot));
     }
 
-    int count(Ledger ledger) {
+    public int count(Ledger ledger) {
         int dark = 0;
         for (Tier tier : tiers.keySet()) {
             int group = tier.kbps == 0 ? Ledger.NONE : ledger.groups().find(tier.channel, tier.kbps);

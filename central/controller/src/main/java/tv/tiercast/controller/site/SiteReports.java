@@ -22,12 +22,10 @@ public final class SiteReports {
     private static final int KEPT_REFUSALS = 1024;
     private static final int KEPT_VITALS = 8;
 
-    private record Key(long clockId, long number) {}
-
     private record Refused(long viewer, ViewerEvent event) {}
 
     /** A replica that has just started can hear the newest before the full digest that has the rest. */
-    private final Map<Key, Refused> refusals = new LinkedHashMap<>(0);
+    private final Map<LocalRefusal, Refused> refusals = new LinkedHashMap<>(0);
 
     private List<NodeVitals> vitals = List.of();
     private List<Long> untold = List.of();
@@ -68,7 +66,7 @@ public final class SiteReports {
         }
         for (LocalRefusal refusal : summary.getLocalRefusalsList()) {
             long refusedWallMs = wallMs - (message.getNowMs() - refusal.getAtMs());
-            if (!refusals.containsKey(new Key(clockId, refusal.getNumber()))) {
+            if (!refusals.containsKey(refusal)) {
                 chronicler.onLocalRefusal(message.getSite(), refusal.getRefusal(), refusedWallMs);
             }
             keep(refusal, refusedWallMs);
@@ -117,7 +115,7 @@ public final class SiteReports {
 
     private void keep(LocalRefusal local, long wallMs) {
         refusals.putIfAbsent(
-                new Key(clockId, local.getNumber()),
+                local,
                 new Refused(
                         local.getRefusal().getViewer(),
                         ViewerEvent.newBuilder()

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,6 +41,8 @@ final class SimFleet {
 
     /** An agent of the sites of forwarder {@code index}. */
     private record Agent(int index, SimHost host) {}
+
+    BiFunction<Platform, ControllerSettings, ControllerNode> newController = ControllerNode::new;
 
     private final World world;
     private final Scenario scenario;
@@ -252,7 +255,7 @@ final class SimFleet {
                 SimSeat::answerWithLedger,
                 null,
                 planning);
-        return host(Node.controller(id), SiteSet.ALL, platform -> new ControllerNode(platform, settings));
+        return host(Node.controller(id), SiteSet.ALL, platform -> newController.apply(platform, settings));
     }
 
     private Agent agent(int number) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import tv.tiercast.checker.Checker;
 import tv.tiercast.checker.Verdict;
@@ -18,6 +19,8 @@ import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.checker.history.HistoryWriter;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.replay.ReplayedSite;
+import tv.tiercast.controller.ControllerNode;
+import tv.tiercast.controller.ControllerSettings;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.lab.audience.AudienceCoordinator;
@@ -84,6 +87,11 @@ public final class Simulation {
     /** For watching, or tampering with, the traffic. */
     public World world() {
         return world;
+    }
+
+    /** Call it before {@link #run}. */
+    void startControllersWith(BiFunction<Platform, ControllerSettings, ControllerNode> starter) {
+        fleet.newController = starter;
     }
 
     TicketKey masterKey() {

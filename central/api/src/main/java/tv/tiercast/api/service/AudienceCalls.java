@@ -1,0 +1,138 @@
+package tv.tiercast.api.service;
+
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import tv.tiercast.api.model.ChannelFigures;
+import tv.tiercast.api.model.ChannelHistory;
+import tv.tiercast.api.model.ChannelRanking;
+import tv.tiercast.api.model.ChannelRequest;
+import tv.tiercast.api.model.ChannelsRequest;
+import tv.tiercast.api.model.TierFigures;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.Pictures;
+import tv.tiercast.history.ask.Investigation;
+import tv.tiercast.history.ask.RowSums;
+import tv.tiercast.history.row.AudienceMinute;
+import tv.tiercast.protocol.GroupAddress;
+import tv.tiercast.protocol.config.TierConfig;
+
+/** Who watches which channel at which tier, from the counts that the history keeps of each minute. */
+public final class AudienceCalls {
+    private static final Duration USUAL = Duration.ofHours(1);
+    private static final int COUNTS_OF_ALL_CHANNELS = 170;
+
+    private final HistoryAccess history;
+
+    public AudienceCalls(HistoryAccess history) {
+        this.history = history;
+    }
+
+    public ChannelRanking channels(ChannelsRequest request) {
+        HistoryAccess.Period period = history.period(request.getFromMs(), request.getToMs(), USUAL);
+        long stepMs = period.stepMs(COUNTS_OF_ALL_CHANNELS);
+        Investigation past = history.open(List.of(), period);
+        Map<Integer, List<AudienceMinute>> counts = byChannel(past.channels(stepMs));
+        Map<Integer, List<AudienceMinute>> tiers = byChannel(past.lastTiers());
+        int taken = past.recordedSteps(stepMs);
+        history.index().lineup().ladders().forEach(ladder -> counts.putIfAbsent(ladder.number(), List.of()));
+        return ChannelRanking.newBuilder()
+                .addAllChannels(counts.entrySet().stream()
+                        .map(channel -> figures(
+                                channel.getKey(),
+                                tiers.getOrDefault(channel.getKey(), List.of()),
+                                channel.getValue(),
+                                taken))
+                        .sorted(Comparator.comparingLong(ChannelFigures::getViewers)
+                                .thenComparingLong(ChannelFigures::getPeakViewers)
+                                .reversed())
+                        .toList())
+                .setFromMs(period.fromMs())
+                .setToMs(period.toMs())
+                .setStepMs(stepMs)
+                .addAllGaps(past.gaps())
+                .build();
+    }
+
+    public ChannelHistory channel(ChannelRequest request) {
+        Ladder ladder = ladderOf(request.getChannel());
+        HistoryAccess.Period period = history.period(request.getFromMs(), request.getToMs(), USUAL);
+        long stepMs = period.stepMs(request.getSteps());
+        Investigation past = history.open(List.of(), period);
+        List<AudienceMinute> counts = past.tiers(ladder.number(), stepMs).stream()
+                .sorted(Comparator.comparingLong(AudienceMinute::getMinuteMs).thenComparingInt(AudienceMinute::getKbps))
+                .toList();
+        List<AudienceMinute> last = counts.stream()
+                .filter(count -> count.getMinuteMs() == past.lastMinuteMs())
+                .toList();
+        List<AudienceMinute> ofChannel = RowSums.of(
+                Lists.transform(counts, count -> count.toBuilder().clearKbps().build()));
+        return ChannelHistory.newBuilder()
+                .addAllCounts(counts)
+                .setFigures(figures(ladder.number(), last, ofChannel, past.recordedSteps(stepMs)))
+                .addAllTiers(tiers(ladder, last))
+                .setFromMs(period.fromWholeMinute().fromMs())
+                .setToMs(period.toMs())
+                .setStepMs(stepMs)
+                .addAllGaps(past.gaps())
+                .build();
+    }
+
+    private Ladder ladderOf(String channel) {
+        Lineup lineup = history.index().lineup();
+        Ladder ladder = channel.matches("\\d{1,5}") ? lineup.ladder(Integer.parseInt(channel)) : lineup.ladder(channel);
+        if (ladder == null) {
+            throw ApiException.notFound("there is no channel '" + channel + "'");
+        }
+        return ladder;
+    }
+
+    private ChannelFigures figures(
+            int channel, List<AudienceMinute> lastTiers, List<AudienceMinute> counts, int taken) {
+        ChannelFigures.Builder figures = ChannelFigures.newBuilder()
+                .setChannel(channel)
+                .setName(history.index().channelName(channel));
+        for (AudienceMinute tier : lastTiers) {
+            figures.setViewers(figures.getViewers() + tier.getViewers())
+                    .setLowered(figures.getLowered() + tier.getLowered())
+                    .setParked(figures.getParked() + (tier.getKbps() == 0 ? tier.getViewers() : 0))
+                    .setLoadKbps(figures.getLoadKbps() + tier.getSites() * tier.getKbps());
+        }
+        counts.stream()
+                .max(Comparator.comparingLong(AudienceMinute::getViewers)
+                        .thenComparingLong(AudienceMinute::getMinuteMs))
+                .ifPresent(peak -> figures.setPeakViewers(peak.getViewers()).setPeakMs(peak.getMinuteMs()));
+        long sum = counts.stream().mapToLong(AudienceMinute::getViewers).sum();
+        return figures.setMeanViewers(Math.round(10.0 * sum / Math.max(1, taken)) / 10.0)
+                .build();
+    }
+
+    private static List<TierFigures> tiers(Ladder ladder, List<AudienceMinute> counts) {
+        Map<Integer, TierFigures.Builder> tiers = new TreeMap<>(Comparator.reverseOrder());
+        for (TierConfig tier : ladder.config().getTiersList()) {
+            tiers.put(
+                    tier.getKbps(),
+                    TierFigures.newBuilder()
+                            .setKbps(tier.getKbps())
+                            .setPicture(Pictures.label(tier))
+                            .setAddress(GroupAddress.format(tier.getAddress(), tier.getSource())));
+        }
+        for (AudienceMinute count : counts) {
+            tiers.computeIfAbsent(count.getKbps(), TierFigures.newBuilder()::setKbps)
+                    .setViewers(count.getViewers())
+                    .setLowered(count.getLowered())
+                    .setSites(count.getSites());
+        }
+        return tiers.values().stream().map(TierFigures.Builder::build).toList();
+    }
+
+    private static Map<Integer, List<AudienceMinute>> byChannel(List<AudienceMinute> counts) {
+        return counts.stream()
+                .collect(Collectors.groupingBy(AudienceMinute::getChannel, TreeMap::new, Collectors.toList()));
+    }
+}

@@ -1,0 +1,108 @@
+package tv.tiercast.api.service;
+
+import java.util.Optional;
+import tv.tiercast.api.model.ToldEvent;
+import tv.tiercast.api.wire.Units;
+import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.Pictures;
+import tv.tiercast.history.row.PastEvent;
+import tv.tiercast.history.row.TimelineStep;
+import tv.tiercast.protocol.Reasons;
+import tv.tiercast.protocol.ledger.Reason;
+
+/** The history's events, in the words that {@link Explanations} has for recent ones. */
+final class PastExplanations {
+    private PastExplanations() {}
+
+    static ToldEvent told(PastEvent event, SiteIndex index) {
+        return ToldEvent.newBuilder()
+                .setEvent(event)
+                .setExplanation(words(event, index))
+                .build();
+    }
+
+    static String words(PastEvent event, SiteIndex index) {
+        return switch (event.getKind()) {
+            case BUDGET ->
+                "budget " + (event.getKbps() < event.getFromKbps() ? "cut" : "raised") + " from "
+                        + Units.mbps(event.getFromKbps()) + " to " + Units.mbps(event.getKbps()) + " Mbit/s: "
+                        + event.getDetail();
+            case ALARM -> "alarm " + event.getDetail();
+            case ALARM_ENDED -> "end of " + event.getDetail();
+            case TAKEOVER -> "site taken over by " + event.getDetail();
+            case OPENED -> "site opened by " + event.getDetail();
+            case STAYED -> "still " + ofViewer(event, index);
+            default -> ofViewer(event, index);
+        };
+    }
+
+    /** What a viewer held after this event. Its picture and score are by the present ladder. */
+    static String place(PastEvent event, SiteIndex index) {
+        String channel = index.channelName(event.getChannel());
+        String who = "It was a " + Priorities.label(event.getPriority()) + " " + event.getDevice();
+        if (event.getKbps() == 0) {
+            return who + ", parked on " + channel + " without a picture: " + Reasons.describe(event.getReason()) + ".";
+        }
+        Ladder ladder = index.lineup().ladder(event.getChannel());
+        int tier = ladder == null ? -1 : ladder.tierOf((int) event.getKbps());
+        int device = index.lineup().device(event.getDevice());
+        String picture = ladder == null || tier < 0 || device < 0
+                ? ""
+                : " (" + Pictures.label(ladder.config().getTiers(tier)) + ", score "
+                        + Units.roundedScore(ladder.score(device, tier, event.getLossPpm() / 1e6)) + ")";
+        return who + " on " + channel + " at " + event.getKbps() + " kbit/s" + picture
+                + (event.getRationed() ? ", which its site's budget kept below its goal" : "") + ". Its last move was "
+                + ofViewer(event, index) + ".";
+    }
+
+    /** What its site's minute adds to that. */
+    static String site(TimelineStep minute) {
+        return " In that minute its site carried " + mbps(minute.getLoadKbps()) + " Mbit/s, and needed "
+                + mbps(minute.getNeedKbps())
+                + ", with a budget of " + mbps(minute.getBudgetKbps()) + ", on average."
+                + (minute.getDark() > 0 ? " Viewers there had a tier and yet no picture; see the alarms." : "")
+                + (minute.getSitesCutOff() > 0
+                        ? " The site was cut off, so the viewer may have held less, or lost packets."
+                        : "");
+    }
+
+    static ViewerEvent asRecent(PastEvent event) {
+        return ViewerEvent.newBuilder()
+                .setVersion(event.getVersion())
+                .setWallMs(event.getAtMs())
+                .setChannel(event.getChannel())
+                .setKbps((int) event.getKbps())
+                .setReason(event.getReason())
+                .setRefused(event.getKind() == PastEvent.Kind.REFUSED)
+                .setGone(event.getKind() == PastEvent.Kind.LEFT)
+                .setCeilingKbps(event.getCeilingKbps())
+                .setLossPpm(event.getLossPpm())
+                .setFreeKbps(event.getFreeKbps())
+                .setRationed(event.getRationed())
+                .setNewPriority(event.getKind() == PastEvent.Kind.MOVED && event.getReason() == Reason.REQUESTED)
+                .setAsked(event.getKind() == PastEvent.Kind.JOINED || event.getKind() == PastEvent.Kind.TUNED)
+                .build();
+    }
+
+    private static String mbps(double kbps) {
+        return Units.mbps(100 * Math.round(kbps / 100));
+    }
+
+    /** Nobody can tell any more whether a poor measurement was the fault of the viewer's own line. */
+    private static String ofViewer(PastEvent past, SiteIndex index) {
+        ViewerEvent event = asRecent(past);
+        ViewerEvent previous = past.getFromChannel() == 0
+                ? null
+                : ViewerEvent.newBuilder()
+                        .setChannel(past.getFromChannel())
+                        .setKbps((int) past.getFromKbps())
+                        .build();
+        return Explanations.event(
+                event,
+                previous,
+                index.channelName(past.getChannel()),
+                Blame.isForLink(event) ? Optional.of(Blame.AS_REPORTED) : Optional.empty());
+    }
+}

@@ -1,0 +1,64 @@
+package tv.tiercast.api.service;
+
+import com.google.common.collect.Lists;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.api.model.HistoryReport;
+import tv.tiercast.api.model.SiteAccount;
+import tv.tiercast.history.ask.RowSums;
+import tv.tiercast.history.row.HarmMinute;
+import tv.tiercast.history.row.SiteMinute;
+import tv.tiercast.protocol.config.SiteConfig;
+
+/** Ranks sites by what their viewers lost, and works out which uplinks are too small. */
+final class SiteAccounts {
+    /** The planner may leave a hundredth of a budget unspent. */
+    private static final double SPENDABLE = 0.99;
+
+    private static final Comparator<SiteMinute> BY_LOSS = Comparator.<SiteMinute>comparingLong(
+                    site -> site.getParkedS() + site.getDarkS() + site.getShutOutS())
+            .thenComparingLong(SiteMinute::getLoweredS)
+            .thenComparingLong(SiteMinute::getRefused)
+            .thenComparingLong(SiteMinute::getCutOffS);
+    private static final Comparator<SiteMinute> BY_LOSS_FOR_UPLINK =
+            Comparator.comparingLong(SiteMinute::getUplinkLostS).thenComparingLong(SiteMinute::getUplinkLoweredS);
+
+    private SiteAccounts() {}
+
+    static HistoryReport.Builder report(List<SiteMinute> totals, List<HarmMinute> harms, SiteIndex index) {
+        List<SiteAccount> accounts = totals.stream()
+                .sorted(BY_LOSS.reversed().thenComparingInt(SiteMinute::getSite))
+                .map(site -> account(site, index.find(site.getSite())))
+                .toList();
+        List<SiteMinute> total = RowSums.of(
+                Lists.transform(totals, site -> site.toBuilder().clearSite().build()));
+        return HistoryReport.newBuilder()
+                .addAllSites(accounts)
+                .setTotal(total.isEmpty() ? SiteMinute.getDefaultInstance() : total.get(0))
+                .addAllHarms(harms.stream()
+                        .sorted(Comparator.comparing(HarmMinute::getHarm).thenComparingLong(harm -> -harm.getAmount()))
+                        .toList())
+                .addAllUpgrades(accounts.stream()
+                        .filter(account -> account.getUpgradeKbps() > 0)
+                        .sorted(Comparator.comparing(SiteAccount::getTotals, BY_LOSS_FOR_UPLINK)
+                                .thenComparingLong(SiteAccount::getUpgradeKbps)
+                                .reversed())
+                        .toList());
+    }
+
+    private static SiteAccount account(SiteMinute totals, @Nullable SiteConfig config) {
+        SiteAccount.Builder account = SiteAccount.newBuilder().setTotals(totals);
+        if (config != null) {
+            double lackingKbps = totals.getPeakNeedKbps() / SPENDABLE / config.getTvShare() - config.getUplinkKbps();
+            account.setName(config.getName())
+                    .setRegion(config.getRegion())
+                    .setUplinkKbps(config.getUplinkKbps())
+                    .setUpgradeKbps(
+                            lackingKbps > 0 && totals.getShortS() > 0
+                                    ? 1000 * (long) Math.ceil(lackingKbps / 1000)
+                                    : 0);
+        }
+        return account.build();
+    }
+}

@@ -1,0 +1,48 @@
+// Who watches which channel, and at which tier.
+
+import {card, el, link, meter, muted, table, tile} from './dom.js';
+import {count, rate} from './format.js';
+import {address, minute, periodPage} from './period.js';
+import {plot} from './plot.js';
+
+const SHOWN = 500;
+const TONES = ['ok', 'advice', 'unknown', 'short', 'key-sent', 'dark', 'no_agent'];
+
+export const channelsPage = (caller, given) =>
+  periodPage({title: 'Channels', page: 'channels', path: '/v1/channels?', given, usual: '1h', draw: drawAll});
+
+export const channelPage = (caller, number, given) =>
+  periodPage({title: `Channel ${number}`, page: `channel/${number}`, path: `/v1/channels/${number}?steps=400&`, given, usual: '1h', draw: drawOne});
+
+function drawAll({channels, to_ms: toMs}, chosen) {
+  return card(`Most watched first, at ${minute(toMs)}`,
+    table(['>Number', 'Channel', '>Viewers', '', '>Lowered', '>Parked', '>On all uplinks', '>Mean', '>Peak', 'Peak at'], channels.slice(0, SHOWN), channel => [
+      channel.channel, link(address(`channel/${channel.channel}`, chosen), channel.name), count(channel.viewers),
+      meter(channel.viewers, channels[0].viewers), count(channel.lowered), count(channel.parked), rate(channel.load_kbps),
+      count(Math.round(channel.mean_viewers)), count(channel.peak_viewers), channel.peak_ms ? minute(channel.peak_ms) : '']),
+    channels.length > SHOWN && muted(`The CSV has the other ${count(channels.length - SHOWN)}.`));
+}
+
+function drawOne(history, chosen, width) {
+  const {figures, tiers, counts} = history;
+  const rates = [...new Set(counts.map(each => each.kbps))].sort((a, b) => b - a);
+  const lines = rates.map((kbps, i) =>
+    ({label: kbps ? rate(kbps) : 'Parked', tone: kbps ? TONES[i % TONES.length] : 'parking', of: step => step[kbps] ?? 0}));
+  return [
+    el('div', {class: 'tiles'},
+      tile('Name', figures.name, `at ${minute(history.to_ms)}`),
+      tile('Viewers', count(figures.viewers), `${count(figures.lowered)} lowered, ${count(figures.parked)} parked`),
+      tile('Peak', count(figures.peak_viewers), figures.peak_ms ? `at ${minute(figures.peak_ms)}` : ''),
+      tile('Load', rate(figures.load_kbps), 'on all uplinks')),
+    card('Viewers by tier', plot({...history, steps: stepsOf(counts)}, lines, count, width)),
+    card('Tiers', table(['>Rate', 'Picture', 'Address', '>Viewers', '', '>Lowered', '>Sites'], tiers, tier => [
+      tier.kbps ? rate(tier.kbps) : 'slate', tier.picture, tier.address, count(tier.viewers), meter(tier.viewers, figures.viewers),
+      count(tier.lowered), count(tier.sites)])),
+  ];
+}
+
+function stepsOf(counts) {
+  const steps = new Map();
+  counts.forEach(each => steps.set(each.minute_ms, {...steps.get(each.minute_ms), from_ms: each.minute_ms, [each.kbps]: each.viewers}));
+  return [...steps.values()];
+}

@@ -1,0 +1,65 @@
+// What the pages of the history share: a period that lives in the address, an answer's gaps, and its CSV.
+
+import {download, search} from './api.js';
+import {el, link, show} from './dom.js';
+import {dateTime} from './format.js';
+
+const LENGTHS_MS = {'1h': 3_600_000, '6h': 21_600_000, '24h': 86_400_000, '7d': 604_800_000};
+const FRESH_MS = 15_000;
+const NAMED_GAPS = 3;
+
+export const minute = wallMs => dateTime(wallMs).slice(0, -3);
+
+export const timeField = (name, label, wallMs) =>
+  el('input', {type: 'datetime-local', name, 'aria-label': label, required: '', value: minute(wallMs).replace(' ', 'T')});
+
+export const address = (page, fields) => `#/${page}?${query(fields)}`;
+
+export const query = fields => new URLSearchParams(Object.entries(fields).filter(([, value]) => value));
+
+export const csvButton = (path, name, outcome) => el('button', {type: 'button', id: 'csv',
+  click: () => download(path(), `${name}.csv`).catch(error => show(outcome, el('div', {class: 'alarm critical'}, error.message)))}, 'CSV');
+
+export const gapNotes = gaps => gaps.length === 0 ? [] : el('div', {class: 'alarm unknown'}, el('b', {}, 'Incomplete'),
+  gaps.slice(0, NAMED_GAPS).map(gap => `From ${minute(gap.from_ms)} to ${minute(gap.to_ms)}, ${gap.explanation}. `),
+  gaps.length > NAMED_GAPS && `There are ${gaps.length - NAMED_GAPS} more gaps.`);
+
+/**
+ * A page that asks one question about a period. `draw(answer, chosen, width)` returns its nodes, where `chosen` has the
+ * period's fields for links to other such pages.
+ */
+export function periodPage({title, page, path, given, usual, ofSites, draw}) {
+  const {last, from, to, sites, region} = Object.fromEntries(new URLSearchParams(given));
+  const chosen = Number(from) > 0 && Number(to) > 0 ? {from, to} : {last: Object.hasOwn(LENGTHS_MS, last) ? last : usual};
+  const fromMs = () => Number(chosen.from ?? Date.now() - LENGTHS_MS[chosen.last]);
+  const question = () => `${path}${query({from_ms: fromMs(), to_ms: chosen.to, sites, region})}`;
+  const gaps = el('div', {id: 'gaps'});
+  const body = el('div', {class: 'sections'}, el('p', {class: 'muted'}, 'Reading the history…'));
+  const submit = event => {
+    event.preventDefault();
+    const form = Object.fromEntries(new FormData(event.target));
+    const edited = [event.target.from, event.target.to].some(field => field.value !== field.defaultValue);
+    location.hash = address(page, {...edited ? {from: Date.parse(form.from), to: Date.parse(form.to)} : chosen,
+      sites: form.sites?.trim(), region: form.region?.trim()});
+  };
+  const text = (name, label, value = '') => el('input', {name, size: 10, placeholder: label, 'aria-label': label, value});
+  const form = el('form', {class: 'row', id: 'period', submit},
+    Object.keys(LENGTHS_MS).map(each => each === chosen.last ? el('b', {}, each) : link(address(page, {last: each, sites, region}), each)),
+    timeField('from', 'From', fromMs()), timeField('to', 'To', Number(chosen.to ?? Date.now() + 60_000)),
+    ofSites ? [text('sites', 'Sites', sites), text('region', 'or a region', region)] : [],
+    el('button', {class: 'primary'}, 'Show'), csvButton(question, page.replace('/', '-'), gaps));
+  let dueMs = 0;
+
+  async function refresh() {
+    if (Date.now() >= dueMs) {
+      const askedMs = Date.now();
+      const answer = await search(question());
+      dueMs = chosen.to < askedMs ? Infinity : Date.now() + Math.max(FRESH_MS, 50 * (Date.now() - askedMs));
+      show(gaps, gapNotes(answer.gaps));
+      show(body, draw(answer, chosen, body.clientWidth));
+    }
+  }
+
+  const heading = title + (region ? ` of ${region}` : sites ? ` of ${/[,-]\d/.test(sites) ? 'sites' : 'site'} ${sites}` : '');
+  return {title: heading, nodes: [el('h1', {}, heading), form, gaps, body], refresh, everyMs: 2000};
+}

@@ -1,0 +1,102 @@
+package tv.tiercast.history.ask;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import tv.tiercast.history.row.CoveredSpan;
+import tv.tiercast.history.row.HistoryGap;
+import tv.tiercast.history.store.HistoryTable;
+
+/**
+ * Which controller answers for each minute of each shard: one that has it whole, and of those the leader, which knows best
+ * whether a site is cut off. So nothing is counted twice, and one controller's gap is filled by another.
+ */
+final class BestCopies {
+    private static final int WHOLE = 100;
+
+    private final Map<Integer, List<CoveredSpan>> shares = new TreeMap<>();
+    private final int fromMinute;
+    private final BitSet recorded = new BitSet();
+    private final BitSet flawed = new BitSet();
+
+    BestCopies(Map<Integer, List<CoveredSpan>> coverage, Set<Integer> shards, int fromMinute, int toMinute) {
+        this.fromMinute = fromMinute;
+        int[] grades = new int[toMinute - fromMinute];
+        int[] holders = new int[grades.length];
+        for (int shard : shards) {
+            Arrays.fill(grades, 0);
+            Arrays.fill(holders, -1);
+            coverage.forEach((controller, spans) -> spans.stream()
+                    .filter(span -> span.getShard() == shard)
+                    .forEach(span -> {
+                        int end = Math.min(toMinute, span.getToMinute()) - fromMinute;
+                        for (int minute = Math.max(0, span.getFromMinute() - fromMinute); minute < end; minute++) {
+                            if (span.getGrade() > grades[minute]) {
+                                grades[minute] = span.getGrade();
+                                holders[minute] = controller;
+                            }
+                        }
+                    }));
+            share(shard, grades, holders);
+        }
+    }
+
+    /** By controller. */
+    Map<Integer, List<CoveredSpan>> shares() {
+        return shares;
+    }
+
+    /** How many of these minutes have anything recorded. */
+    int recordedMinutes(long fromMs, long toMs) {
+        return recorded.get(indexOf(fromMs), indexOf(toMs)).cardinality();
+    }
+
+    /** The times of which some shard has no whole copy. */
+    List<HistoryGap> gaps() {
+        List<HistoryGap> gaps = new ArrayList<>();
+        for (int from = flawed.nextSetBit(0); from >= 0; ) {
+            int to = from + 1;
+            while (flawed.get(to) && recorded.get(to) == recorded.get(from)) {
+                to++;
+            }
+            gaps.add(HistoryGap.newBuilder()
+                    .setFromMs((fromMinute + from) * HistoryTable.MINUTE_MS)
+                    .setToMs((fromMinute + to) * HistoryTable.MINUTE_MS)
+                    .setExplanation(recorded.get(from) ? "only a part is recorded" : "nothing is recorded")
+                    .build());
+            from = flawed.nextSetBit(to);
+        }
+        return gaps;
+    }
+
+    private void share(int shard, int[] grades, int[] holders) {
+        int from = 0;
+        for (int minute = 0; minute < grades.length; minute++) {
+            if (grades[minute] > 0) {
+                recorded.set(minute);
+            }
+            if (grades[minute] < WHOLE) {
+                flawed.set(minute);
+            }
+            if (minute + 1 == grades.length || holders[minute + 1] != holders[from]) {
+                if (holders[from] >= 0) {
+                    shares.computeIfAbsent(holders[from], controller -> new ArrayList<>())
+                            .add(CoveredSpan.newBuilder()
+                                    .setShard(shard)
+                                    .setFromMinute(fromMinute + from)
+                                    .setToMinute(fromMinute + minute + 1)
+                                    .build());
+                }
+                from = minute + 1;
+            }
+        }
+    }
+
+    private int indexOf(long wallMs) {
+        return (int) Math.max(0, wallMs / HistoryTable.MINUTE_MS - fromMinute);
+    }
+}

@@ -1,0 +1,146 @@
+package tv.tiercast.history.follow;
+
+import java.util.function.Consumer;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.history.row.PastEvent;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.ChangeOrBuilder;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/** What a change of a ledger means for its viewers and its site. The events lack their site and their time. */
+final class LedgerEvents {
+    private LedgerEvents() {}
+
+    static void refusalsOf(SiteRecord record, Ledger before, Consumer<PastEvent.Builder> events) {
+        record.getRefusalsList()
+                .forEach(refusal -> events.accept(of(refusal, before).setVersion(record.getVersion())));
+    }
+
+    static PastEvent.Builder of(Refusal refusal, Ledger ledger) {
+        PastEvent.Builder event = about(refusal.getViewer(), ledger, ledger.slotOf(refusal.getViewer()))
+                .setKind(PastEvent.Kind.REFUSED)
+                .setChannel(refusal.getChannel())
+                .setReasonValue(refusal.getReasonValue())
+                .setKbps(refusal.getNeededKbps())
+                .setFreeKbps(refusal.getFreeKbps());
+        return Priorities.isValid(refusal.getPriority())
+                ? event.setPriority(refusal.getPriority()).setDevice(refusal.getDevice())
+                : event;
+    }
+
+    /** For a record that has a change for each viewer that it moves. */
+    static void changesOf(SiteRecord record, Ledger before, Consumer<PastEvent.Builder> events) {
+        Consumer<PastEvent.Builder> numbered = event -> events.accept(event.setVersion(record.getVersion()));
+        ofSite(
+                before,
+                record.hasOwner() ? record.getOwner() : before.owner(),
+                record.hasBudget() ? record.getBudget() : before.budget(),
+                numbered);
+        record.getChangesList().forEach(change -> of(change, before, numbered));
+    }
+
+    static void between(Ledger before, Ledger after, Consumer<PastEvent.Builder> events) {
+        Consumer<PastEvent.Builder> numbered = event -> events.accept(event.setVersion(after.version()));
+        ofSite(before, after.owner(), after.budget(), numbered);
+        for (int slot = 0; slot < after.size(); slot++) {
+            of(placeOf(after, slot), before, numbered);
+        }
+        for (int slot = 0; slot < before.size(); slot++) {
+            if (after.slotOf(before, slot) == Ledger.NONE) {
+                of(Change.newBuilder().setViewer(before.viewer(slot)).setGone(true), before, numbered);
+            }
+        }
+    }
+
+    static void stayedSince(long version, Ledger ledger, Consumer<PastEvent.Builder> events) {
+        for (int slot = 0; slot < ledger.size(); slot++) {
+            if (ledger.number(slot) <= version) {
+                events.accept(placed(placeOf(ledger, slot), ledger, slot)
+                        .setKind(PastEvent.Kind.STAYED)
+                        .setVersion(ledger.number(slot)));
+            }
+        }
+    }
+
+    private static void of(ChangeOrBuilder change, Ledger before, Consumer<PastEvent.Builder> events) {
+        int slot = before.slotOf(change.getViewer());
+        boolean ranked = Priorities.isValid(change.getPriority());
+        PastEvent.Kind kind;
+        if (change.getGone()) {
+            kind = slot == Ledger.NONE ? null : PastEvent.Kind.LEFT;
+        } else if (slot == Ledger.NONE) {
+            kind = PastEvent.Kind.JOINED;
+        } else if (change.getChannel() != before.channel(slot)
+                || (ranked && change.getRequestKey() != before.requestKey(slot))) {
+            kind = PastEvent.Kind.TUNED;
+        } else {
+            boolean moved =
+                    change.getKbps() != before.kbps(slot) || (ranked && change.getPriority() != before.priority(slot));
+            kind = moved ? PastEvent.Kind.MOVED : null;
+        }
+        if (kind != null) {
+            events.accept(placed(change, before, slot).setKind(kind));
+        }
+    }
+
+    private static void ofSite(Ledger before, Owner owner, Budget budget, Consumer<PastEvent.Builder> events) {
+        if (owner.getEpoch() != before.owner().getEpoch()) {
+            boolean other = !owner.getReplaced().isEmpty();
+            events.accept(PastEvent.newBuilder()
+                    .setKind(other ? PastEvent.Kind.TAKEOVER : PastEvent.Kind.OPENED)
+                    .setDetail(owner.getCertificate() + (other ? ", in place of " + owner.getReplaced() : "")));
+        }
+        if (Budgets.effectiveKbps(budget) != before.budgetKbps()) {
+            events.accept(PastEvent.newBuilder()
+                    .setKind(PastEvent.Kind.BUDGET)
+                    .setKbps(Budgets.effectiveKbps(budget))
+                    .setFromKbps(before.budgetKbps())
+                    .setDetail(BudgetSource.of(budget).words()));
+        }
+    }
+
+    private static PastEvent.Builder placed(ChangeOrBuilder change, Ledger before, int slot) {
+        PastEvent.Builder event = about(change.getViewer(), before, slot)
+                .setChannel(change.getChannel())
+                .setKbps(change.getKbps())
+                .setReasonValue(change.getReasonValue())
+                .setRationed(change.getRationed() || isForBudget(change.getReason()))
+                .setCeilingKbps(change.getCeilingKbps())
+                .setLossPpm(change.getLossPpm());
+        return Priorities.isValid(change.getPriority())
+                ? event.setPriority(change.getPriority()).setDevice(change.getDevice())
+                : event;
+    }
+
+    static boolean isForBudget(Reason reason) {
+        return reason == Reason.BUDGET || reason == Reason.PRIORITY;
+    }
+
+    private static PastEvent.Builder about(long viewer, Ledger before, int slot) {
+        PastEvent.Builder event = PastEvent.newBuilder().setViewer(viewer);
+        return slot == Ledger.NONE
+                ? event
+                : event.setFromChannel(before.channel(slot))
+                        .setFromKbps(before.kbps(slot))
+                        .setPriority(before.priority(slot))
+                        .setDevice(before.device(slot));
+    }
+
+    private static Change.Builder placeOf(Ledger ledger, int slot) {
+        return Change.newBuilder()
+                .setViewer(ledger.viewer(slot))
+                .setChannel(ledger.channel(slot))
+                .setKbps(ledger.kbps(slot))
+                .setReason(ledger.reason(slot))
+                .setRationed(ledger.isRationed(slot))
+                .setRequestKey(ledger.requestKey(slot))
+                .setPriority(ledger.priority(slot))
+                .setDevice(ledger.device(slot));
+    }
+}

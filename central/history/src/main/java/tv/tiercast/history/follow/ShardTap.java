@@ -1,0 +1,119 @@
+package tv.tiercast.history.follow;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
+import tv.tiercast.controller.operator.Chronicler;
+import tv.tiercast.controller.operator.ShardView;
+import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.runtime.SiteSet;
+
+/**
+ * All that the history does on the shards' loops: it queues what it hears, without a lock and without waking anyone. When
+ * the queue is full it drops notes. A site whose records have been missed, for that or any other cause, is copied anew.
+ */
+final class ShardTap implements Chronicler {
+    /** In changes, refusals and sites. A storm at a fifth of 5 million viewers fits. */
+    static final long MAX_QUEUED = 1_000_000;
+
+    private static final int COPIED_VIEWERS_PER_TICK = 50_000;
+    private static final long NOT_FOLLOWED = -1;
+
+    private record Note(int weight, Consumer<FleetFollower> news) {}
+
+    private final Queue<Note> notes = new ConcurrentLinkedQueue<>();
+    private final AtomicLong queued = new AtomicLong();
+    private final AtomicBoolean dropped = new AtomicBoolean();
+    private final Map<Integer, Long> lastSecondByShard = new ConcurrentHashMap<>();
+
+    /** By site, the version that its follower will have once it has read the queue. */
+    private final AtomicLongArray versions = new AtomicLongArray(SiteSet.MAX_SITE + 1);
+
+    @Override
+    public void onRecord(SiteRecord record, long loggedWallMs, boolean pending) {
+        int site = record.getSite();
+        long parent = record.getParent() == 0 ? record.getVersion() - 1 : record.getParent();
+        boolean followed = versions.get(site) == parent
+                && offer(
+                        1 + record.getChangesCount() + record.getRefusalsCount(),
+                        fleet -> fleet.site(site).onRecord(record, loggedWallMs, pending));
+        versions.setRelease(site, followed ? record.getVersion() : NOT_FOLLOWED);
+    }
+
+    @Override
+    public void onOpening(SiteSnapshot opening, long loggedWallMs) {
+        int site = opening.getSite();
+        boolean followed = versions.get(site) != NOT_FOLLOWED
+                && offer(1 + opening.getViewerCount(), fleet -> fleet.site(site).onOpening(opening, loggedWallMs));
+        versions.set(site, followed ? opening.getVersion() : NOT_FOLLOWED);
+    }
+
+    @Override
+    public void onLocalRefusal(int site, Refusal refusal, long refusedWallMs) {
+        offer(1, fleet -> fleet.site(site).onLocalRefusal(refusal, refusedWallMs, fleet.wallMs()));
+    }
+
+    @Override
+    public void onTick(ShardView view, long wallMs, boolean hasQuorum, boolean leading) {
+        int shard = view.shard();
+        Long second = wallMs / 1000;
+        if (second.equals(lastSecondByShard.put(shard, second))) {
+            return;
+        }
+        List<SiteSecond> seconds = new ArrayList<>();
+        int copied = 0;
+        for (SiteView site : view.sites()) {
+            Ledger ledger = site.ledger();
+            if (versions.get(ledger.site()) != ledger.version()) {
+                if (copied < COPIED_VIEWERS_PER_TICK && queued.get() < MAX_QUEUED / 2) {
+                    copy(ledger);
+                }
+                copied += 1 + ledger.size();
+            }
+            seconds.add(SiteSecond.of(site));
+        }
+        ShardSecond look = new ShardSecond(wallMs, view.lineup(), seconds, hasQuorum, leading, copied > 0);
+        offer(1 + seconds.size(), fleet -> fleet.onSecond(shard, look));
+    }
+
+    /** Hands the oldest note on, if there is one. */
+    boolean tell(FleetFollower follower) {
+        Note note = notes.poll();
+        if (note != null) {
+            queued.addAndGet(-note.weight);
+            note.news.accept(follower);
+        }
+        return note != null;
+    }
+
+    private void copy(Ledger ledger) {
+        Ledger copy = new Ledger(ledger);
+        if (offer(1, fleet -> fleet.site(copy.site()).startFrom(copy))) {
+            versions.set(copy.site(), ledger.version());
+        }
+    }
+
+    private boolean offer(int weight, Consumer<FleetFollower> news) {
+        if (queued.get() + weight > MAX_QUEUED) {
+            dropped.set(true);
+            return false;
+        }
+        if (dropped.get() && dropped.getAndSet(false)) {
+            notes.add(new Note(0, FleetFollower::onRowsLost));
+        }
+        queued.addAndGet(weight);
+        notes.add(new Note(weight, news));
+        return true;
+    }
+}

@@ -1,0 +1,85 @@
+package tv.tiercast.history.follow;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.RefusedDemand;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.Offline;
+import tv.tiercast.history.row.PastEvent;
+import tv.tiercast.history.row.PastEventOrBuilder;
+import tv.tiercast.protocol.ledger.Refusal;
+
+/**
+ * The uplink that would put all of a site's viewers at their goals, and why it is lacking. It goes by records alone, since
+ * controllers need not know viewers' links: a viewer that is not rationed is at its goal, and a rationed one has the ceiling
+ * of its last move, or else the tier that it lost.
+ */
+final class SiteNeed {
+    private static final long REUSE_MS = 10_000;
+
+    private final Long2IntOpenHashMap ceilingsKbps = new Long2IntOpenHashMap(0);
+    private long kbps;
+    private long reckonedMs;
+    private boolean isShort;
+    private boolean afterCut;
+    private String cause = BudgetSource.NORMAL.cause();
+
+    long kbps() {
+        return kbps;
+    }
+
+    boolean isShort() {
+        return isShort;
+    }
+
+    String cause() {
+        return cause;
+    }
+
+    void onEvent(PastEventOrBuilder event) {
+        switch (event.getKind()) {
+            case JOINED, TUNED, MOVED, LEFT -> {
+                if (!event.getRationed()) {
+                    ceilingsKbps.remove(event.getViewer());
+                } else if (event.getCeilingKbps() > 0) {
+                    ceilingsKbps.put(event.getViewer(), event.getCeilingKbps());
+                } else if (event.getKind() == PastEvent.Kind.MOVED && event.getFromKbps() > event.getKbps()) {
+                    ceilingsKbps.putIfAbsent(event.getViewer(), (int) event.getFromKbps());
+                }
+            }
+            default -> {}
+        }
+    }
+
+    void update(Lineup lineup, Ledger ledger, SiteSecond second, long wallMs) {
+        List<Refusal> refused = RefusedDemand.of(ledger, wallMs);
+        boolean wasShort = isShort;
+        isShort = second.parked() > 0 || second.lowered() > 0 || !refused.isEmpty();
+        if (!isShort) {
+            kbps = second.loadKbps();
+        } else if (!wasShort || Math.abs(wallMs - reckonedMs) >= REUSE_MS) {
+            reckonedMs = wallMs;
+            int[] links = new int[ledger.size()];
+            Arrays.setAll(
+                    links,
+                    slot -> ledger.isRationed(slot)
+                            ? LinkState.of(ceilingsKbps.getOrDefault(ledger.viewer(slot), LinkState.NO_CEILING), 0)
+                            : LinkState.NONE);
+            kbps = Offline.of(lineup.under(ledger.budget()), ledger, links, refused)
+                    .needKbps();
+        }
+        boolean cut = second.budgetKbps() < ledger.budget().getBaseKbps();
+        afterCut = cut || (afterCut && isShort && kbps <= second.budgetKbps());
+        if (cut) {
+            // A cut that the ledger lacks yet is one that the site has made by itself.
+            cause = second.budgetKbps() < ledger.budgetKbps()
+                    ? "link_cut"
+                    : BudgetSource.of(ledger.budget()).cause();
+        } else {
+            cause = afterCut ? "hold_after_cut" : BudgetSource.NORMAL.cause();
+        }
+    }
+}

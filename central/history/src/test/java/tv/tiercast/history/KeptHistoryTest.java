@@ -1,0 +1,236 @@
+package tv.tiercast.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static tv.tiercast.history.ThreeHistories.START_MS;
+import static tv.tiercast.history.ThreeHistories.join;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.history.ask.EventCursor;
+import tv.tiercast.history.ask.Investigation;
+import tv.tiercast.history.row.HistoryGap;
+import tv.tiercast.history.row.PastEvent;
+import tv.tiercast.history.row.SiteMinute;
+import tv.tiercast.history.row.TimelineStep;
+import tv.tiercast.history.store.HistoryFolder;
+import tv.tiercast.history.store.Housekeeper;
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/** The history under faults and limits: each event is there once, or a gap says that it may not be. */
+class KeptHistoryTest {
+    private static final long MINUTE_MS = 60_000;
+    private static final long HOUR_MS = 60 * MINUTE_MS;
+
+    @TempDir
+    Path root;
+
+    private long viewers;
+
+    @Test
+    void controllersThatRestartInTurnFillEachOthersGapsAndOneMayBeLost() {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            for (int id = 0; id < 3; id++) {
+                joinFor(three, 90);
+                three.stop(id);
+                joinFor(three, 60);
+                three.start(id);
+                joinFor(three, 30);
+            }
+            assertWhole(three);
+            three.stop(1);
+            assertWhole(three);
+
+            three.stop(0);
+            assertThat(three.ask().gaps()).singleElement().satisfies(gap -> {
+                assertThat(List.of(gap.getFromMs(), gap.getToMs()))
+                        .containsExactly(START_MS + 7 * MINUTE_MS, START_MS + 9 * MINUTE_MS);
+                assertThat(gap.getExplanation()).contains("only a part", "controller 0: it cannot be reached");
+            });
+        }
+    }
+
+    @Test
+    void aDamagedFileIsAnsweredForByAnotherCopyOrElseIsAGap() throws IOException {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            joinFor(three, 190);
+            assertWhole(three);
+            Files.writeString(filesOf(three, "sites").get(1), "not what was written");
+            assertWhole(three);
+
+            three.stop(1, 2);
+            assertThat(three.ask().gaps())
+                    .extracting(HistoryGap::getFromMs, HistoryGap::getToMs)
+                    .containsExactly(tuple(START_MS, START_MS + MINUTE_MS));
+            assertThat(admitted(three)).isEqualTo(viewers - 12);
+        }
+    }
+
+    @Test
+    void missedRecordsLeaveAGapAndTheSiteIsFollowedAgain() {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            joinFor(three, 70);
+            three.unheard(0, SiteRecord.newBuilder().addChanges(join(5000, 1, 400)));
+            joinFor(three, 70);
+            three.commit(0, SiteRecord.newBuilder().addChanges(join(5000, 2, 400)));
+            three.pass(1);
+
+            assertThat(three.ask().gaps()).extracting(HistoryGap::getFromMs).containsExactly(START_MS + MINUTE_MS);
+            assertThat(three.ask().story(5000, three.wallMs, 9, 0))
+                    .extracting(PastEvent::getFromChannel)
+                    .containsExactly(1);
+        }
+    }
+
+    @Test
+    void whatCannotBeWrittenIsAGapAndWritingResumes() throws IOException {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            three.stop(1, 2);
+            Path obstacle = Files.createFile(three.folderOf(0).resolve("viewer_events"));
+            three.pass(10);
+            joinFor(three, 80);
+            three.stop(0);
+            Files.delete(obstacle);
+            three.start(0);
+            three.pass(1);
+            joinFor(three, 100);
+
+            assertThat(three.ask().gaps())
+                    .extracting(HistoryGap::getToMs)
+                    .containsExactly(START_MS + MINUTE_MS, START_MS + 2 * MINUTE_MS);
+            assertThat(three.ask().stream(START_MS, three.wallMs, 1000)).hasSize(20);
+        }
+    }
+
+    @Test
+    void mergingChangesNoAnswerEvenIfItIsInterrupted() throws IOException {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            three.stop(1, 2);
+            joinFor(three, 180);
+            three.pass(5);
+            three.stop(0);
+            Path part = filesOf(three, "viewer_events").get(1);
+            byte[] bytes = Files.readAllBytes(part);
+            tidy(three, START_MS + 2 * HOUR_MS, Long.MAX_VALUE);
+            assertThat(filesOf(three, "viewer_events")).hasSize(1);
+
+            Files.write(part, bytes);
+            three.start(0);
+            three.wallMs -= 5000;
+            assertWhole(three);
+        }
+    }
+
+    @Test
+    void theOldestHoursGoByAgeAndBySize() throws IOException {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            three.stop(1, 2);
+            for (int hour = 0; hour < 3; hour++) {
+                three.wallMs = START_MS + hour * HOUR_MS + MINUTE_MS;
+                three.pass(1);
+                joinFor(three, 50);
+                three.stop(0);
+                three.start(0);
+            }
+            tidy(three, START_MS + 25 * HOUR_MS - 1, Long.MAX_VALUE);
+            assertThat(admitted(three)).isEqualTo(30);
+            tidy(three, START_MS + 25 * HOUR_MS, Long.MAX_VALUE);
+            assertThat(admitted(three)).isEqualTo(20);
+
+            long bytes = filesOf(three, "").stream()
+                    .mapToLong(file -> file.toFile().length())
+                    .sum();
+            tidy(three, three.wallMs, bytes - 1);
+            assertThat(admitted(three)).isEqualTo(10);
+            assertThat(three.ask().gaps().get(0).getToMs()).isEqualTo(START_MS + 2 * HOUR_MS + MINUTE_MS);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCursorGivesEachEventOnceWhereverItsPagesEnd(boolean namesViewers) {
+        try (ThreeHistories three = new ThreeHistories(root, namesViewers)) {
+            joinFor(three, 70);
+            SiteRecord.Builder crowd = SiteRecord.newBuilder().setBudget(ThreeHistories.declared(50_000));
+            IntStream.range(0, 20).forEach(i -> crowd.addChanges(join(900 + i, 1 + i * 7 % 20, 400)));
+            three.commit(1, crowd);
+            joinFor(three, 70);
+            List<PastEvent> all = three.ask().stream(START_MS, three.wallMs, 1000);
+
+            List<PastEvent> paged = new ArrayList<>();
+            for (EventCursor cursor = new EventCursor(START_MS, 0); cursor.learntMs() < three.wallMs; ) {
+                EventCursor.Page page = cursor.read(three.ask(), three.wallMs, 6);
+                paged.addAll(page.events());
+                cursor = EventCursor.parse(page.next().toString());
+                if (paged.size() == 24) {
+                    three.stop(0);
+                }
+            }
+            assertThat(paged).hasSize(28 + 21).isEqualTo(all);
+        }
+    }
+
+    @Test
+    void withoutViewersNumbersTheFiguresStayAndAStoryIsAGap() {
+        try (ThreeHistories three = new ThreeHistories(root, false)) {
+            joinFor(three, 70);
+
+            assertThat(admitted(three)).isEqualTo(14);
+            assertThat(three.ask().stream(START_MS, three.wallMs, 99))
+                    .hasSize(14)
+                    .noneMatch(PastEvent::hasViewer);
+            assertThat(three.ask(List.of(), START_MS, true).gaps())
+                    .extracting(HistoryGap::getExplanation)
+                    .containsExactly("nothing is recorded with viewers' numbers");
+        }
+    }
+
+    /** A viewer joins every five seconds, at each site in turn. */
+    private void joinFor(ThreeHistories three, int seconds) {
+        for (int passed = 0; passed < seconds; passed += 5) {
+            three.commit((int) (viewers % 2), SiteRecord.newBuilder().addChanges(join(viewers, 1, 400)));
+            viewers++;
+            three.pass(5);
+        }
+    }
+
+    private void assertWhole(ThreeHistories three) {
+        assertThat(admitted(three)).isEqualTo(viewers);
+        Investigation past = three.ask();
+        assertThat(past.stream(START_MS, three.wallMs, 1000))
+                .extracting(PastEvent::getViewer)
+                .isEqualTo(LongStream.range(0, viewers).boxed().toList());
+        assertThat(past.siteTotals()).extracting(SiteMinute::getSeconds).containsOnly((three.wallMs - START_MS) / 1000);
+        assertThat(past.timeline(HOUR_MS))
+                .extracting(TimelineStep::getBudgetKbps)
+                .containsExactly(2.0 * ThreeHistories.NORMAL_KBPS);
+        assertThat(past.gaps()).isEmpty();
+    }
+
+    private static long admitted(ThreeHistories three) {
+        return three.ask().siteTotals().stream()
+                .mapToLong(SiteMinute::getAdmitted)
+                .sum();
+    }
+
+    /** With a day's history kept. */
+    private static void tidy(ThreeHistories three, long wallMs, long maxBytes) {
+        new Housekeeper(new HistoryFolder(three.folderOf(0)), 24 * HOUR_MS, maxBytes, () -> {}).tidy(wallMs);
+    }
+
+    private static List<Path> filesOf(ThreeHistories three, String table) throws IOException {
+        try (Stream<Path> files = Files.walk(three.folderOf(0).resolve(table))) {
+            return files.filter(Files::isRegularFile).sorted().toList();
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package tv.tiercast.history;
+
+import java.util.Collection;
+import java.util.List;
+import tv.tiercast.controller.operator.LoadSample;
+import tv.tiercast.controller.operator.ShardView;
+import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.vitals.NodeVitals;
+
+/** A shard with one site of the same number. It has only what the history reads. */
+record OneSiteShard(Lineup lineup, Ledger ledger, Ledger appliedLedger, boolean connected)
+        implements ShardView, SiteView {
+    @Override
+    public int shard() {
+        return ledger.site();
+    }
+
+    @Override
+    public List<SiteView> sites() {
+        return List.of(this);
+    }
+
+    @Override
+    public SiteView site(int site) {
+        return this;
+    }
+
+    @Override
+    public Contact contact() {
+        return new Contact(connected, 0, appliedLedger.version(), false, false, 0, 0);
+    }
+
+    @Override
+    public List<NodeVitals> vitals() {
+        return List.of();
+    }
+
+    @Override
+    public Measurements measurements() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long siteNowMs() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public List<ViewerEvent> story(long viewer) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Collection<Declaration> declared() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public List<LoadSample> series() {
+        throw new UnsupportedOperationException();
+    }
+}

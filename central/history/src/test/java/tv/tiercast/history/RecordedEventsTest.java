@@ -1,0 +1,209 @@
+package tv.tiercast.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static tv.tiercast.history.ThreeHistories.NORMAL_KBPS;
+import static tv.tiercast.history.ThreeHistories.START_MS;
+import static tv.tiercast.history.ThreeHistories.declared;
+import static tv.tiercast.history.ThreeHistories.join;
+import static tv.tiercast.history.ThreeHistories.move;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tv.tiercast.core.chain.Chain;
+import tv.tiercast.core.chain.Steps;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.history.row.AudienceMinute;
+import tv.tiercast.history.row.HarmMinute;
+import tv.tiercast.history.row.HarmMinute.Harm;
+import tv.tiercast.history.row.PastEvent;
+import tv.tiercast.history.row.PastEvent.Kind;
+import tv.tiercast.history.row.SiteMinute;
+import tv.tiercast.history.row.TimelineStep;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+
+/** What the history makes of a site's records. */
+class RecordedEventsTest {
+    private ThreeHistories three;
+
+    @BeforeEach
+    void start(@TempDir Path root) {
+        three = new ThreeHistories(root, true);
+        three.commit(
+                0,
+                SiteRecord.newBuilder()
+                        .addChanges(join(7, 1, 2500))
+                        .addChanges(join(8, 2, 1500).setPriority(Priority.PREMIUM)));
+        three.pass(10);
+    }
+
+    @AfterEach
+    void close() {
+        three.close();
+    }
+
+    @Test
+    void aCutIsCountedBySecondCauseAndPriorityWithTheNeedThatItDenied() {
+        three.commit(0, cut());
+        three.pass(70);
+        three.commit(
+                0,
+                SiteRecord.newBuilder()
+                        .setBudget(Budgets.of(NORMAL_KBPS))
+                        .addChanges(move(7, 1, 2500, Reason.RECOVERY)));
+        three.pass(5);
+
+        assertThat(three.ask().harms())
+                .extracting(HarmMinute::getHarm, HarmMinute::getCause, HarmMinute::getPriority, HarmMinute::getAmount)
+                .containsExactlyInAnyOrder(
+                        tuple(Harm.PARKED, "declared_cut", Priority.BASIC, 70L),
+                        tuple(Harm.LOWERED, "declared_cut", Priority.PREMIUM, 70L),
+                        tuple(Harm.LOWERED, "hold_after_cut", Priority.PREMIUM, 5L));
+        TimelineStep minute =
+                three.ask(List.of(0), START_MS, false).timeline(60_000).get(0);
+        assertThat(minute.getNeedKbps()).isEqualTo(4000);
+        assertThat(minute.getLoadKbps()).isEqualTo((10 * 4000 + 50 * 400) / 60.0);
+        assertThat(three.ask().lastTiers())
+                .extracting(AudienceMinute::getChannel, AudienceMinute::getKbps, AudienceMinute::getLowered)
+                .containsExactlyInAnyOrder(tuple(1, 2500, 0L), tuple(2, 400, 1L));
+        assertThat(three.ask().siteEvents(three.wallMs, 9, 0))
+                .extracting(PastEvent::getDetail)
+                .containsExactly("declared by noc", "its normal budget");
+    }
+
+    @Test
+    void aRefusedJoinIsShutOutUntilItGetsInOrGivesUp() {
+        Refusal.Builder refusal = Refusal.newBuilder().setChannel(3).setReason(Reason.BUDGET);
+        three.commit(
+                0,
+                SiteRecord.newBuilder()
+                        .addRefusals(refusal.setViewer(7))
+                        .addRefusals(refusal.setViewer(20))
+                        .addRefusals(refusal.setViewer(21)));
+        three.pass(4);
+        three.commit(0, SiteRecord.newBuilder().addChanges(join(20, 3, 400)));
+        three.pass(30);
+
+        SiteMinute site = three.ask(List.of(0), START_MS, false).siteTotals().get(0);
+        assertThat(site.getRefused()).isEqualTo(3);
+        assertThat(site.getShutOutS()).isEqualTo(4 + 10).isEqualTo(site.getUplinkLostS());
+    }
+
+    @Test
+    void aPendingMoveCountsOnlyOnceItIsDelivered() {
+        three.cutOff.add(0);
+        three.commit(0, cut());
+        three.pass(20);
+        assertThat(storyOf(7)).extracting(PastEvent::getKind).containsExactly(Kind.JOINED);
+        assertThat(three.ask().harms()).isEmpty();
+
+        three.cutOff.clear();
+        three.pass(1);
+        assertThat(storyOf(7))
+                .extracting(PastEvent::getAtMs, PastEvent::getKbps)
+                .containsExactly(tuple(START_MS, 2500L), tuple(START_MS + 30_000, 0L));
+    }
+
+    @Test
+    void aCutThatEndedBeforeItsSiteHeardOfItMovedNobody() {
+        three.cutOff.add(0);
+        three.commit(0, cut());
+        three.pass(5);
+        three.commit(
+                0,
+                SiteRecord.newBuilder()
+                        .setBudget(Budgets.of(NORMAL_KBPS))
+                        .addChanges(move(7, 1, 2500, Reason.RECOVERY))
+                        .addChanges(move(8, 2, 1500, Reason.RECOVERY)));
+        three.cutOff.clear();
+        three.pass(5);
+
+        assertThat(storyOf(7)).extracting(PastEvent::getKind).containsExactly(Kind.JOINED);
+        assertThat(three.ask().siteEvents(three.wallMs, 9, 0))
+                .extracting(PastEvent::getKind, PastEvent::getDetail)
+                .containsExactly(tuple(Kind.ALARM, "site_cut_off"), tuple(Kind.ALARM_ENDED, "site_cut_off"));
+    }
+
+    @Test
+    void anOpeningTellsOnlyOfThoseWhomItMoves() {
+        SiteSnapshot opening = three.ledgers[0].snapshot().toBuilder()
+                .setVersion(2000)
+                .setKbps(0, 800)
+                .setOwner(Owner.newBuilder().setEpoch(2).setCertificate("b").setReplaced("a"))
+                .build();
+        three.ledgers[0] = Ledger.fromSnapshot(opening);
+        three.tell(chronicler -> chronicler.onOpening(opening, three.wallMs));
+        three.pass(1);
+
+        assertThat(three.ask().stream(START_MS + 1, three.wallMs, 9))
+                .extracting(PastEvent::getKind, PastEvent::getViewer, PastEvent::getFromKbps)
+                .containsExactly(tuple(Kind.TAKEOVER, 0L, 0L), tuple(Kind.MOVED, 7L, 2500L));
+    }
+
+    @Test
+    void anEarlyCutIsDatedByItsSiteAndStreamedWhenItIsLearntOf() {
+        SiteRecord cut = SiteRecord.newBuilder()
+                .setParent(2)
+                .setVersion(9)
+                .setEarly(true)
+                .setWallMs(START_MS + 4000)
+                .setBudget(declared(2000))
+                .addChanges(move(7, 1, 400, Reason.BUDGET))
+                .build();
+        three.ledgers[0] = Chain.follow(three.ledgers[0], Steps.of(cut));
+        three.tell(chronicler -> chronicler.onRecord(cut, three.wallMs, false));
+        three.pass(1);
+
+        assertThat(three.ask().stream(START_MS + 10_000, three.wallMs, 9))
+                .extracting(PastEvent::getKind, PastEvent::getAtMs, PastEvent::getKbps)
+                .containsExactly(tuple(Kind.BUDGET, START_MS + 4000, 2000L), tuple(Kind.MOVED, START_MS + 4000, 400L));
+        assertThat(three.ask().gaps()).isEmpty();
+    }
+
+    @Test
+    void aViewerThatHasNotMovedForHoursIsFoundInTheLastOne() {
+        three.stop(0, 1);
+        for (int minutes = 0; minutes < 125; minutes++) {
+            three.pass(60);
+            three.ask(List.of(), three.wallMs - 1, true);
+        }
+        assertThat(three.ask(List.of(), three.wallMs - 3_600_000, true).story(7, three.wallMs, 9, 0))
+                .extracting(PastEvent::getKind, PastEvent::getKbps)
+                .containsExactly(tuple(Kind.STAYED, 2500L), tuple(Kind.STAYED, 2500L));
+    }
+
+    @Test
+    void aReplayOfTheLogAfterARestartIsNotRecordedTwice() {
+        three.stop(0, 1, 2);
+        three.start(0);
+        three.ledgers[0] = new Ledger(0);
+        three.wallMs = START_MS;
+        three.commit(0, SiteRecord.newBuilder().setBudget(Budgets.of(NORMAL_KBPS)));
+        three.commit(0, SiteRecord.newBuilder().addChanges(join(7, 1, 2500)));
+        three.wallMs += 20_000;
+        three.pass(5);
+
+        assertThat(storyOf(7)).hasSize(1);
+    }
+
+    private static SiteRecord.Builder cut() {
+        return SiteRecord.newBuilder()
+                .setBudget(declared(500))
+                .addChanges(move(7, 1, 0, Reason.BUDGET))
+                .addChanges(move(8, 2, 400, Reason.BUDGET));
+    }
+
+    private List<PastEvent> storyOf(long viewer) {
+        return three.ask().story(viewer, three.wallMs, 9, 0);
+    }
+}

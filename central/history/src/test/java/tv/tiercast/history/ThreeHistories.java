@@ -1,0 +1,154 @@
+package tv.tiercast.history;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import tv.tiercast.controller.operator.Chronicler;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.history.ask.InquiryExchange;
+import tv.tiercast.history.ask.Investigation;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
+
+/** Three controllers' histories of two shards, each with one site, fed by hand on a clock of the test's own. */
+final class ThreeHistories implements AutoCloseable {
+    /** The start of an hour. */
+    static final long START_MS = 1_800_000_000_000L;
+
+    static final long NORMAL_KBPS = 100_000;
+
+    final Ledger[] ledgers = {new Ledger(0), new Ledger(1)};
+    final Set<Integer> cutOff = new HashSet<>();
+    long wallMs = START_MS - 2000;
+
+    private final Map<Integer, ControllerHistory> running = new ConcurrentSkipListMap<>();
+    private final Ledger[] applied = {new Ledger(0), new Ledger(1)};
+    private final Lineup lineup = Lineup.builtIn();
+    private final Path root;
+    private final boolean namesViewers;
+
+    ThreeHistories(Path root, boolean namesViewers) {
+        this.root = root;
+        this.namesViewers = namesViewers;
+        IntStream.range(0, 3).forEach(this::start);
+        IntStream.range(0, 2)
+                .forEach(site -> commit(
+                        site,
+                        SiteRecord.newBuilder()
+                                .setBudget(Budgets.of(NORMAL_KBPS))
+                                .setOwner(Owner.newBuilder().setEpoch(1))));
+        pass(2);
+    }
+
+    static Change.Builder join(long viewer, int channel, int kbps) {
+        return move(viewer, channel, kbps, Reason.REQUESTED)
+                .setPriority(Priority.BASIC)
+                .setDevice("tv")
+                .setRequestKey(channel);
+    }
+
+    static Change.Builder move(long viewer, int channel, int kbps, Reason reason) {
+        return Change.newBuilder()
+                .setViewer(viewer)
+                .setChannel(channel)
+                .setKbps(kbps)
+                .setReason(reason);
+    }
+
+    static Budget declared(long kbps) {
+        return Budgets.declare(
+                Budgets.of(NORMAL_KBPS),
+                Declaration.newBuilder()
+                        .setSource("noc")
+                        .setSequence(1)
+                        .setKbps(kbps)
+                        .build());
+    }
+
+    Path folderOf(int id) {
+        return root.resolve("it's controller " + id);
+    }
+
+    void start(int id) {
+        ControllerHistory history =
+                new ControllerHistory(new HistorySettings(folderOf(id), 7, 1 << 30, namesViewers), () -> START_MS);
+        history.exchange()
+                .sendBy((to, message) -> Optional.ofNullable(running.get(to))
+                        .ifPresent(other -> other.chronicler().onMessage(id, message)));
+        running.put(id, history);
+    }
+
+    void stop(int... ids) {
+        Arrays.stream(ids).forEach(id -> {
+            ask(); // waits for its thread, which closing does only briefly
+            running.remove(id).close();
+        });
+    }
+
+    void commit(int site, SiteRecord.Builder made) {
+        SiteRecord record = unheard(site, made);
+        tell(chronicler -> chronicler.onRecord(record, wallMs, cutOff.contains(site)));
+    }
+
+    /** As when a replica is sent a snapshot in place of the records. */
+    SiteRecord unheard(int site, SiteRecord.Builder made) {
+        SiteRecord record = made.setSite(site)
+                .setVersion(ledgers[site].version() + 1)
+                .setWallMs(wallMs)
+                .build();
+        ledgers[site].apply(record);
+        return record;
+    }
+
+    void tell(Consumer<Chronicler> news) {
+        running.values().forEach(history -> news.accept(history.chronicler()));
+    }
+
+    /** The running controller with the lowest number leads. */
+    void pass(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            for (int site = 0; site < 2; site++) {
+                applied[site] = cutOff.contains(site) ? applied[site] : new Ledger(ledgers[site]);
+                OneSiteShard shard = new OneSiteShard(lineup, ledgers[site], applied[site], !cutOff.contains(site));
+                running.forEach((id, history) ->
+                        history.chronicler().onTick(shard, wallMs, true, id.equals(Collections.min(running.keySet()))));
+            }
+            wallMs += 1000;
+        }
+    }
+
+    /** About everything from the start. */
+    Investigation ask() {
+        return ask(List.of(), START_MS, false);
+    }
+
+    Investigation ask(List<Integer> sites, long fromMs, boolean needsViewers) {
+        InquiryExchange asker = running.get(Collections.max(running.keySet())).exchange();
+        return new Investigation(
+                new Investigation.Witnesses(asker, List.of(0, 1, 2), running::containsKey, 2),
+                sites,
+                fromMs,
+                wallMs,
+                needsViewers);
+    }
+
+    @Override
+    public void close() {
+        stop(running.keySet().stream().mapToInt(id -> id).toArray());
+    }
+}

@@ -1,0 +1,77 @@
+package tv.tiercast.cli.operate;
+
+import java.time.DateTimeException;
+import java.time.DayOfWeek;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.temporal.TemporalAdjusters;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.runtime.BadInputException;
+
+/** Times on the command line, as people say them. */
+final class Moments {
+    static final String FORMS = "such as 7d, 90m, 20:15, 'yesterday 20:15', 'friday 20:15' or '2027-01-08 20:15'";
+
+    private static final Pattern AGO = Pattern.compile("(\\d+) ?([smhd])(?: ago)?");
+    private static final Pattern DAY_AND_TIME = Pattern.compile(
+            "(?<day>\\d{4}-\\d\\d-\\d\\d|[a-z]+)?[ t]?(?:(?<time>\\d?\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?) ?(?<zone>z|utc|[+-]\\d\\d(?::?\\d\\d)?)?)?");
+
+    private Moments() {}
+
+    /** In Unix milliseconds, by this machine's clock and time zone. Nothing given is 0. */
+    static long wallMs(@Nullable String text) {
+        return text == null ? 0 : wallMs(text, ZonedDateTime.now(ZoneId.systemDefault()));
+    }
+
+    /** A time of day alone, or with a weekday, is the last such time that has passed. */
+    static long wallMs(String text, ZonedDateTime now) {
+        String plain = text.strip().toLowerCase(Locale.ROOT).replaceAll("\\s+", " ");
+        try {
+            long wallMs = plain.matches("\\d{13}")
+                    ? Long.parseLong(plain)
+                    : read(plain, now).toInstant().toEpochMilli();
+            if (wallMs <= 0) {
+                throw new BadInputException("'" + text + "' is too long ago");
+            }
+            return wallMs;
+        } catch (DateTimeException | IllegalArgumentException e) {
+            throw new BadInputException("'" + text + "' is not a time " + FORMS, e);
+        }
+    }
+
+    private static ZonedDateTime read(String text, ZonedDateTime here) {
+        Matcher ago = AGO.matcher(text);
+        if (text.equals("now") || ago.matches()) {
+            return text.equals("now") ? here : here.minusSeconds(Durations.seconds(ago.group(1) + ago.group(2)));
+        }
+        Matcher parts = DAY_AND_TIME.matcher(text);
+        if (text.isEmpty() || !parts.matches()) {
+            throw new DateTimeException(text);
+        }
+        ZonedDateTime now = parts.group("zone") == null
+                ? here
+                : here.withZoneSameInstant(ZoneId.of(parts.group("zone").toUpperCase(Locale.ROOT)));
+        LocalTime time = parts.group("time") == null
+                ? LocalTime.MIDNIGHT
+                : LocalTime.parse(parts.group("time").replaceFirst("^(\\d):", "0$1:"));
+        LocalDate latest = now.toLocalDate().minusDays(time.isAfter(now.toLocalTime()) ? 1 : 0);
+        String day = Objects.requireNonNullElse(parts.group("day"), "");
+        LocalDate date = switch (day) {
+            case "" -> latest;
+            case "today" -> now.toLocalDate();
+            case "yesterday" -> now.toLocalDate().minusDays(1);
+            default ->
+                day.contains("-")
+                        ? LocalDate.parse(day)
+                        : latest.with(
+                                TemporalAdjusters.previousOrSame(DayOfWeek.valueOf(day.toUpperCase(Locale.ROOT))));
+        };
+        return date.atTime(time).atZone(now.getZone());
+    }
+}

@@ -1,0 +1,112 @@
+package tv.tiercast.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tv.tiercast.api.model.PeriodRequest;
+import tv.tiercast.api.wire.HistoryEndpoints;
+import tv.tiercast.cli.Browser;
+import tv.tiercast.cli.Distribution;
+
+/** Looking back with the commands and the console, against real processes. */
+class HistoryIT {
+    @Test
+    void anOperatorAnswersForACutAfterControllersHaveGoneAndRestarted(@TempDir Path home) throws Exception {
+        try (LocalCluster cluster = new LocalCluster(home)) {
+            long parkedMs = parkSiteZeroForAWhile(cluster);
+            Distribution tiercast = cluster.tiercast;
+            Path readOnly = home.resolve("reader.json");
+            Path desk = home.resolve("desk.json");
+            tiercast.run("access", "grant", "reader", "--profile", readOnly);
+            tiercast.run("access", "grant", "desk", "--viewing-history", "--profile", desk);
+            cluster.kill(0);
+
+            tiercast.run("why", 1, "--at", parkedMs, "--cluster", desk)
+                    .says("parked on .* without a picture(?s).*budget cut from .* to 0 Mbit/s: declared by operator");
+            tiercast.start("why", 1, "--at", parkedMs, "--cluster", readOnly)
+                    .ends(1)
+                    .says("needs the role operator or viewing_history");
+            tiercast.start("why", 1, "--at", "2199-01-01").ends(2).says("has not come yet");
+            tiercast.run("report", "--since", "7d", "--cluster", readOnly).says("parked +declared_cut");
+            tiercast.run("timeline", 0, "--since", "10m").says("incomplete: .* nothing is recorded");
+            assertThat(tiercast.run("channels", "--json").json().findValues("viewers").stream()
+                            .mapToInt(JsonNode::asInt)
+                            .sum())
+                    .isEqualTo(48);
+            tiercast.run("channel", 1).says("16 watching");
+
+            tiercast.start("events", "--with-viewers", "--cluster", readOnly)
+                    .ends(1)
+                    .says("need the role");
+            Distribution.Command following =
+                    tiercast.start("events", 0, "--follow", "--cursor", "place", "--cluster", readOnly);
+            following.says("its normal budget(?s).*declared by operator.*its normal budget");
+            assertThat(following.all()).contains("\"kind\":\"moved\"").doesNotContain("\"viewer\"");
+            tiercast.run("events", 0, "--with-viewers", "--csv").says(",moved,1,1,0,1,");
+            following.process().destroyForcibly().onExit().join();
+            assertThat(tiercast.run("events", 0, "--cursor", "place").all()).doesNotContain("declared by");
+
+            cluster.stop(1, 2);
+            cluster.startControllers(0, 1, 2);
+            tiercast.run("why", 1, "--at", parkedMs).says("parked on .* without a picture");
+        }
+    }
+
+    @Test
+    @Tag("browser")
+    void theConsoleLeadsFromTheReportToASiteAChannelAndAViewer(@TempDir Path home) throws Exception {
+        try (LocalCluster cluster = new LocalCluster(home);
+                Browser browser = new Browser()) {
+            long parkedMs = parkSiteZeroForAWhile(cluster);
+            browser.open(cluster.profile().consoleUrl(0));
+            browser.shows("#cluster-state", "Serving");
+            browser.click("nav a[href='#/report']");
+            browser.shows("main", "parked\\s+declared cut");
+            browser.shows("#gaps", "nothing is recorded");
+            browser.script(
+                    "URL.createObjectURL = blob => (blob.text().then(text => document.querySelector('h1').textContent = text), 'data:,')");
+            browser.click("#csv");
+            browser.shows("h1", "^name,region,");
+
+            browser.click("main a[href*='timeline']");
+            browser.shows("main", "Timeline of site 0(?s).*declared by operator");
+            browser.find(".chart .line.parking");
+            browser.find("#period [name=region]").sendKeys("nowhere\n");
+            browser.shows("#trouble", "sites or a region, not both");
+
+            browser.setWidth(390);
+            browser.click("nav a[href='#/channels']");
+            browser.click("main a[href^='#/channel/1?']");
+            browser.shows(".tiles", "(?i)Viewers\\s+16");
+            assertThat(browser.script("return document.documentElement.scrollWidth <= innerWidth"))
+                    .isEqualTo(true);
+
+            browser.find("#find-viewer input").sendKeys("1\n");
+            browser.find("#earlier");
+            browser.script("location.hash = arguments[0]", "#/viewer/1/at/" + parkedMs);
+            browser.shows("#why", "parked on .* without a picture");
+            browser.shows("tr.current", "parked");
+        }
+    }
+
+    /** Returns a time at which its viewers were parked. */
+    private static long parkSiteZeroForAWhile(LocalCluster cluster) throws Exception {
+        cluster.start(LocalCluster.EXAMPLE.resolve("network.yaml"));
+        try (ViewerCrowd crowd = new ViewerCrowd(cluster)) {
+            crowd.gather();
+            cluster.tiercast.run("budget", 0, 0);
+            LocalCluster.eventually(
+                    () -> assertThat(cluster.call(HistoryEndpoints.REPORT, PeriodRequest.getDefaultInstance())
+                                    .getTotal()
+                                    .getParkedS())
+                            .isGreaterThan(24));
+            long parkedMs = System.currentTimeMillis();
+            cluster.tiercast.run("budget", 0, "--withdraw");
+            return parkedMs;
+        }
+    }
+}

@@ -1,0 +1,201 @@
+package tv.tiercast.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Futures;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.history.HistoryStore;
+import tv.tiercast.controller.ControllerNode;
+import tv.tiercast.controller.ControllerSettings;
+import tv.tiercast.history.ask.InquiryDesk;
+import tv.tiercast.history.ask.InquiryExchange;
+import tv.tiercast.history.ask.Investigation;
+import tv.tiercast.history.ask.RowSums;
+import tv.tiercast.history.follow.FleetFollower;
+import tv.tiercast.history.row.HarmMinute;
+import tv.tiercast.history.row.HarmMinute.Harm;
+import tv.tiercast.history.row.SiteMinute;
+import tv.tiercast.history.store.HistoryFolder;
+import tv.tiercast.history.store.RowWriter;
+import tv.tiercast.lab.summary.Summary;
+import tv.tiercast.protocol.Planning;
+import tv.tiercast.runtime.Platform;
+
+/** The controllers' history of a night of cuts and faults, beside what the lab's viewers saw of it. */
+class RecordedNightTest {
+    /** A longer night repeats the troubles, with {@code -Drounds=N}. */
+    private static final int ROUNDS = Integer.getInteger("rounds", 1);
+
+    private static final int SITES = 4;
+    private static final String NIGHT = """
+            duration_s: DURATION
+            sites: {count: 4, viewers: 100, spread: 0}
+            channels: {count: 100}
+            links: {phone: fiber, tablet: fiber, tv: fiber}
+            events:
+              - {at_s: 20, AGAIN, do: budget, sites: 0-1, to_share_of_need: 0.3, for_s: 200}
+              - {at_s: 20.005, AGAIN, do: kill, node: leader-of-site-0, for_s: 70}
+              - {at_s: 150, AGAIN, do: budget, sites: 2-3, to_share_of_need: 0.05, by: link, for_s: 300}
+              - {at_s: 260, AGAIN, do: kill, node: controller-1, for_s: 60}
+              - {at_s: 350, AGAIN, do: kill, node: agent-of-site-2, for_s: 30}
+              - {at_s: 420, AGAIN, do: isolate, node: controller-2, for_s: 60}
+              - {at_s: 560, AGAIN, do: cut_off, sites: [0, 2], for_s: 70}
+              - {at_s: 570, AGAIN, do: budget, sites: 0, to_mbps: 2, for_s: 2}
+              - {at_s: 700, AGAIN, do: kill, node: forwarder-of-site-1, for_s: 130}
+              - {at_s: 860, AGAIN, do: pause, node: controller-0, for_s: 20}
+            """.replace("DURATION", Integer.toString(1000 * ROUNDS))
+            .replace("AGAIN", "every_s: 1000, times: " + ROUNDS);
+
+    @TempDir
+    Path folder;
+
+    private final Map<Integer, InquiryExchange> exchanges = new TreeMap<>();
+    private final List<RowWriter> writers = new ArrayList<>();
+    private final ExecutorService recording = Executors.newSingleThreadExecutor();
+    private long fromMs = Long.MAX_VALUE;
+    private long toMs;
+
+    @AfterEach
+    void close() {
+        exchanges.values().forEach(InquiryExchange::close);
+        Futures.getUnchecked(recording.submit(() -> writers.forEach(RowWriter::discard)));
+        recording.shutdown();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theReportAgreesWithTheLabsSummary(Planning planning) {
+        HistoryStore store = HistoryStore.inMemory();
+        Plot plot = Plot.of(Long.getLong("seed", 1), NIGHT);
+        Simulation night = new Simulation(plot, planning, store);
+        night.startControllersWith(this::recording);
+        assertThat(night.run().problems()).isEmpty();
+        JsonNode lab = Summary.of(History.open(store), Map.of()).toJson();
+
+        Investigation past = new Investigation(
+                new Investigation.Witnesses(exchanges.get(0), List.of(0, 1, 2), id -> true, plot.shards()),
+                List.of(),
+                fromMs,
+                toMs,
+                false);
+        SiteMinute total = RowSums.of(Lists.transform(
+                        past.siteTotals(), site -> site.toBuilder().clearSite().build()))
+                .get(0);
+        List<HarmMinute> harms = past.harms();
+        long shutOutInTheDarkS = harms.stream()
+                .filter(harm ->
+                        harm.getHarm() == Harm.SHUT_OUT && harm.getCause().equals("forwarder_down"))
+                .mapToLong(HarmMinute::getAmount)
+                .sum();
+        double seconds = (double) total.getSeconds() / SITES;
+        double labViewerS =
+                lab.at("/viewers").asDouble() * lab.at("/duration_s").asDouble();
+        double labBelowGoalS = labViewerS * (1 - lab.at("/at_goal_share/all").asDouble())
+                - lab.at("/lost_viewer_seconds").asDouble();
+
+        SoftAssertions each = new SoftAssertions();
+        for (Figure figure : List.of(
+                new Figure(
+                        "viewers",
+                        (total.getViewerS() + total.getShutOutS()) / seconds,
+                        lab.at("/viewers").asDouble()),
+                new Figure(
+                        "load",
+                        total.getLoadKbit() / seconds / SITES / 1000,
+                        lab.at("/uplink_mbps_mean").asDouble()),
+                new Figure(
+                        "parked",
+                        total.getParkedS(),
+                        lab.at("/lost_viewer_seconds_by_cause/parked").asDouble()),
+                new Figure(
+                        "no picture",
+                        total.getParkedS() + total.getDarkS() + total.getShutOutS(),
+                        lab.at("/lost_viewer_seconds").asDouble()),
+                new Figure("lowered", total.getLoweredS(), labBelowGoalS),
+                new Figure(
+                        "admitted",
+                        total.getAdmitted() - 400,
+                        lab.at("/requests/admitted").asDouble()),
+                new Figure(
+                        "refused",
+                        total.getRefused(),
+                        lab.at("/requests/refused").asDouble()),
+                new Figure(
+                        "moves",
+                        total.getMoves(),
+                        lab.at("/moves_per_viewer_hour").asDouble() * labViewerS / 3600))) {
+            figure.check(each, 2);
+        }
+        // Two parts of "no picture". The controllers see neither a leave during an outage nor the wait for a first
+        // refusal.
+        for (Figure figure : List.of(
+                new Figure(
+                        "forwarder down",
+                        total.getDarkS() + shutOutInTheDarkS,
+                        lab.at("/lost_viewer_seconds_by_cause/forwarder_down").asDouble()),
+                new Figure(
+                        "shut out",
+                        total.getShutOutS() - shutOutInTheDarkS,
+                        lab.at("/lost_viewer_seconds_by_cause/not_admitted").asDouble()))) {
+            figure.check(each, 5);
+        }
+        each.assertAll();
+        assertThat(harms)
+                .extracting(HarmMinute::getHarm, HarmMinute::getCause)
+                .contains(
+                        tuple(Harm.LOWERED, "declared_cut"),
+                        tuple(Harm.PARKED, "link_cut"),
+                        tuple(Harm.LOWERED, "hold_after_cut"),
+                        tuple(Harm.DARK, "forwarder_down"),
+                        tuple(Harm.REFUSED, "cut_off"))
+                .as("the cut that ended while its site was away")
+                .doesNotContain(tuple(Harm.PARKED, "declared_cut"));
+        assertThat(total.getUplinkLostS() + total.getUplinkLoweredS())
+                .as("no uplink is too small")
+                .isZero();
+        assertThat(past.gaps()).as("gaps after the first minute").allMatch(gap -> gap.getToMs() <= fromMs + 65_000);
+    }
+
+    private record Figure(String name, Number recorded, double seen) {
+        void check(SoftAssertions each, int percent) {
+            System.out.println(this);
+            each.assertThat(recorded.doubleValue()).as(name).isPositive().isCloseTo(seen, withinPercentage(percent));
+        }
+    }
+
+    /** The history runs on the controller's simulated loop, so that it dies with it. */
+    private ControllerNode recording(Platform platform, ControllerSettings settings) {
+        int id = settings.cluster().id();
+        HistoryFolder files = new HistoryFolder(folder.resolve("controller-" + id));
+        writers.add(new RowWriter(files));
+        FleetFollower follower = new FleetFollower(writers.get(writers.size() - 1), true);
+        platform.newLoop("history").every(1, TimeUnit.SECONDS, () -> {
+            Futures.getUnchecked(recording.submit(follower::catchUp));
+            fromMs = Math.min(fromMs, platform.wallMs());
+            toMs = platform.wallMs();
+        });
+        InquiryDesk desk =
+                new InquiryDesk(files, (table, from, to) -> recording.submit(() -> follower.filesOf(table, from, to)));
+        InquiryExchange exchange = new InquiryExchange(desk::answer, Executors.defaultThreadFactory());
+        exchange.sendBy((to, message) -> exchanges.get(to).onMessage(id, message));
+        exchanges.put(id, exchange);
+        return new ControllerNode(platform, settings, follower.tap());
+    }
+}
