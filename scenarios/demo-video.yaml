@@ -1,6 +1,8 @@
 # What `tiercast demo --video` plays: real pictures through a link cut, a crash of the forwarder, and the way back up.
 name: demo-video
 data_plane: linux
+boxes: 1
+agents_per_site: 1
 duration_s: 40
 sites: {count: 1, viewers: 12, spread: 0, uplink_mbps: 100}
 channels: {count: 12, zipf: 0}

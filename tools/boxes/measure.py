@@ -53,7 +53,11 @@ def moves(options: argparse.Namespace) -> None:
 
 def zap(options: argparse.Namespace) -> None:
     site = open_site(options, 2, 2, TIERS_KBPS[1:], 60 * options.rounds)
-    neighbour = join(2, 1)
+    # All share one network stack, so the neighbour watches channel 1 under another address.
+    with (site.folder / "channels.csv").open("a") as channels:
+        channels.write(f"1,{box_group(99)}:5002\n")
+    time.sleep(4)
+    neighbour = join(2, 99)
     ways = {"plain bridge": (site.plain, tier_group(1, 0), 5004), "relay": (1, box_group(1), 5000),
             "relay, nobody else watches": (1, box_group(2), 5000)}
     taken: dict[tuple[str, str], list[float]] = {}

@@ -1,5 +1,7 @@
 package tv.tiercast.cli.node;
 
+import tv.tiercast.cli.WarmStart;
+import tv.tiercast.relay.play.PlayDrill;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
@@ -104,6 +106,7 @@ public final class RelayCommand implements Runnable {
             RelayNode relay =
                     new RelayNode(platform, settings, new BridgeLines(bridge, uplink, platform.newLoop("survey")));
             relay.ready.thenRun(() -> spec.commandLine().getOut().println("relay ready: on " + bridge));
+            WarmStart.beside(PlayDrill::rehearse);
             platform.awaitFailure();
         }
     }

@@ -55,6 +55,10 @@ final class H264Restart {
         int copied = 0;
         int at = VideoSyntax.unitAfter(frame, VideoSyntax.firstByteOfVideo(frame, 0, frame.length), frame.length);
         for (int next; at < frame.length && !ended; at = next) {
+            if ((frame[at] & 0x1F) == IDR_SLICE) {
+                ended = true; // unread, since hundreds of a relay's players may enter at one key frame
+                break;
+            }
             next = VideoSyntax.unitAfter(frame, at, frame.length);
             int end = next == frame.length ? next : next - 3;
             while (end > at && frame[end - 1] == 0) {
@@ -97,7 +101,6 @@ final class H264Restart {
             Picture picture = Picture.read(unit);
             pictures.put(picture.id(), picture);
         }
-        ended = type == IDR_SLICE;
     }
 
     private byte[] slice(NalCopier unit, int header) {

@@ -114,6 +114,7 @@ public final class RelayNode implements LinkHandler {
         boxes = orders.hasBoxes() ? orders.getBoxes() : boxes;
         if (orders.getServe() && lines == null) {
             RelayNotes notes = RelayNotes.parseFrom(orders.getNotes());
+            skips = tiers.skips(); // no box was harmed by those
             lines = new BoxLines(loop, agent, ports, showings, settings.addresses());
             lines.setRows(boxes);
             lines.resume(notes);
@@ -157,12 +158,12 @@ public final class RelayNode implements LinkHandler {
                 found,
                 "lines send too much IGMP, and cannot change channel",
                 ports.flooding().stream().sorted().toList());
-        if (tiers.skips() != skips) {
+        if (showings.hasLagged(BEATS_PER_NOTE * BEAT_MS) || tiers.skips() != skips) {
             skips = tiers.skips();
             behindUntilMs = loop.nowMs() + BEHIND_FOR_MS;
         }
         if (loop.nowMs() < behindUntilMs) {
-            found.add("the relay fell behind the uplink in the last minute, and lost pictures");
+            found.add("the relay could not keep up in the last minute, so boxes may have lost pictures");
         }
         found.stream().filter(fault -> !faults.contains(fault)).forEach(LOG::warn);
         faults = found;

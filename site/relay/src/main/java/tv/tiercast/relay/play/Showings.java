@@ -33,6 +33,7 @@ public final class Showings {
     private final byte[] scratch = new byte[MOST_PACKETS * TsPackets.BYTES];
     private final RecentLines failures = new RecentLines();
     private long tickedMs;
+    private long ticks;
 
     public Showings(Platform platform, Loop loop, UplinkTiers tiers, Supplier<Slate> slate) {
         this.platform = platform;
@@ -67,7 +68,15 @@ public final class Showings {
                 .toList();
     }
 
+    /** Whether it has had fewer than half of its ticks since the last call, which was this long ago. */
+    public boolean hasLagged(long sinceMs) {
+        boolean lagged = 2 * ticks * TICK_MS < sinceMs;
+        ticks = 0;
+        return lagged;
+    }
+
     private void tick() {
+        ticks++;
         long startMs = loop.nowMs();
         boolean stalled = startMs - tickedMs > STALL_MS;
         tickedMs = startMs;

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.audience;
 
+import tv.tiercast.runtime.Network;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -87,6 +88,9 @@ final class AudienceLane {
                 sites.put(number, site);
                 port.add(site);
                 watch.add(site);
+                if (number == 0 && !population.boxes().isEmpty()) {
+                    site.witnessBoxes(platform.network(), loop);
+                }
             });
         }
         this.watches = List.copyOf(byForwarder.values());

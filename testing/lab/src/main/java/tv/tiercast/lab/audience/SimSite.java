@@ -1,5 +1,7 @@
 package tv.tiercast.lab.audience;
 
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Network;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +45,7 @@ final class SimSite {
     KnownAgents agents;
 
     private final SiteKey key;
+    private @Nullable BoxWitness boxes;
     private final int firstAudience;
     /** By index; null once a viewer has gone. */
     private final List<@Nullable SimViewer> viewers;
@@ -69,6 +72,10 @@ final class SimSite {
     void begin() {
         lane.gauges.viewers += firstAudience;
         recordUplink(lane.pacer.nowUs());
+    }
+
+    void witnessBoxes(Network network, Loop loop) {
+        boxes = new BoxWitness(this, network, loop);
     }
 
     boolean awaitsFirstAudience() {
@@ -190,6 +197,9 @@ final class SimSite {
     private void onHolding(long id, Holding before, Holding after) {
         SimViewer viewer = viewer(id);
         if (viewer == null) {
+            if (boxes != null && DeliveryTable.isMove(before, after)) {
+                boxes.onMove(id, after.getNumber());
+            }
             return;
         }
         viewer.hold(after.getChannel(), after.getKbps());

@@ -25,6 +25,7 @@ import tv.tiercast.protocol.ledger.Priority;
  */
 public final class Population {
     private static final int MAX_VIEWERS_PER_SITE = 100_000;
+    private static final int FIRST_BOX = 9_000_000;
 
     // Sizes and uplinks step through their distributions by irrational strides, so that a small fleet is a fair sample.
     private static final double SIZE_STRIDE = (Math.sqrt(5) - 1) / 2;
@@ -112,6 +113,20 @@ public final class Population {
     /** What the viewer's ticket names; empty if every viewer has a line of its own. */
     public String port(long viewer) {
         return scenario.sites().screensPerLine() == 1 ? "" : "line" + firstOnLine(ViewerProfile.indexOf(viewer));
+    }
+
+    /** Basic TVs at site 0, each on a channel of its own. Their indexes are beyond those of any audience. */
+    public List<ViewerProfile> boxes() {
+        Scenario.Video video = scenario.video();
+        return IntStream.range(0, video == null ? 0 : video.boxes())
+                .mapToObj(box -> new ViewerProfile(
+                        ViewerProfile.id(0, FIRST_BOX + box),
+                        "tv",
+                        Priority.BASIC,
+                        scenario.network().getChannels(box).getNumber(),
+                        viewer(0, FIRST_BOX + box).link(),
+                        false))
+                .toList();
     }
 
     public List<ViewerProfile> firstAudience(int site) {

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.run;
 
+import tv.tiercast.lab.video.VideoNetwork;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import java.nio.file.Path;
@@ -80,6 +81,15 @@ final class Testbed implements AutoCloseable {
 
     void startNodes(NetworkConfig network) {
         fleet.start(here, network);
+        Scenario.Video video = plan.scenario().video();
+        if (video != null && video.boxes() > 0) {
+            List<String> command = new ArrayList<>(List.of(
+                    "relay",
+                    "--keys=" + keys.enrolForOneRun(Identity.Role.RELAY, "relay", SiteSet.parse("0")),
+                    "--forwarder=" + layout.forwarderOf(0)));
+            command.addAll(VideoNetwork.relayArguments(plan.folder().path()));
+            children.start("relay", List.of(), command);
+        }
     }
 
     Collection<Child> nodes() {

@@ -70,7 +70,8 @@ public record Scenario(
     public record Reports(
             double lost, double duplicated, double late, double lateMaxS, double paced, boolean bundled) {}
 
-    public record Video(double keyFrameS) {}
+    /** Real video, with this many IGMP boxes at site 0 beside its audience. */
+    public record Video(double keyFrameS, int boxes) {}
 
     public Scenario {
         devices = Collections.unmodifiableMap(new LinkedHashMap<>(devices));

@@ -55,6 +55,7 @@ final class ScenarioReader {
                 "messages_lost",
                 "data_plane",
                 "key_frame_s",
+                "boxes",
                 "events");
         int controllers = file.integer("controllers", 3, 1, 64);
         int agentsPerSite = file.integer("agents_per_site", 2, 1, 4);
@@ -88,18 +89,25 @@ final class ScenarioReader {
                 file.number("turnover_per_hour", 1, 0, 3_600),
                 reports(file.map("reports")),
                 file.number("messages_lost", 0.002, 0, 1),
-                video(file),
+                video(file, agentsPerSite, network.getChannelsCount()),
                 new EventReader(sites.count(), controllers, agentsPerSite, network).read(file.list("events")));
     }
 
-    private static Scenario.@Nullable Video video(YamlMap file) {
+    private static Scenario.@Nullable Video video(YamlMap file, int agentsPerSite, int channels) {
         String plane = file.text("data_plane", "counters");
         if (plane.equals("linux")) {
-            return new Scenario.Video(file.number("key_frame_s", 1, 0.2, 10));
+            int boxes = file.integer("boxes", 0, 0, Math.min(8, channels));
+            if (boxes > 0 && agentsPerSite > 1) {
+                throw file.require("boxes").error("'boxes' needs 'agents_per_site: 1', since the lab records only what passes to one agent");
+            }
+            return new Scenario.Video(file.number("key_frame_s", 1, 0.2, 10), boxes);
         } else if (!plane.equals("counters")) {
             throw file.require("data_plane").error("'data_plane' must be counters or linux");
-        } else if (file.has("key_frame_s")) {
-            throw file.require("key_frame_s").error("'key_frame_s' needs 'data_plane: linux'");
+        }
+        for (String key : List.of("key_frame_s", "boxes")) {
+            if (file.has(key)) {
+                throw file.require(key).error("'" + key + "' needs 'data_plane: linux'");
+            }
         }
         return null;
     }

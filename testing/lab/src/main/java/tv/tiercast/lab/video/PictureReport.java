@@ -1,5 +1,7 @@
 package tv.tiercast.lab.video;
 
+import java.util.stream.Stream;
+import tv.tiercast.core.ledger.Priorities;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
@@ -38,6 +41,7 @@ public final class PictureReport {
     private final Map<Kind, DoubleSummaryStatistics> damageS = new EnumMap<>(Kind.class);
     private final DoubleSummaryStatistics lastPacketMs = new DoubleSummaryStatistics();
     private final List<String> strips = new ArrayList<>();
+    private final List<String> boxStrips = new ArrayList<>();
     private double otherS;
     private final long headEndLagUs;
 
@@ -51,16 +55,16 @@ public final class PictureReport {
             throw new OperationFailedException("the run took so long to start that its clips ended too soon");
         }
         Map<Integer, ScreenEvents> sites = replay(network, history, clips.keyFrameUs());
-        Map<Long, byte[]> shown = network.screens().parallelStream()
+        Map<Long, byte[]> shown = recorded(network).parallel()
                 .collect(Collectors.toMap(Function.identity(), viewer -> judge.judge(network.recordingOf(viewer))));
+        LongFunction<ScreenDamage> damageTo = viewer -> new ScreenDamage(
+                Objects.requireNonNull(Objects.requireNonNull(sites.get(ViewerProfile.siteOf(viewer))).byScreen.get(viewer)),
+                Objects.requireNonNull(shown.get(viewer)),
+                channel -> startUs - clips.aheadUs(channel),
+                clips.keyFrameUs());
         for (long viewer : network.screens()) {
             int site = ViewerProfile.siteOf(viewer);
-            ScreenDamage damage = new ScreenDamage(
-                    Objects.requireNonNull(
-                            Objects.requireNonNull(sites.get(site)).byScreen.get(viewer)),
-                    Objects.requireNonNull(shown.get(viewer)),
-                    channel -> startUs - clips.aheadUs(channel),
-                    clips.keyFrameUs());
+            ScreenDamage damage = damageTo.apply(viewer);
             history.faults().stream()
                     .filter(span -> isRestart(span, site))
                     .forEach(span -> damage.addRestart(span.fromUs()));
@@ -68,12 +72,12 @@ public final class PictureReport {
             damage.charges.forEach(charge -> damageOf(charge.kind()).accept(charge.seconds()));
             otherS += damage.otherS;
             ViewerProfile profile = network.population.viewer(site, ViewerProfile.indexOf(viewer));
-            strips.add(String.format(
-                    "  %-6s %-7s %-9s %s",
-                    VideoNetwork.lineOf(viewer),
-                    profile.device(),
-                    profile.priority().name().toLowerCase(Locale.ROOT),
-                    damage.strip(fromUs, untilUs)));
+            addStrip(VideoNetwork.lineOf(viewer), profile, damage.strip(fromUs, untilUs));
+        }
+        for (ViewerProfile box : network.population.boxes()) {
+            // A box is behind by up to a key frame's interval, so its recording ends that much sooner.
+            boxStrips.add(damageTo.apply(box.id()).strip(fromUs, untilUs - clips.keyFrameUs()));
+            addStrip("box", box, boxStrips.get(boxStrips.size() - 1));
         }
         headEndLagUs = HeadEnd.worstLagUs(network.headEndLagFile(), fromUs, untilUs);
         sites.forEach((site, events) -> events.cuts.forEach(cut -> timeCut(network, site, cut)));
@@ -83,6 +87,7 @@ public final class PictureReport {
         ObjectNode damage = summary.putObject("picture_damage_s");
         JUDGED.keySet().forEach(kind -> put(damage, kind.name().toLowerCase(Locale.ROOT), damageOf(kind)));
         summary.put("other_picture_damage_s", round(otherS));
+        boxStrips.forEach(summary.putArray("box_tiers")::add);
         put(summary, "last_packet_ms", lastPacketMs);
         summary.put("head_end_lag_ms_max", headEndLagUs / 1_000);
     }
@@ -92,6 +97,9 @@ public final class PictureReport {
         lines.add(
                 "What each screen saw, by half seconds: its tier (1 is the lowest), x for damage, . for none yet or parked");
         lines.addAll(strips);
+        if (!boxStrips.isEmpty()) {
+            lines.add("A box is a plain socket that joined one fixed address by IGMP. The relay did the rest.");
+        }
         lines.add(String.format("%n%-40s %5s %8s %8s", "Seconds of damaged picture", "n", "mean", "max"));
         JUDGED.forEach((kind, title) -> lines.add(row("  " + title, damageOf(kind))));
         lines.add(String.format(Locale.ROOT, "%-46s %8.3f", "  At other times, in all", otherS));
@@ -105,6 +113,14 @@ public final class PictureReport {
         return String.join("\n", lines) + "\n";
     }
 
+    private void addStrip(String name, ViewerProfile profile, String strip) {
+        strips.add(String.format("  %-6s %-7s %-9s %s", name, profile.device(), Priorities.label(profile.priority()), strip));
+    }
+
+    private static Stream<Long> recorded(VideoNetwork network) {
+        return Stream.concat(network.screens().stream(), network.population.boxes().stream().map(ViewerProfile::id));
+    }
+
     private static Map<Integer, ScreenEvents> replay(VideoNetwork network, History history, long keyFrameUs) {
         Map<Integer, ScreenEvents> sites = new HashMap<>();
         for (String part : history.parts()) {
@@ -113,7 +129,7 @@ public final class PictureReport {
                     event -> sites.computeIfAbsent(
                                     event.getSite(),
                                     site -> new ScreenEvents(
-                                            network.screens().stream()
+                                            recorded(network)
                                                     .filter(viewer -> ViewerProfile.siteOf(viewer) == site)
                                                     .toList(),
                                             keyFrameUs))

@@ -1,5 +1,7 @@
 package tv.tiercast.lab.video;
 
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.lab.audience.BoxWitness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -66,6 +68,11 @@ public final class VideoNetwork {
                 "--ports=" + folderIn(runFolder).resolve("ports.csv"));
     }
 
+    /** For site 0, whose agent the relay reaches through a witness. */
+    public static List<String> relayArguments(Path runFolder) {
+        return List.of("--bridge=br0", "--uplink=" + uplinkOf(0), "--agent=" + BoxWitness.ADDRESS, "--channels=" + folderIn(runFolder).resolve("channels.csv"));
+    }
+
     /** Makes the interfaces, the table of ports and the clips. */
     public void build() {
         if (!OwnNetwork.isInside()) {
@@ -74,12 +81,20 @@ public final class VideoNetwork {
         OwnNetwork.followParent();
         FolderOperations.create(folder);
         List<String> commands = new ArrayList<>(List.of("link set lo up"));
-        List<String> ports = new ArrayList<>(List.of("viewer,port"));
+        List<String> ports = new ArrayList<>(List.of("viewer,port,igmp_device,priority,line_mbps"));
+        List<String> channels = new ArrayList<>(List.of("number,address"));
         addSwitch(commands, "core");
         commands.add("link set core type bridge mcast_querier 1");
         addCable(commands, "core", "feed-in", FEED);
         sources().forEach(source -> commands.add("addr add " + GroupAddress.formatSource(source) + " dev " + FEED));
         population.scenario().allSites().stream().forEach(site -> addSite(commands, ports, site));
+        for (ViewerProfile box : population.boxes()) {
+            String port = "box" + box.channel();
+            addCable(commands, "br0", port, lineOf(box.id()));
+            commands.add("addr add 10.202.0." + channels.size() + " dev " + lineOf(box.id()));
+            ports.add(box.id() + "," + port + "," + box.device() + "," + Priorities.label(box.priority()) + ",100");
+            channels.add(box.channel() + "," + addressOf(box));
+        }
         try {
             // All share one namespace, so to a screen the head-end's address is its own.
             setIfPresent("ipv4/conf/all/accept_local", 1);
@@ -88,6 +103,7 @@ public final class VideoNetwork {
             setIfPresent("ipv6/conf/default/disable_ipv6", 1);
             setIfPresent("bridge/bridge-nf-call-iptables", 0);
             Files.write(folder.resolve("ports.csv"), ports);
+            Files.write(folder.resolve("channels.csv"), channels);
             Programs.run(List.of(
                     "ip",
                     "-batch",
@@ -112,6 +128,10 @@ public final class VideoNetwork {
 
     Path recordingOf(long viewer) {
         return folder.resolve("screen-" + viewer + ".ts");
+    }
+
+    static GroupAddress addressOf(ViewerProfile box) {
+        return GroupAddress.parse("239.250." + box.channel() / 256 + "." + box.channel() % 256 + ":5000");
     }
 
     static String lineOf(long viewer) {
@@ -155,7 +175,7 @@ public final class VideoNetwork {
         for (int index = 0; index < count + LATECOMERS; index++) {
             long viewer = ViewerProfile.id(site, index);
             String port = "s" + site + "p" + Math.min(index, count);
-            ports.add(viewer + "," + port);
+            ports.add(viewer + "," + port + ",,,");
             if (index <= count) {
                 commands.add(cable(bridge, port, lineOf(viewer)));
             }

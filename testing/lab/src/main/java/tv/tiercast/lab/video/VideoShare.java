@@ -1,5 +1,6 @@
 package tv.tiercast.lab.video;
 
+import tv.tiercast.lab.population.ViewerProfile;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -68,6 +69,9 @@ public final class VideoShare implements Consumer<SiteEventOrBuilder> {
         }
         for (long viewer : network.screens()) {
             screens.put(viewer, openScreen(viewer, Files.newOutputStream(network.recordingOf(viewer))));
+        }
+        for (ViewerProfile box : network.population.boxes()) {
+            start("box", () -> PlainBox.record(VideoNetwork.addressOf(box), VideoNetwork.lineOf(box.id()), network.recordingOf(box.id())));
         }
         headEnd = new HeadEnd(new Clips(network.population.scenario(), network.folder), network.headEndLagFile());
         Files.writeString(network.folder.resolve(START_FILE), Long.toString(headEnd.startUs()));

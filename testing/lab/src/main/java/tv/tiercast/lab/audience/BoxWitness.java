@@ -1,0 +1,140 @@
+package tv.tiercast.lab.audience;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import tv.tiercast.checker.history.RecentReports;
+import tv.tiercast.checker.history.ReportBounds;
+import tv.tiercast.checker.history.RequestSent;
+import tv.tiercast.checker.history.SiteEvent;
+import tv.tiercast.lab.population.ViewerProfile;
+import tv.tiercast.protocol.datagram.Datagrams;
+import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.protocol.viewer.Assignment;
+import tv.tiercast.protocol.viewer.FromViewer;
+import tv.tiercast.protocol.viewer.Report;
+import tv.tiercast.protocol.viewer.Request;
+import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.DatagramPort;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Network;
+/**
+ * Stands between a real relay and its site's agent, and records what the relay says and hears for each box, as a {@link
+ * Requester} does for a simulated viewer. The checker then judges boxes like anyone else.
+ */
+public final class BoxWitness {
+    /** Where the relay is told that the agent is. A run with video has a network to itself. */
+    public static final Address ADDRESS = Address.loopback(7500);
+
+    private static final long REPORTS_KEPT_US = 8_000_000;
+
+    private record SeenReport(long atUs, Report report) {}
+
+    private final SimSite site;
+    private final DatagramPort towardsRelay;
+    private final DatagramPort towardsAgent;
+    private final Map<Long, WatchedBox> boxes = new HashMap<>();
+    private @Nullable InetSocketAddress relay;
+
+    BoxWitness(SimSite site, Network network, Loop loop) {
+        this.site = site;
+        site.lane.population.boxes().forEach(profile -> boxes.put(profile.id(), new WatchedBox(profile)));
+        towardsRelay = network.bind(ADDRESS, loop, this::fromRelay);
+        towardsAgent = network.bind(Address.loopback(0), loop, (agent, data, length) -> fromAgent(data, length));
+    }
+
+    /** Call just before a move is recorded. */
+    void onMove(long viewer, long number) {
+        WatchedBox box = boxes.get(viewer);
+        if (box != null) {
+            RecentReports.Builder recent = RecentReports.newBuilder().setNumber(number);
+            box.reports.forEach(each -> recent.addMeasuredAgoUs((int) (site.lane.inbox.nowUs() - each.atUs))
+                    .addDelayMs(0)
+                    .addBandwidthKbps(each.report.getBandwidthKbps())
+                    .addLossPpm(each.report.getLossPpm()));
+            site.record(box.event().setReports(recent));
+        }
+    }
+
+    private void fromRelay(InetSocketAddress from, byte[] data, int length) {
+        if (!site.lane.habitsRun()) {
+            return; // the history has yet to begin, and the relay will ask again
+        }
+        relay = from;
+        FromViewer message = requireNonNull(Datagrams.readFromViewer(data, length));
+        WatchedBox box = requireNonNull(boxes.get(Datagrams.viewer(data)));
+        site.lane.inbox.add(() -> box.onSent(message));
+        towardsAgent.send(site.agents.agent(), data, length);
+    }
+
+    private void fromAgent(byte[] data, int length) {
+        ToViewer message = Datagrams.readToViewer(data, length);
+        WatchedBox box = boxes.get(Datagrams.viewer(data));
+        if (message != null && box != null) {
+            site.lane.inbox.add(() -> box.onHeard(message));
+        }
+        towardsRelay.send(requireNonNull(relay), data, length);
+    }
+
+    private final class WatchedBox {
+        final ViewerProfile profile;
+        final Deque<SeenReport> reports = new ArrayDeque<>();
+        long requestId;
+        Answer answer = Answer.getDefaultInstance();
+        Assignment assignment = Assignment.getDefaultInstance();
+
+        WatchedBox(ViewerProfile profile) {
+            this.profile = profile;
+        }
+
+        SiteEvent.Builder event() {
+            return site.event().setViewer(profile.id());
+        }
+
+        void onSent(FromViewer message) {
+            Request request = message.getRequest();
+            if (message.hasReport()) {
+                onReport(message.getReport());
+            } else if (message.hasRequest() && request.getId() != requestId) {
+                requestId = request.getId();
+                if (reports.isEmpty() && request.hasReport()) {
+                    onReport(request.getReport());
+                }
+                site.record(event().setRequest(RequestSent.newBuilder()
+                        .setMadeUnder(request.getMadeUnder())
+                        .setId(requestId)
+                        .setChannel(request.getChannel())
+                        .setDueUs(site.lane.inbox.nowUs())
+                        .setPriority(profile.priority())
+                        .setDevice(request.getDevice())
+                        .setJoin(assignment.getChannel() == 0 && request.getChannel() != 0)));
+            }
+        }
+
+        void onHeard(ToViewer message) {
+            if (message.hasAssignment() && !message.getAssignment().equals(assignment)) {
+                assignment = message.getAssignment();
+                site.record(event().setAssignment(assignment));
+            }
+            if (message.hasAnswer() && !message.getAnswer().equals(answer)) {
+                answer = message.getAnswer();
+                site.record(event().setAnswer(answer));
+            }
+        }
+
+        private void onReport(Report report) {
+            long nowUs = site.lane.inbox.nowUs();
+            reports.removeIf(each -> nowUs - each.atUs > REPORTS_KEPT_US);
+            reports.add(new SeenReport(nowUs, report));
+            site.record(event().setBounds(ReportBounds.newBuilder()
+                    .setLeastKbps(reports.stream().mapToInt(each -> each.report.getBandwidthKbps()).min().orElse(0))
+                    .setLossPpm(reports.stream().mapToInt(each -> each.report.getLossPpm()).max().orElse(0))
+                    .setPhaseMs(Math.floorMod(nowUs / 1_000, Pacer.MS_PER_SECOND))));
+        }
+    }
+}
