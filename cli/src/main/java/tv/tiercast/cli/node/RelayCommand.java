@@ -1,7 +1,5 @@
 package tv.tiercast.cli.node;
 
-import tv.tiercast.cli.WarmStart;
-import tv.tiercast.relay.play.PlayDrill;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
@@ -13,11 +11,13 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tv.tiercast.cli.HeapHeadroom;
+import tv.tiercast.cli.WarmStart;
 import tv.tiercast.client.receive.Slate;
 import tv.tiercast.config.network.BoxAddresses;
 import tv.tiercast.relay.RelayNode;
 import tv.tiercast.relay.RelaySettings;
 import tv.tiercast.relay.linux.BridgeLines;
+import tv.tiercast.relay.play.PlayDrill;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;

@@ -22,7 +22,12 @@ class VideoIT {
             assertThat(summary.get("picture_damage_s"))
                     .hasSize(4)
                     .allMatch(kind -> kind.get("n").asInt() > 0);
-            assertThat(summary.at("/box_tiers/0").asText().chars().filter(Character::isDigit).distinct()).hasSizeGreaterThan(1);
+            assertThat(summary.at("/box_tiers/0")
+                            .asText()
+                            .chars()
+                            .filter(Character::isDigit)
+                            .distinct())
+                    .hasSizeGreaterThan(1);
         }
     }
 

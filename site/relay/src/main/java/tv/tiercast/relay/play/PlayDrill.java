@@ -6,6 +6,7 @@ import tv.tiercast.client.receive.Slate;
 import tv.tiercast.client.receive.TierCache;
 import tv.tiercast.protocol.relay.PlayPosition;
 import tv.tiercast.protocol.ts.TsPackets;
+
 /** Has the playing of streams compiled, so that a standby does not take a whole site over in the interpreter. */
 public final class PlayDrill {
     private static final int PLAYERS = 100;

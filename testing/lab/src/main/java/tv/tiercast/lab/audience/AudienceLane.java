@@ -1,6 +1,5 @@
 package tv.tiercast.lab.audience;
 
-import tv.tiercast.runtime.Network;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;

@@ -1,12 +1,13 @@
 package tv.tiercast.lab.audience;
 
+import static java.util.Objects.requireNonNull;
+
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 import tv.tiercast.checker.history.RecentReports;
 import tv.tiercast.checker.history.ReportBounds;
 import tv.tiercast.checker.history.RequestSent;
@@ -23,6 +24,7 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.DatagramPort;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
+
 /**
  * Stands between a real relay and its site's agent, and records what the relay says and hears for each box, as a {@link
  * Requester} does for a simulated viewer. The checker then judges boxes like anyone else.
@@ -132,8 +134,14 @@ public final class BoxWitness {
             reports.removeIf(each -> nowUs - each.atUs > REPORTS_KEPT_US);
             reports.add(new SeenReport(nowUs, report));
             site.record(event().setBounds(ReportBounds.newBuilder()
-                    .setLeastKbps(reports.stream().mapToInt(each -> each.report.getBandwidthKbps()).min().orElse(0))
-                    .setLossPpm(reports.stream().mapToInt(each -> each.report.getLossPpm()).max().orElse(0))
+                    .setLeastKbps(reports.stream()
+                            .mapToInt(each -> each.report.getBandwidthKbps())
+                            .min()
+                            .orElse(0))
+                    .setLossPpm(reports.stream()
+                            .mapToInt(each -> each.report.getLossPpm())
+                            .max()
+                            .orElse(0))
                     .setPhaseMs(Math.floorMod(nowUs / 1_000, Pacer.MS_PER_SECOND))));
         }
     }

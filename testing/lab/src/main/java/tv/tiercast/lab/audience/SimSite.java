@@ -1,7 +1,5 @@
 package tv.tiercast.lab.audience;
 
-import tv.tiercast.runtime.Loop;
-import tv.tiercast.runtime.Network;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +22,8 @@ import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Network;
 
 /** One site as the lab plays it: its viewers, what its forwarder delivers to them, and its true uplink. */
 final class SimSite {

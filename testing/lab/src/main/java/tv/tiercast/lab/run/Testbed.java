@@ -1,6 +1,5 @@
 package tv.tiercast.lab.run;
 
-import tv.tiercast.lab.video.VideoNetwork;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import java.nio.file.Path;
@@ -24,6 +23,7 @@ import tv.tiercast.lab.fleet.Ports;
 import tv.tiercast.lab.fleet.ProcessFleet;
 import tv.tiercast.lab.fleet.ProcessStage;
 import tv.tiercast.lab.scenario.Scenario;
+import tv.tiercast.lab.video.VideoNetwork;
 import tv.tiercast.lab.wire.Wiring;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ticket.MasterKeys;

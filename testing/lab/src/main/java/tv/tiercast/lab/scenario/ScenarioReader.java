@@ -98,7 +98,9 @@ final class ScenarioReader {
         if (plane.equals("linux")) {
             int boxes = file.integer("boxes", 0, 0, Math.min(8, channels));
             if (boxes > 0 && agentsPerSite > 1) {
-                throw file.require("boxes").error("'boxes' needs 'agents_per_site: 1', since the lab records only what passes to one agent");
+                throw file.require("boxes")
+                        .error(
+                                "'boxes' needs 'agents_per_site: 1', since the lab records only what passes to one agent");
             }
             return new Scenario.Video(file.number("key_frame_s", 1, 0.2, 10), boxes);
         } else if (!plane.equals("counters")) {

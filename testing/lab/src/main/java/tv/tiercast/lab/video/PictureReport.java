@@ -1,7 +1,5 @@
 package tv.tiercast.lab.video;
 
-import java.util.stream.Stream;
-import tv.tiercast.core.ledger.Priorities;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,9 +14,11 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
 import tv.tiercast.checker.history.History;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.lab.population.ViewerProfile;
 import tv.tiercast.lab.video.ScreenEvents.Kind;
 import tv.tiercast.protocol.config.ChannelConfig;
@@ -55,10 +55,13 @@ public final class PictureReport {
             throw new OperationFailedException("the run took so long to start that its clips ended too soon");
         }
         Map<Integer, ScreenEvents> sites = replay(network, history, clips.keyFrameUs());
-        Map<Long, byte[]> shown = recorded(network).parallel()
+        Map<Long, byte[]> shown = recorded(network)
+                .parallel()
                 .collect(Collectors.toMap(Function.identity(), viewer -> judge.judge(network.recordingOf(viewer))));
         LongFunction<ScreenDamage> damageTo = viewer -> new ScreenDamage(
-                Objects.requireNonNull(Objects.requireNonNull(sites.get(ViewerProfile.siteOf(viewer))).byScreen.get(viewer)),
+                Objects.requireNonNull(Objects.requireNonNull(sites.get(ViewerProfile.siteOf(viewer)))
+                        .byScreen
+                        .get(viewer)),
                 Objects.requireNonNull(shown.get(viewer)),
                 channel -> startUs - clips.aheadUs(channel),
                 clips.keyFrameUs());
@@ -114,11 +117,13 @@ public final class PictureReport {
     }
 
     private void addStrip(String name, ViewerProfile profile, String strip) {
-        strips.add(String.format("  %-6s %-7s %-9s %s", name, profile.device(), Priorities.label(profile.priority()), strip));
+        strips.add(String.format(
+                "  %-6s %-7s %-9s %s", name, profile.device(), Priorities.label(profile.priority()), strip));
     }
 
     private static Stream<Long> recorded(VideoNetwork network) {
-        return Stream.concat(network.screens().stream(), network.population.boxes().stream().map(ViewerProfile::id));
+        return Stream.concat(
+                network.screens().stream(), network.population.boxes().stream().map(ViewerProfile::id));
     }
 
     private static Map<Integer, ScreenEvents> replay(VideoNetwork network, History history, long keyFrameUs) {

@@ -13,6 +13,7 @@ import java.nio.channels.DatagramChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import tv.tiercast.protocol.GroupAddress;
+
 /** A set-top box: one socket that joins one fixed address, and a file for all that comes. It has no Tiercast code. */
 final class PlainBox {
     private PlainBox() {}

@@ -1,7 +1,5 @@
 package tv.tiercast.lab.video;
 
-import tv.tiercast.core.ledger.Priorities;
-import tv.tiercast.lab.audience.BoxWitness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -9,6 +7,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.lab.audience.BoxWitness;
 import tv.tiercast.lab.fleet.FolderOperations;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.population.ViewerProfile;
@@ -70,7 +70,11 @@ public final class VideoNetwork {
 
     /** For site 0, whose agent the relay reaches through a witness. */
     public static List<String> relayArguments(Path runFolder) {
-        return List.of("--bridge=br0", "--uplink=" + uplinkOf(0), "--agent=" + BoxWitness.ADDRESS, "--channels=" + folderIn(runFolder).resolve("channels.csv"));
+        return List.of(
+                "--bridge=br0",
+                "--uplink=" + uplinkOf(0),
+                "--agent=" + BoxWitness.ADDRESS,
+                "--channels=" + folderIn(runFolder).resolve("channels.csv"));
     }
 
     /** Makes the interfaces, the table of ports and the clips. */

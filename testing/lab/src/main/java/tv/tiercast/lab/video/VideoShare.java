@@ -1,6 +1,5 @@
 package tv.tiercast.lab.video;
 
-import tv.tiercast.lab.population.ViewerProfile;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -13,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import tv.tiercast.checker.history.SiteEventOrBuilder;
 import tv.tiercast.client.receive.GroupReceiver;
+import tv.tiercast.lab.population.ViewerProfile;
 import tv.tiercast.lab.summary.DeliveryTable;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.forwarder.Holding;
@@ -71,7 +71,10 @@ public final class VideoShare implements Consumer<SiteEventOrBuilder> {
             screens.put(viewer, openScreen(viewer, Files.newOutputStream(network.recordingOf(viewer))));
         }
         for (ViewerProfile box : network.population.boxes()) {
-            start("box", () -> PlainBox.record(VideoNetwork.addressOf(box), VideoNetwork.lineOf(box.id()), network.recordingOf(box.id())));
+            start(
+                    "box",
+                    () -> PlainBox.record(
+                            VideoNetwork.addressOf(box), VideoNetwork.lineOf(box.id()), network.recordingOf(box.id())));
         }
         headEnd = new HeadEnd(new Clips(network.population.scenario(), network.folder), network.headEndLagFile());
         Files.writeString(network.folder.resolve(START_FILE), Long.toString(headEnd.startUs()));
