@@ -79,7 +79,7 @@ final class AgentRig {
     }
 
     AgentRig(long seed, DataPlane.Factory planes) {
-        this(seed, planes, Planning.usual());
+        this(seed, planes, BothPaths.present());
     }
 
     AgentRig(Planning planning) {
@@ -97,9 +97,7 @@ final class AgentRig {
         homeLoop = home.newLoop("viewers");
         List<Address> ports =
                 IntStream.range(7000, 7004).mapToObj(Address::loopback).toList();
-        controllers = cluster.start(platform -> planning == Planning.AT_SITES
-                ? new KeepingControllers(platform, master, ports)
-                : new ScriptedControllers(platform, master, ports));
+        controllers = cluster.start(platform -> ScriptedControllers.of(planning, platform, master, ports));
         forwarder.start(
                 platform -> new ForwarderNode(platform, new ForwarderSettings(FORWARDER, Path.of("f"), SITES), planes));
         agent = startAgent("agent", AGENT, StartingRole.ANY);
@@ -157,6 +155,17 @@ final class AgentRig {
         return player;
     }
 
+    /**
+     * The viewer's line narrows until the controllers have stored its move down to this tier, and is then as wide as before.
+     * The site has yet to hear from them.
+     */
+    void narrowLine(Player viewer, int kbps) {
+        int wideKbps = viewer.bandwidthKbps;
+        viewer.bandwidthKbps = kbps + kbps / 4;
+        await("the move to be stored", 8_000, () -> controllers.followLine(viewer.id) == kbps);
+        viewer.bandwidthKbps = wideKbps;
+    }
+
     /** Lets silence count. Someone outside {@link #homes} keeps asking the owner for a channel that it refuses by itself. */
     void keepSomeoneHeard() {
         Platform nextDoor = world.machine("next door").boot();
@@ -177,9 +186,30 @@ final class AgentRig {
         return world.network().partition(agent, cluster);
     }
 
+    /** From now on echoes are too old for a lease, and nothing that the site sends is stored. */
+    void preventCuts() {
+        controllers.echoLagMs = 600;
+        controllers.settlesRequests = false;
+        run(600);
+    }
+
     void setCapacity(long kbps) {
         toForwarder(ForwarderCall.newBuilder()
                 .setSetCapacity(LinkCapacity.newBuilder().setKbps(kbps)));
+    }
+
+    /** A second monitor gives one reading, and stops. */
+    void setCapacityOnce(String name, long kbps) {
+        Machine machine = machine(name, Role.MONITOR);
+        Platform platform = machine.boot();
+        Redialer dialer = new Redialer(platform.network(), FORWARDER, platform.newLoop(name), 60_000, new Monitor());
+        await("its link", 1_000, () -> dialer.link() != null);
+        send(
+                dialer,
+                ForwarderCall.newBuilder()
+                        .setSetCapacity(LinkCapacity.newBuilder().setKbps(kbps)));
+        run(100);
+        machine.kill();
     }
 
     /** What the forwarder measures upstream from now on, for one channel or, with 0, for all. */
@@ -202,8 +232,12 @@ final class AgentRig {
     }
 
     private void toForwarder(ForwarderCall.Builder call) {
-        if (monitor.link() != null) {
-            monitor.link()
+        send(monitor, call);
+    }
+
+    private static void send(Redialer from, ForwarderCall.Builder call) {
+        if (from.link() != null) {
+            from.link()
                     .send(ToForwarder.newBuilder()
                             .addCalls(call.setSite(SITE))
                             .build()

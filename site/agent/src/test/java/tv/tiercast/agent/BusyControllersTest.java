@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.Planning;
 
 /** The controllers go on speaking, but their echoes show that they have stopped reading. A mend is open. */
 class BusyControllersTest {
-    private final AgentRig rig = new AgentRig();
+    private final AgentRig rig = new AgentRig(Planning.AT_CONTROLLERS);
     private final ScriptedControllers controllers = rig.controllers;
 
     @BeforeEach

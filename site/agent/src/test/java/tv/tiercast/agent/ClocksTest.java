@@ -23,6 +23,7 @@ import tv.tiercast.simulator.Machine;
 import tv.tiercast.testing.KnownBug;
 
 /** Clocks that are slewed, or that stand still while their machine sleeps. */
+@OnBothPaths
 class ClocksTest {
     private static final int FASTEST_SLEW_PPM = 83_333;
 
@@ -324,9 +325,9 @@ class ClocksTest {
     @KnownBug("a move that the forwarder accepted in time is delivered once it is saved, however late that is")
     void aSlowDiskDeliversNoRaiseAfterItsDeadline() {
         viewer.reporting = false;
-        rig.controllers.move(1, 7_800, 4_000);
-        rig.forwarder.disk().setSyncTime(Duration.ofSeconds(10));
-        rig.run(1_000);
+        rig.controllers.raiseGoals();
+        rig.forwarder.disk().setSyncTime(Duration.ofSeconds(30));
+        rig.run(5_000);
         int atDeadlineKbps = rig.holdings.get(1L).getKbps();
         rig.run(120_000);
 

@@ -16,6 +16,7 @@ import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
 
 /** Many screens name one port. */
+@OnBothPaths
 class CrowdedLineTest {
     private final AgentRig rig = new AgentRig();
 

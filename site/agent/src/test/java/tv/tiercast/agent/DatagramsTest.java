@@ -13,13 +13,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
@@ -28,6 +26,7 @@ import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.protocol.viewer.Request;
 import tv.tiercast.simulator.SimNetwork;
 
+@OnBothPaths
 class DatagramsTest {
     private final AgentRig rig = new AgentRig();
     private final Player viewer = rig.watching(1, 5);
@@ -40,9 +39,10 @@ class DatagramsTest {
         viewer.tune(0);
         viewer.tune(7);
         replayAndExpectNothing();
-        rig.controllers.move(1, 800, 0);
+        rig.controllers.declare(800);
         rig.run(20);
         assertThat(viewer.assignment.getKbps()).as("its address was not taken").isEqualTo(800);
+        rig.controllers.declare(100_000);
 
         viewer.tune(0);
         viewer.reporting = false;
@@ -58,9 +58,10 @@ class DatagramsTest {
 
     @Test
     void aRetryGetsTheSameFinalAnswer() {
-        rig.controllers.commit(SiteRecord.newBuilder().setBudget(Budgets.of(JOIN_KBPS)));
+        fillTheSite();
         Answer refusal = viewer.tune(6);
-        rig.controllers.commit(SiteRecord.newBuilder().setBudget(Budgets.of(100_000)));
+        rig.controllers.declare(100_000);
+        rig.run(20);
         Answer admission = viewer.tune(6);
         Answer join = viewer.answers.get(0);
         viewer.answers.clear();
@@ -157,9 +158,10 @@ class DatagramsTest {
     @Test
     void aViewerSurvivesAChangeOfAddressAndARestartOfItsOwn() {
         viewer.changeAddress();
-        rig.controllers.move(1, 800, 0);
+        rig.controllers.declare(800);
         rig.await("the move", 1_100, () -> viewer.assignment.getKbps() == 800);
         viewer.reporting = false;
+        rig.controllers.declare(100_000);
         assertThat(rig.player(1).tune(6).getOutcome()).isEqualTo(ADMITTED);
     }
 
@@ -254,7 +256,7 @@ class DatagramsTest {
 
     @Test
     void aRetryGetsTheSameRefusalFromTheNextAgent() {
-        rig.controllers.commit(SiteRecord.newBuilder().setBudget(Budgets.of(JOIN_KBPS)));
+        fillTheSite();
         Answer refusal = viewer.tune(6);
         rig.agent.restart();
 
@@ -316,7 +318,7 @@ class DatagramsTest {
         rig.run(1_000);
         stranger.changeAddress();
         stranger.sendRaw(nextReport());
-        rig.controllers.commit(rig.controllers.moveOf(1, 800));
+        rig.controllers.declare(800);
         rig.run(1_000);
         byte[] report = nextReport();
         stranger.sendRaw(report);
@@ -336,7 +338,7 @@ class DatagramsTest {
         rig.run(5);
         viewer.sendRaw(report);
         rig.run(5);
-        rig.controllers.commit(rig.controllers.moveOf(1, 800));
+        rig.controllers.declare(800);
         rig.run(500);
 
         assertThat(viewer.assignment.getKbps()).isEqualTo(800);
@@ -345,6 +347,12 @@ class DatagramsTest {
     private byte[] nextReport() {
         viewer.session.measured(rig.homeLoop.nowNanos() / 1_000, 50_000, -1, 0, 0);
         return Arrays.copyOf(viewer.buffer(), viewer.session.writeReport(viewer.buffer()));
+    }
+
+    private void fillTheSite() {
+        stranger.tune(5);
+        rig.controllers.leaveRoomForGroups(1);
+        rig.run(20);
     }
 
     /** The agent may meet the first retry of a very old request with a call for a Hello. */

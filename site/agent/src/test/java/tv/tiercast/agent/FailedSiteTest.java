@@ -8,23 +8,20 @@ import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.agent.viewer.BrokenSessions;
 import tv.tiercast.agent.viewer.Entrance;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.link.LinkState;
-import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.site.FallbackObstacle;
-import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 
 /** A state that the agent's code cannot handle costs one site a moment, and never the process. */
+@OnBothPaths
 class FailedSiteTest {
     private final AgentRig rig = new AgentRig();
     private final Player viewer = rig.watching(1, 5);
 
     @Test
     void aLoneAgentStartsTheSiteAfreshAndSaysSo() {
-        sendARecordOfAnotherLedger();
+        failTheSite();
         rig.run(5_000);
 
         assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS);
@@ -34,36 +31,23 @@ class FailedSiteTest {
                 .map(Concern::getDetail)
                 .singleElement()
                 .asString()
-                .contains("in agent agent (RejectedRecordException");
+                .contains("in agent agent (IllegalArgumentException");
     }
 
     @Test
     void aStandbyTakesOverAtOnceAndBriefsTheAgentAnew() {
         Machine standby = rig.startStandby("standby", Address.loopback(7501));
         rig.run(3_000);
-        rig.controllers.move(1, 800, 0);
+        rig.narrowLine(viewer, 800);
         rig.run(100);
-        sendARecordOfAnotherLedger();
-        rig.await("the takeover", 100, () -> rig.controllers.ledger.owner().getEpoch() == 2);
+        failTheSite();
+        rig.await("the takeover", 100, () -> rig.controllers.owner().getEpoch() == 2);
 
         rig.run(3_000);
         standby.kill();
         rig.run(6_000);
         assertThat(viewer.agent).isEqualTo(AgentRig.AGENT.resolve());
         assertThat(LinkState.ceilingKbps(rig.controllers.measurements.link(1))).isEqualTo(800);
-    }
-
-    @Test
-    void aCutIsLeftToTheControllersIfTheCatalogHasTheTablesNumberButNotItsTiers() {
-        rig.controllers.allowFallbacks();
-        rig.controllers.move(1, 2_400, 0);
-        rig.run(300);
-        rig.setCapacity(1_000);
-        rig.run(1_000);
-
-        assertThat(rig.controllers.missedFallbacks.get(FallbackObstacle.OTHER_CATALOG_VALUE))
-                .isEqualTo(1);
-        assertThat(rig.controllers.lastDigest.getLinkCapacityKbps()).isEqualTo(1_000);
     }
 
     @Test
@@ -83,7 +67,7 @@ class FailedSiteTest {
 
     private void assertTheSiteStartsAfresh() {
         rig.run(5_000);
-        assertThat(rig.controllers.ledger.owner().getEpoch()).isEqualTo(2);
+        assertThat(rig.controllers.owner().getEpoch()).isEqualTo(2);
         assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS);
         assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
     }
@@ -92,14 +76,10 @@ class FailedSiteTest {
         return rig.agent.program(AgentNode.class).entrances().get(0);
     }
 
-    /** Its budget is below the load, and it moves nobody. */
-    private void sendARecordOfAnotherLedger() {
+    private void failTheSite() {
         rig.agent.expectBugs();
-        rig.controllers.toOwner(ToSite.newBuilder()
-                .addRecords(SiteRecord.newBuilder()
-                        .setSite(SITE)
-                        .setVersion(rig.controllers.ledger.version() + 1)
-                        .setOldestMeasurementMs(-10_000)
-                        .setBudget(Budgets.of(100))));
+        BrokenSessions.breakSession(lane(), SITE, 1);
+        int sent = viewer.sent.size();
+        rig.await("a report", 1_100, () -> viewer.sent.size() > sent);
     }
 }

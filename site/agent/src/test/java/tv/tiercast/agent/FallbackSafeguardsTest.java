@@ -12,15 +12,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.forwarder.FromForwarder;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
 import tv.tiercast.testing.KnownBug;
 
 /** What keeps a fallback from reusing a number, or from being undone by a plan that knows nothing of it. */
+@OnBothPaths
 class FallbackSafeguardsTest {
     private final AgentRig rig = new AgentRig();
     private final ScriptedControllers controllers = rig.controllers;
@@ -35,8 +34,9 @@ class FallbackSafeguardsTest {
     @Test
     void aNewAgentMakesNoneOverATableFromAnOldDisk() {
         var oldDisk = rig.forwarder.disk().copy();
-        controllers.move(1, 4_500, 0);
+        controllers.raiseGoals();
         rig.run(100);
+        controllers.settlesRequests = false;
         rig.agent.kill();
         rig.forwarder.kill();
         rig.forwarder.disk().restore(oldDisk);
@@ -57,39 +57,23 @@ class FallbackSafeguardsTest {
         commitReading(3_000);
         var oldDisk = rig.forwarder.disk().copy();
         commitReading(9_000);
-        controllers.move(1, 4_500, 0);
+        controllers.raiseGoals();
         rig.run(100);
         rig.forwarder.kill();
         rig.forwarder.disk().restore(oldDisk);
         rig.forwarder.restart();
         rig.run(3_000);
         assertThat(viewer.assignment.getKbps()).isEqualTo(4_500);
-        assertThat(controllers.lastDigest.getLinkCapacityKbps()).isEqualTo(9_000);
+        assertThat(controllers.summary.getLinkKbps()).isEqualTo(9_000);
 
         rig.setCapacity(3_000);
 
         rig.await("the fallback", 100, () -> viewer.assignment.getKbps() == JOIN_KBPS);
     }
 
-    @Test
-    void aNewAgentLeavesAReadingFromTheDiskToTheControllers() {
-        commitReading(3_000);
-        rig.agent.kill();
-        rig.forwarder.kill();
-        rig.forwarder.restart();
-        rig.agent.restart();
-        rig.run(3_000);
-        assertThat(controllers.lastDigest.getLinkAssumed()).isTrue();
-
-        rig.setCapacity(3_000);
-        rig.run(1_000);
-        assertThat(controllers.lastDigest.getLinkAssumed()).isFalse();
-    }
-
     private void commitReading(long kbps) {
         rig.setCapacity(kbps);
-        controllers.commit(SiteRecord.newBuilder()
-                .setBudget(Budgets.withLink(controllers.ledger.budget(), OptionalLong.of(kbps))));
+        controllers.takeFromSite(budget -> Budgets.withLink(budget, OptionalLong.of(kbps)));
         rig.run(100);
     }
 
@@ -110,29 +94,12 @@ class FallbackSafeguardsTest {
     }
 
     @Test
-    void aStandbyMakesOneOverATableThatTheOwnerHasSinceVouchedFor() {
-        rig.startStandby("standby", Address.loopback(7501));
-        rig.run(5_000);
-        controllers.withholding = true;
-        rig.world.network().setRoundTrip(rig.agent, rig.forwarder, Duration.ofMillis(150));
-        rig.forwarder.kill();
-        rig.forwarder.restart();
-        rig.run(3_000);
-        rig.agent.pause();
-
-        rig.setCapacity(1_000);
-        rig.run(500);
-
-        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(800);
-    }
-
-    @Test
     void theStandbysCopyLeavesTheForwarderBeforeTheOwnerMayTellAnyone() {
         Machine standby = rig.startStandby("standby", Address.loopback(7501));
         rig.run(5_000);
         List<Machine> told = new ArrayList<>();
         rig.world.network().tapFrames((from, to, frame) -> {
-            if (from.equals(rig.forwarder) && bearsFallback(frame)) {
+            if (from.equals(rig.forwarder) && bearsAnInstall(frame)) {
                 told.add(to);
             }
             return frame;
@@ -146,21 +113,21 @@ class FallbackSafeguardsTest {
 
     @ParameterizedTest
     @CsvSource({"false", "true"})
-    void aRecordDoesNotReuseTheNumberOfAStandbysFallbackThatTheOwnerNeverHeardOf(boolean mendedBefore) {
+    void aRecordDoesNotReuseTheNumberOfAStandbysFallbackThatTheOwnerNeverHeardOf(boolean restartedBefore) {
         Machine standby = rig.startStandby("standby", Address.loopback(7501));
         rig.run(5_000);
         controllers.answersMends = true;
-        if (mendedBefore) {
+        if (restartedBefore) {
             rig.forwarder.kill();
             rig.forwarder.restart();
             rig.run(2_000);
-            controllers.move(1, 4_500, 0);
+            controllers.raiseGoals();
             rig.run(5_000);
-            assertThat(controllers.mends).isNotEmpty();
+            assertThat(viewer.assignment.getKbps()).isEqualTo(4_500);
         }
         loseAFallbackOf(standby);
 
-        controllers.move(1, 400, 0);
+        controllers.declare(400);
         viewer.reporting = true;
         rig.run(5_000);
 
@@ -207,6 +174,7 @@ class FallbackSafeguardsTest {
         rig.run(5_000);
         standby.kill();
         rig.run(2_000);
+        controllers.settlesRequests = false;
         rig.forwarder.kill();
         rig.forwarder.restart();
         rig.run(3_000);
@@ -266,11 +234,10 @@ class FallbackSafeguardsTest {
         rig.forwarder.restart();
     }
 
-    private static boolean bearsFallback(byte[] frame) {
+    private static boolean bearsAnInstall(byte[] frame) {
         try {
             return FromForwarder.parseFrom(frame).getEventsList().stream()
-                    .anyMatch(event -> event.getApplied().hasFallback()
-                            || event.getInstalled().getFallbackNumber() != 0);
+                    .anyMatch(event -> event.hasApplied() || event.hasInstalled());
         } catch (InvalidProtocolBufferException e) {
             throw new AssertionError(e);
         }
@@ -279,13 +246,14 @@ class FallbackSafeguardsTest {
     @Test
     void anAgentDoesNotTakeItsOwnPauseForASlowDisk() {
         rig.forwarder.disk().setSyncTime(Duration.ofMillis(50));
-        controllers.move(1, 4_500, 0);
+        controllers.raiseGoals();
         rig.run(20);
         rig.agent.pause();
         rig.run(600);
         rig.agent.resume();
         rig.run(500);
 
+        controllers.settlesRequests = false;
         rig.setCapacity(3_000);
 
         rig.await("the fallback", 200, () -> viewer.assignment.getKbps() == JOIN_KBPS);
@@ -294,9 +262,10 @@ class FallbackSafeguardsTest {
     @Test
     void oneSlowSyncIsHeldAgainstTheDiskForSomeSecondsOnly() {
         rig.forwarder.disk().setSyncTime(Duration.ofMillis(600));
-        controllers.move(1, 4_500, 0);
+        controllers.raiseGoals();
         rig.run(1_000);
         rig.forwarder.disk().setSyncTime(Duration.ofMillis(1));
+        controllers.settlesRequests = false;
         rig.setCapacity(3_000);
         rig.run(1_000);
         assertThat(viewer.assignment.getKbps()).isEqualTo(4_500);
@@ -347,32 +316,5 @@ class FallbackSafeguardsTest {
 
         assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(kbps);
         assertThat(viewer.assignment.getKbps()).isEqualTo(kbps);
-    }
-
-    @Test
-    void aCutThatWasPlannedWithoutItDoesNotEndIt() {
-        rig.forwarder.disk().setSyncTime(Duration.ofMillis(100));
-        rig.setCapacity(1_000);
-        rig.run(5);
-
-        // They arrive while the fallback is being saved, and the second is numbered above it.
-        controllers.commitTogether(
-                SiteRecord.newBuilder(), controllers.moveOf(1, 400).setBudget(Budgets.of(900)));
-        rig.run(1_000);
-
-        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 800);
-    }
-
-    @Test
-    void noLinkIsSurveyedUnderIt() {
-        rig.setCapacity(1_000);
-        rig.await("the fallback", 100, () -> viewer.assignment.getKbps() == 800);
-        int before = controllers.measurements.link(1);
-        assertThat(LinkState.isFresh(before)).isTrue();
-
-        viewer.bandwidthKbps = 900;
-        rig.run(5_000);
-
-        assertThat(controllers.measurements.link(1)).isEqualTo(before);
     }
 }

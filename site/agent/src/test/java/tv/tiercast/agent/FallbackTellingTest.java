@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
+@OnBothPaths
 class FallbackTellingTest {
     private static final int LOWEST_KBPS = 800;
 

@@ -6,16 +6,12 @@ import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.forwarder.Holding;
-import tv.tiercast.protocol.ledger.Change;
-import tv.tiercast.protocol.ledger.Declaration;
-import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.FallbackObstacle;
-import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Address;
 
 /** When a site falls back, why it does not, and who tells its viewers. The controllers answer only where a test does. */
+@OnBothPaths
 class FallingBackTest {
     private final AgentRig rig = new AgentRig();
     private final ScriptedControllers controllers = rig.controllers;
@@ -35,34 +31,6 @@ class FallingBackTest {
         rig.setCapacity(1_000);
 
         rig.await("the fallback", 100, () -> viewer.assignment.getKbps() == 800);
-    }
-
-    @Test
-    void aCutThatIsPassedOnCountsOnlyOnceTheSiteHasBeenServedForAWhile() {
-        controllers.served = false;
-        rig.run(3_000);
-        passOnCut(1);
-        controllers.served = true;
-        rig.run(1_000);
-        passOnCut(2);
-        rig.run(1_200);
-        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS);
-
-        passOnCut(3);
-
-        assertThat(viewer.assignment.getKbps()).isEqualTo(800);
-    }
-
-    @Test
-    void theQuestionWaitsForTheTellingUnlessARequestWaitsForIt() {
-        rig.setCapacity(1_000);
-        rig.await("the fallback", 100, () -> viewer.assignment.getKbps() == 800);
-        rig.run(7);
-        assertThat(controllers.mends).isEmpty();
-
-        viewer.ask(6);
-
-        rig.await("the question", 8, () -> !controllers.mends.isEmpty());
     }
 
     @Test
@@ -94,29 +62,6 @@ class FallingBackTest {
     }
 
     @Test
-    void aJoinWhoseAdmissionIsWithdrawnIsAskedForAgain() {
-        controllers.withholding = true;
-        Player newcomer = rig.player(2);
-        newcomer.ask(6);
-        rig.await("the admission", 100, () -> controllers.ledger.contains(2));
-        controllers.settlesRequests = false;
-        rig.setCapacity(1_000);
-        rig.await("the question", 100, () -> !controllers.mends.isEmpty());
-        controllers.withholding = false;
-
-        controllers.commit(controllers.answering(controllers
-                .moveOf(1, 800)
-                .addChanges(Change.newBuilder().setViewer(2).setGone(true).setReason(Reason.BUDGET))
-                .addWithdrawn(2)
-                .setBudget(Budgets.of(1_000))));
-
-        controllers.settlesRequests = true;
-
-        assertThat(newcomer.outcome(500).getReason()).isEqualTo(Reason.BUDGET);
-        assertThat(newcomer.assignment.getNumber()).isZero();
-    }
-
-    @Test
     void eachOverloadWithoutAFallbackIsCountedOnceWithItsReason() {
         controllers.mute.addAll(List.of(0, 1, 2));
         rig.run(600);
@@ -129,15 +74,6 @@ class FallingBackTest {
 
         assertThat(controllers.missedFallbacks.get(FallbackObstacle.OUT_OF_TOUCH_VALUE))
                 .isEqualTo(2);
-    }
-
-    private void passOnCut(long sequence) {
-        controllers.toOwner(ToSite.newBuilder()
-                .addPassedOn(Declaration.newBuilder()
-                        .setSource("noc")
-                        .setSequence(sequence)
-                        .setKbps(1_000)));
-        rig.run(100);
     }
 
     private long loadKbps() {

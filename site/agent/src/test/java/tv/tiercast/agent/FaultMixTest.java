@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.viewer.Answer;
@@ -22,6 +23,7 @@ import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
 
 /** Two agents, a forwarder and the network fail at random while viewers zap. More seeds: -Dagent.seeds=N. */
+@OnBothPaths
 class FaultMixTest {
     /** Only moves that have already expired use this rate. */
     private static final int STALE_KBPS = 9_000;
@@ -57,13 +59,26 @@ class FaultMixTest {
     private void act(Player viewer) {
         Ledger ledger = rig.controllers.ledger;
         if (ledger.size() > 0 && random.nextInt(3) == 0) {
+            causeMoves(viewer, ledger);
+        } else if (!viewer.session.busy()) {
+            viewer.ask(random.nextInt(8));
+            rig.run(2);
+        }
+    }
+
+    private void causeMoves(Player viewer, Ledger ledger) {
+        if (rig.planning == Planning.AT_CONTROLLERS) {
             boolean stale = random.nextInt(3) == 0;
             long moved = ledger.viewer(random.nextInt(ledger.size()));
             rig.controllers.move(
                     moved, stale ? STALE_KBPS : 400 * random.nextInt(1, 3), stale ? 60_000 : random.nextInt(4_900));
-        } else if (!viewer.session.busy()) {
-            viewer.ask(random.nextInt(8));
-            rig.run(2);
+            return;
+        }
+        int kbps = random.nextBoolean() ? 50_000 : random.nextInt(12_000);
+        switch (random.nextInt(3)) {
+            case 0 -> rig.controllers.declare(kbps);
+            case 1 -> rig.setCapacity(kbps);
+            default -> viewer.bandwidthKbps = kbps / 4;
         }
     }
 

@@ -2,9 +2,11 @@ package tv.tiercast.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** What the controllers hear of a link that comes and goes. */
+@OnBothPaths
 class FlappingLinkTest {
     private static final long FULL_KBPS = 100_000;
 
@@ -17,7 +19,7 @@ class FlappingLinkTest {
 
     @Test
     void parkedViewersWaitUntilTheLinkHasStayedUp() {
-        rig.controllers.move(1, 0, 0);
+        rig.controllers.declare(0);
         assertThat(heardAfter(0, 100)).isZero();
         assertThat(heardAfter(FULL_KBPS, 100)).as("the first rise").isEqualTo(FULL_KBPS);
         for (int flap = 0; flap < 30; flap++) {
@@ -33,15 +35,19 @@ class FlappingLinkTest {
 
     @Test
     void aDipThatTheSiteHasNotFittedEndsAtOnce() {
+        rig.controllers.echoLagMs = 600; // so that no cut is early
+        rig.run(600);
+        rig.world.network().setRoundTrip(rig.agent, rig.cluster, Duration.ofMillis(120));
         for (int flap = 0; flap < 5; flap++) {
             assertThat(heardAfter(0, 100)).isZero();
             assertThat(heardAfter(FULL_KBPS, 100)).isEqualTo(FULL_KBPS);
+            rig.run(60);
         }
     }
 
     private long heardAfter(long readingKbps, long ms) {
         rig.setCapacity(readingKbps);
         rig.run(ms);
-        return rig.controllers.lastDigest.getLinkCapacityKbps();
+        return rig.controllers.linkKbps();
     }
 }

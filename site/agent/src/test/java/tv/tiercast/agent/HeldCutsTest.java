@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.ledger.Holds;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -17,7 +18,7 @@ import tv.tiercast.simulator.SimNetwork;
 
 /** Which cuts the gate holds back because they may be over, and what it asks the leader. */
 class HeldCutsTest {
-    private final AgentRig rig = new AgentRig();
+    private final AgentRig rig = new AgentRig(Planning.AT_CONTROLLERS);
     private final ScriptedControllers controllers = rig.controllers;
 
     HeldCutsTest() {

@@ -7,14 +7,13 @@ import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LinkState;
-import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 
 /** What a new owner knows of a viewer must be what the last one knew, or else change nothing. */
+@OnBothPaths
 class InheritedFactsTest {
     private static final Address SECOND = Address.loopback(7501);
     private static final int CROWD = 6_000;
@@ -136,17 +135,15 @@ class InheritedFactsTest {
     }
 
     private Player lowerTheLastOfACrowd() {
-        Change first = rig.controllers.log.stream()
-                .flatMap(record -> record.getChangesList().stream())
-                .findFirst()
-                .orElseThrow();
-        SiteRecord.Builder crowd = SiteRecord.newBuilder();
         for (int id = 100; id < 100 + CROWD; id++) {
-            crowd.addChanges(first.toBuilder().setViewer(id));
+            Player member = rig.player(id);
+            member.reporting = false;
+            member.checksIn = false;
+            member.ask(5);
+            rig.run(id % 100 == 0 ? 20 : 0);
         }
-        rig.controllers.commit(crowd);
         Player last = rig.watching(2, 5);
-        rig.controllers.move(2, 800, 0);
+        rig.narrowLine(last, 800);
         rig.run(100);
         return last;
     }
@@ -172,7 +169,7 @@ class InheritedFactsTest {
     }
 
     private void assertHearsOfAMoveAfterATakeover() {
-        rig.controllers.move(1, 800, 0);
+        rig.controllers.declare(800);
         rig.agent.kill();
         rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
     }
@@ -184,7 +181,7 @@ class InheritedFactsTest {
                 20_000,
                 () -> rig.controllers.ledger.owner().getViewerAddress().equals(SECOND.toString()));
         rig.run(2_000);
-        rig.controllers.commit(rig.controllers.moveOf(1, 800));
+        rig.controllers.declare(800);
         rig.await("the delivery", 2_000, () -> rig.holdings.get(1L).getKbps() == 800);
         rig.run(60_000);
         assertThat(viewer.assignment.getKbps()).isNotEqualTo(800);

@@ -10,12 +10,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
 
 class InstallGateTest {
-    private final AgentRig rig = new AgentRig();
+    private final AgentRig rig = new AgentRig(Planning.AT_CONTROLLERS);
     private final Player viewer = rig.watching(1, 5);
 
     @Test

@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.viewer.Answer;
 
 /** An admission is final once it is committed, whatever the next record does before the viewer hears of it. */
 class JoinBeforeACutTest {
-    private final AgentRig rig = new AgentRig();
+    private final AgentRig rig = new AgentRig(Planning.AT_CONTROLLERS);
 
     @Test
     void theViewerIsAdmittedAndIsToldOfItsParkingAsALaterMove() {

@@ -11,6 +11,7 @@ import tv.tiercast.simulator.SimNetwork;
 import tv.tiercast.testing.KnownBug;
 
 /** The agent says when a viewer has been unmeasured for too long to keep a claim. */
+@OnBothPaths
 class LapsedClaimsTest {
     private final AgentRig rig = new AgentRig();
     private final Player viewer = rig.watching(1, 5);

@@ -11,6 +11,7 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.testing.KnownBug;
 
 /** A viewer is measured, and so can be raised, only once it has come over to the new owner. */
+@OnBothPaths
 class LargeTakeoverTest {
     private static final Address STANDBY = Address.loopback(7501);
     private static final int VIEWERS = 12_000;

@@ -7,6 +7,7 @@ import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 
+@OnBothPaths
 class LoneAgentTest {
     private final AgentRig rig = new AgentRig();
 
@@ -37,8 +38,8 @@ class LoneAgentTest {
 
     private Concern noStandbyAfter(int ms) {
         rig.run(ms);
-        rig.await("vitals", 3_000, () -> rig.controllers.lastDigest.getVitalsCount() > 0);
-        Concern concern = rig.controllers.lastDigest.getVitals(0).getConcerns(0);
+        rig.await("vitals", 3_000, () -> rig.controllers.summary.getVitalsCount() > 0);
+        Concern concern = rig.controllers.summary.getVitals(0).getConcerns(0);
         assertThat(concern.getName()).isEqualTo("no_standby");
         return concern;
     }

@@ -9,13 +9,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
 
 /** A request is carried out, and its viewer does not hear so. */
+@OnBothPaths
 class LostAnswersTest {
     private final AgentRig rig = new AgentRig();
     private final Player viewer = rig.watching(1, 5);
@@ -47,7 +47,8 @@ class LostAnswersTest {
         rig.run(100);
         assertThat(rig.holdings).isEmpty();
         rig.run(300_000);
-        rig.controllers.commit(SiteRecord.newBuilder().setWallMs(300_000));
+        rig.controllers.declare(900_000); // any record forgets old departures
+        rig.run(50);
         assertThat(rig.controllers.ledger.departures().keyOf(1)).isZero();
         if (agentRestarts) {
             rig.agent.restart();

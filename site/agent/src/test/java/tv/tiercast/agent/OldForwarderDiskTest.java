@@ -7,12 +7,12 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.forwarder.plane.Holdings;
 
 /** A forwarder restarts on a disk from before a cut. */
+@OnBothPaths
 class OldForwarderDiskTest {
     private final List<Long> loadsKbps = new ArrayList<>();
     private final AgentRig rig = new AgentRig(1, (site, loop, clockUs) -> new LoadRecorder());
@@ -20,7 +20,7 @@ class OldForwarderDiskTest {
     OldForwarderDiskTest() {
         rig.watching(1, 5);
         var oldDisk = rig.forwarder.disk().copy();
-        rig.controllers.commit(rig.controllers.moveOf(1, 800).setBudget(Budgets.of(800)));
+        rig.controllers.declare(800);
         rig.run(1_000);
         rig.forwarder.kill();
         rig.forwarder.disk().restore(oldDisk);
@@ -40,10 +40,13 @@ class OldForwarderDiskTest {
     @Test
     void itWaitsForANewAgentToAskTheControllers() {
         rig.controllers.answersMends = false;
+        rig.controllers.settlesRequests = false;
         rig.forwarder.restart();
         rig.agent.restart();
         rig.run(2_000);
-        rig.controllers.commit(rig.controllers.answering(rig.controllers.moveOf(1, 800)));
+        rig.controllers.settlesRequests = true;
+        rig.controllers.term++; // so that what they dropped is sent again
+        rig.controllers.mendIfAsked(1, 800);
         rig.run(3_000);
 
         assertThat(loadsKbps).containsOnly(0L, 800L);

@@ -11,6 +11,7 @@ import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.simulator.Machine;
 
 /** A peer's frames are made to look like those of a release that is too old. */
+@OnBothPaths
 class OldPeersTest {
     private interface Ageing {
         byte[] apply(byte[] frame) throws InvalidProtocolBufferException;
@@ -41,7 +42,7 @@ class OldPeersTest {
             }
             return frame.build().toByteArray();
         });
-        rig.controllers.move(1, 800, 0);
+        rig.controllers.declare(800);
         rig.run(1_000);
         assertThat(rig.ratesHeld.get(1L)).doesNotContain(800);
     }

@@ -17,6 +17,7 @@ import tv.tiercast.runtime.Platform;
 import tv.tiercast.simulator.Machine;
 
 /** A lane that is given more datagrams than it can read. Short pauses of the agent let them pile up. */
+@OnBothPaths
 class OverloadTest {
     private final AgentRig rig = new AgentRig();
     private final Player viewer = rig.watching(1, 5);
@@ -51,12 +52,18 @@ class OverloadTest {
 
     @Test
     void aLaneThatIsBehindServesRequestsAndKeepsViewersMeasured() {
+
         stayBehind(6_000);
         viewer.ask(6);
-        rig.controllers.move(2, 800, 0);
+
         for (int i = 0; i < 30; i++) {
+            if (i == 5) {
+                rig.controllers.declare(1_600);
+            }
             stayBehind(200);
-            assertThat(LinkState.isFresh(rig.controllers.measurements.link(1))).isTrue();
+            assertThat(LinkState.isFresh(rig.controllers.measurements.link(1)))
+                    .as("look %d", i)
+                    .isTrue();
         }
 
         assertThat(viewer.settled.getOutcome()).isEqualTo(ADMITTED);

@@ -11,6 +11,7 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 
 /** Several failures at one site, together or in turn. The viewer sits behind a NAT. */
+@OnBothPaths
 class OwnerSuccessionTest {
     private static final Address SECOND = Address.loopback(7501);
     private static final Address THIRD = Address.loopback(7502);
@@ -28,7 +29,7 @@ class OwnerSuccessionTest {
     void aThirdAgentReachesTheViewersWhenTheOtherTwoFailTogether() {
         rig.startStandby("third", THIRD);
         rig.run(100_000);
-        rig.controllers.move(1, 800, 0);
+        rig.controllers.declare(800);
         rig.agent.kill();
         second.kill();
         rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);

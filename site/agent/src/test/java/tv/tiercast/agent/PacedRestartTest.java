@@ -9,9 +9,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.ledger.SiteRecord;
 
 /** A new agent finds a channel's four paced viewers losing 2.5%. It needs to know nothing of how they came to their tier. */
+@OnBothPaths
 class PacedRestartTest {
     private static final int LOSS_PPM = 25_000;
 
@@ -45,7 +45,7 @@ class PacedRestartTest {
 
     @Test
     void thoseWhomTheBudgetLoweredAreOfferedMoreUnderALesserLossUpstream() {
-        move(800, Reason.BUDGET);
+        cut();
         rig.setLoss(5, 15_000);
         lose(15_000);
         restart();
@@ -54,21 +54,22 @@ class PacedRestartTest {
     }
 
     private void raiseIntoLossAndRestart(Reason reason) {
-        move(800, Reason.BUDGET);
+        cut();
         lose(0);
         rig.run(5_000);
-        move(joinKbps, reason);
+        rig.controllers.endCut(reason);
+        rig.await("the raises", 30_000, () -> areAllAt(joinKbps));
         lose(LOSS_PPM);
         restart();
     }
 
-    private void move(int kbps, Reason reason) {
-        for (Player viewer : viewers) {
-            SiteRecord.Builder record = rig.controllers.moveOf(viewer.id, kbps);
-            record.getChangesBuilder(0).setReason(reason);
-            rig.controllers.commit(record.setOldestMeasurementMs(rig.controllers.siteNowMs()));
-        }
-        rig.await("the moves", 2_000, () -> viewers.stream().allMatch(viewer -> viewer.assignment.getKbps() == kbps));
+    private void cut() {
+        rig.controllers.declare(800);
+        rig.await("the cut", 2_000, () -> areAllAt(800));
+    }
+
+    private boolean areAllAt(int kbps) {
+        return viewers.stream().allMatch(viewer -> viewer.assignment.getKbps() == kbps);
     }
 
     private void lose(int lossPpm) {
@@ -79,9 +80,16 @@ class PacedRestartTest {
         }
     }
 
+    /** Nobody is moved before or after it. */
     private void restart() {
+        rig.controllers.settlesRequests = false;
         rig.run(10_000);
+        rig.agent.kill();
+        rig.run(20);
+        rig.controllers.settlesRequests = true;
         rig.agent.restart();
+        rig.await("the new owner", 1_000, () -> rig.controllers.ledger.owner().getEpoch() == 2);
+        rig.controllers.settlesRequests = false;
         rig.run(20_000);
     }
 

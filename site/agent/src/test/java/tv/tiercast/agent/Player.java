@@ -105,7 +105,12 @@ final class Player implements SessionHost {
 
     void ask(int channel) {
         settled = null;
-        loop.execute(() -> session.request(channel, nowUs()));
+        loop.execute(() -> {
+            if (reporting && sent.isEmpty()) {
+                session.measured(nowUs(), bandwidthKbps, receivedKbps, lossPpm, 0); // so that it joins at its goal
+            }
+            session.request(channel, nowUs());
+        });
     }
 
     Answer tune(int channel) {

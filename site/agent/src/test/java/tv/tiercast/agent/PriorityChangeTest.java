@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.SiteKeys;
@@ -25,9 +25,10 @@ import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.viewer.Answer;
 
 /** The scripted controllers' own keys bear no overrides, as those of version 0.1 do not. */
+@OnBothPaths
 class PriorityChangeTest {
     private final AgentRig rig = new AgentRig();
-    private final Ledger ledger = rig.controllers.ledger;
+
     private final Player viewer = rig.watching(1, 5);
     private long version = 10;
 
@@ -51,7 +52,7 @@ class PriorityChangeTest {
         rig.forwarder.kill();
         rig.agent.restart();
         rig.run(8_000);
-        assertThat(ledger.owner().getEpoch()).isEqualTo(2);
+        assertThat(rig.controllers.owner().getEpoch()).isEqualTo(2);
         rig.forwarder.restart();
         rig.run(4_000);
         rule(null);
@@ -60,13 +61,17 @@ class PriorityChangeTest {
 
     @Test
     void anOverrideIsNotAskedForUntilTheViewersChannelIsBack() {
+        rig.controllers.publish(networkOf(130, 2));
+        rig.run(100);
         viewer.tune(130);
+        rig.controllers.publish(networkOf(120, 3));
+        rig.run(100);
         int asked = rig.controllers.settled.size();
         rule(CRITICAL);
         rig.run(5_000);
         assertThat(rig.controllers.settled).hasSize(asked);
 
-        rig.controllers.network = BuiltIn.network(130).toBuilder().setVersion(2).build();
+        rig.controllers.network = networkOf(130, 4);
         rig.world.network().resetLinks(rig.agent, rig.cluster);
         rig.run(2_000);
         assertThat(held()).isEqualTo(CRITICAL);
@@ -83,18 +88,19 @@ class PriorityChangeTest {
 
     @Test
     void anOverrideTakesEffectUnaskedAndOutlastsTheTicketUntilItIsCleared() {
-        long key = ledger.requestKey(ledger.slotOf(1));
+        long key = rig.controllers.ledger.requestKey(rig.controllers.ledger.slotOf(1));
         int answers = viewer.answers.size();
         rule(CRITICAL);
         assertThat(held()).isEqualTo(CRITICAL);
-        assertThat(ledger.requestKey(ledger.slotOf(1))).isEqualTo(key);
+        assertThat(rig.controllers.ledger.requestKey(rig.controllers.ledger.slotOf(1)))
+                .isEqualTo(key);
         assertThat(viewer.answers).hasSize(answers);
         assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS);
 
         viewer.tune(6);
         rig.run(5_000);
         assertThat(held()).isEqualTo(CRITICAL);
-        assertThat(ledger.throughSeq()).isEqualTo(3);
+        assertThat(rig.controllers.ledger.throughSeq()).isEqualTo(3);
 
         rule(null);
         assertThat(held()).isEqualTo(STANDARD);
@@ -210,5 +216,11 @@ class PriorityChangeTest {
 
     private Priority held() {
         return rig.holdings.get(1L).getPriority();
+    }
+
+    private static NetworkConfig networkOf(int channels, long version) {
+        return ScriptedControllers.network(channels).toBuilder()
+                .setVersion(version)
+                .build();
     }
 }

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.datagram.Datagrams;
 
+@OnBothPaths
 class RepeatAfterBacklogTest {
     private final AgentRig rig = new AgentRig();
     private final Player viewer = rig.watching(1, 5);
@@ -20,7 +21,7 @@ class RepeatAfterBacklogTest {
                 .orElseThrow();
         viewer.reporting = false;
         viewer.deaf = true;
-        rig.controllers.move(1, 800, 0);
+        rig.controllers.declare(800);
         rig.run(25);
         rig.agent.pause();
         IntStream.range(0, 2_100).forEach(i -> noisy.sendRaw(report));

@@ -10,17 +10,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Request;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.simulator.SimNetwork;
 
+@OnBothPaths
 class RequestsTest {
     private final AgentRig rig = new AgentRig();
 
@@ -64,7 +63,8 @@ class RequestsTest {
 
     @Test
     void ofAHundredRequestsWithRoomForOneExactlyOneWins() {
-        rig.controllers.commit(SiteRecord.newBuilder().setBudget(Budgets.of(JOIN_KBPS)));
+        rig.controllers.leaveRoomForGroups(1);
+        rig.run(20);
         rig.world.network().setDatagramFaults(new SimNetwork.DatagramFaults(0.1, 0.2, 0.2, Duration.ofMillis(300)));
         List<Player> viewers =
                 IntStream.rangeClosed(1, 100).mapToObj(rig::player).toList();
@@ -264,11 +264,8 @@ class RequestsTest {
         viewers.forEach(viewer -> viewer.ask(5));
         rig.run(2_000);
         // Half a tick out of step, so that no tick can serve both.
-        for (int kbps : List.of(400, 800)) {
-            SiteRecord.Builder all = SiteRecord.newBuilder();
-            viewers.forEach(viewer ->
-                    all.mergeFrom(rig.controllers.moveOf(viewer.id, kbps).build()));
-            rig.controllers.commit(all);
+        for (int kbps : List.of(800, 400)) {
+            rig.controllers.declare(kbps);
             rig.run(9);
             assertThat(viewers).allMatch(viewer -> viewer.assignment.getKbps() == kbps);
             rig.run(96);

@@ -7,10 +7,7 @@ import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.datagram.Datagrams;
-import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.runtime.Address;
@@ -18,6 +15,7 @@ import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
 import tv.tiercast.simulator.SimNetwork;
 
+@OnBothPaths
 class RestartsTest {
     private static final Address SECOND = Address.loopback(7501);
 
@@ -26,35 +24,37 @@ class RestartsTest {
 
     @Test
     void aViewerThatTheNewAgentHasNotHeardIsListedAsUntoldOfItsMove() {
-        rig.watching(2, 5).reporting = false;
+        Player unmoved = rig.watching(2, 5);
+        rig.narrowLine(unmoved, 800);
+        unmoved.reporting = false;
         viewer.reporting = false;
         rig.run(1_000);
         rig.agent.restart();
         rig.run(3_000);
-        rig.controllers.commit(rig.controllers.moveOf(1, 800));
+        rig.controllers.declare(800);
         rig.run(2_000);
-        assertThat(rig.controllers.lastDigest.getUntoldList()).containsExactly(1L);
+        assertThat(rig.controllers.summary.getUntoldList()).containsExactly(1L);
 
         viewer.reporting = true;
         rig.run(4_000);
         assertThat(viewer.assignment.getKbps()).isEqualTo(800);
-        assertThat(rig.controllers.lastDigest.getUntoldList()).isEmpty();
+        assertThat(rig.controllers.summary.getUntoldList()).isEmpty();
     }
 
     @Test
-    void everyDigestHasTheRateThatTheForwarderSendsAcrossItsRestart() {
+    void everySummaryHasTheRateThatTheForwarderSendsAcrossItsRestart() {
         AgentRig site = new AgentRig();
         long kbps = site.watching(1, 5).assignment.getKbps();
         for (int life = 0; life < 2; life++) {
-            for (int digest = 0; digest < 12; digest++) {
+            for (int look = 0; look < 12; look++) {
                 site.run(450);
-                assertThat(site.controllers.lastDigest.getSentKbps())
+                assertThat(site.controllers.summary.getSentKbps())
                         .isEqualTo(kbps)
                         .isPositive();
             }
             site.forwarder.kill();
             site.run(2_500);
-            assertThat(site.controllers.lastDigest.getSentKbps()).isZero();
+            assertThat(site.controllers.summary.getSentKbps()).isZero();
             site.forwarder.restart();
             site.run(3_000);
         }
@@ -72,12 +72,10 @@ class RestartsTest {
     }
 
     @Test
-    void aNewAgentDoesNotReportALinkAboveTheReadingOfAMonitorThatTheForwarderHasLost() {
-        Budget budget = rig.controllers.ledger.budget().toBuilder()
-                .setLinkKbps(3_000)
-                .setLinkMonitor("stopped")
-                .build();
-        rig.controllers.commit(SiteRecord.newBuilder().setBudget(budget));
+    void aNewAgentCountsNoLinkAboveTheReadingOfAMonitorThatTheForwarderHasLost() {
+        rig.setCapacityOnce("stopped", 3_000);
+        rig.controllers.takeFromSite(budget ->
+                budget.toBuilder().setLinkKbps(3_000).setLinkMonitor("stopped").build());
         rig.agent.kill();
         rig.forwarder.kill();
         rig.forwarder.disk().erase();
@@ -88,10 +86,10 @@ class RestartsTest {
 
         for (int looks = 0; looks < 1_000; looks++) {
             rig.run(5);
-            assertThat(rig.controllers.lastDigest.getLinkCapacityKbps()).isLessThanOrEqualTo(3_000);
+            assertThat(rig.controllers.linkKbps()).isLessThanOrEqualTo(3_000);
         }
-        assertThat(rig.controllers.mends).isNotEmpty().allMatch(mend -> mend.getLinkKbps() <= 3_000);
-        assertThat(rig.controllers.lastDigest.getLinkMonitor()).isEqualTo("stopped");
+        assertThat(rig.controllers.linkKbps()).isEqualTo(3_000);
+        assertThat(rig.controllers.log).allMatch(record -> record.getBudget().getLinkKbps() <= 3_000);
     }
 
     @Test
@@ -149,8 +147,10 @@ class RestartsTest {
 
     @Test
     void anAgentThatMissedItsReplacementCannotChangeTheTable() {
+        rig.controllers.raiseGoals();
+        rig.await("the raise to be stored", 100, () -> rig.controllers.kbpsOf(1) > JOIN_KBPS);
         rig.agent.pause();
-        rig.controllers.move(1, 4_500, 0);
+        viewer.bandwidthKbps = 3_000; // so that the next owner has no ground for a raise of its own
         rig.run(20);
         rig.startRival("second", SECOND);
         rig.run(500);
@@ -173,50 +173,12 @@ class RestartsTest {
     }
 
     @Test
-    void aRestoredClusterIsGivenTheSitesLedger() {
-        rig.controllers.toOwner(ToSite.newBuilder().setWantSnapshot(true));
-        rig.run(50);
-        assertThat(rig.controllers.adopted).isEqualTo(rig.controllers.ledger.snapshot());
-    }
-
-    @Test
     void anOwnerHandsBackWhatItKeepsAsSoonAsALinkOpens() {
         rig.run(1_000);
         int before = rig.controllers.attaches;
         rig.world.network().resetLinks(rig.agent, rig.cluster);
         rig.run(1_000);
         assertThat(rig.controllers.attaches).isGreaterThan(before);
-    }
-
-    @Test
-    void aRecordThatFollowsAnotherHistoryIsNotInstalled() {
-        rig.controllers.commit(SiteRecord.newBuilder().setStamp(5));
-        rig.run(50);
-        SiteRecord.Builder next = SiteRecord.newBuilder()
-                .setSite(ScriptedControllers.SITE)
-                .setVersion(rig.controllers.ledger.version() + 1)
-                .setStamp(7);
-        rig.controllers.toOwner(ToSite.newBuilder().addRecords(next.setFollows(6)));
-        aRestoredClusterIsGivenTheSitesLedger();
-
-        rig.controllers.commit(next.setFollows(5));
-        aRestoredClusterIsGivenTheSitesLedger();
-    }
-
-    @Test
-    void anAgentThatMissedItsReplacementLeavesTheOfferToTheOwner() {
-        rig.controllers.deafToStrangers = true;
-        long replacedClock = rig.controllers.ledger.owner().getClockId();
-        SimNetwork.Partition unaware = rig.world.network().partition(rig.agent, rig.forwarder);
-        rig.startRival("second", SECOND);
-        rig.run(500);
-        rig.controllers.toAgent(replacedClock, ToSite.newBuilder().setWantSnapshot(true));
-        rig.run(50);
-        unaware.heal();
-        rig.run(1_000);
-        assertThat(rig.controllers.adopted).isNull();
-
-        aRestoredClusterIsGivenTheSitesLedger();
     }
 
     @Test
@@ -309,8 +271,9 @@ class RestartsTest {
         rig.agent.resume();
         rig.run(20_000);
         assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
-        assertThat(rig.controllers.ledger.throughSeq())
+        assertThat(rig.controllers.log)
                 .as("no expiry was asked for")
-                .isEqualTo(2);
+                .filteredOn(record -> record.getThroughSeq() > 0)
+                .hasSize(2);
     }
 }

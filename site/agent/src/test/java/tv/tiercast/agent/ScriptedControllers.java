@@ -11,13 +11,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.Planning;
+import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
+import tv.tiercast.protocol.config.TierConfig;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Reason;
@@ -35,6 +41,7 @@ import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.Presence;
 import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.site.SiteSummary;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.protocol.site.ViewerOverrides;
@@ -53,6 +60,7 @@ import tv.tiercast.runtime.Platform;
 class ScriptedControllers {
     static final int SITE = 7;
     static final int JOIN_KBPS = 2_500;
+    static final int RAISED_KBPS = 4_500;
     static final long BUDGET_KBPS = 1_000_000;
 
     Ledger ledger = new Ledger(SITE);
@@ -60,6 +68,9 @@ class ScriptedControllers {
     final List<SiteRecord> log = new ArrayList<>();
     final List<SiteRequest> settled = new ArrayList<>();
     final List<Mend> mends = new ArrayList<>();
+    /** The address of each agent whose claim was let through. */
+    final Set<String> grantees = new HashSet<>();
+
     final List<Address> addresses = new ArrayList<>();
 
     /** Replicas that neither speak nor listen. */
@@ -89,16 +100,18 @@ class ScriptedControllers {
     /** The last time that they heard of the agent's; 0 while they hear it. */
     long echoedMs;
 
+    long echoLagMs;
     boolean served = true;
     boolean grantsClaims = true;
     boolean answersMends = true;
     boolean settlesRequests = true;
 
     /** Sent to agents that connect from now on. */
-    NetworkConfig network = BuiltIn.network(120);
+    NetworkConfig network = network(120);
 
     List<Integer> missedFallbacks = List.of();
     Digest lastDigest = Digest.getDefaultInstance();
+    SiteSummary summary = SiteSummary.getDefaultInstance();
     List<NodeVitals> vitals = List.of();
     final Set<Refusal> localRefusals = new HashSet<>();
     SiteSnapshot adopted;
@@ -108,12 +121,12 @@ class ScriptedControllers {
     final Loop loop;
     final LongSupplier wallMs;
     final Map<Link, Integer> replicaOf = new LinkedHashMap<>();
-    private final Map<Long, Link> linkOfClock = new HashMap<>();
+    final Map<Long, Link> linkOfClock = new HashMap<>();
     long ownerHeardMs;
     private final Map<Link, Long> agentMs = new HashMap<>();
     private long firstBidMs;
     private long bidMs;
-    private long siteMinusOwnMs;
+    long siteMinusOwnMs;
 
     ScriptedControllers(Platform platform, TicketKey master, List<Address> listen) {
         masters = List.of(master);
@@ -124,8 +137,130 @@ class ScriptedControllers {
                     .listen(address, () -> loop, new Replica(addresses.size()))
                     .address());
         }
-        commit(SiteRecord.newBuilder().setBudget(Budgets.of(BUDGET_KBPS)));
+        append(SiteRecord.newBuilder().setBudget(Budgets.of(BUDGET_KBPS)));
         loop.every(100, MILLISECONDS, this::announce);
+    }
+
+    static ScriptedControllers of(Planning planning, Platform platform, TicketKey master, List<Address> listen) {
+        return planning == Planning.AT_SITES
+                ? new KeepingControllers(platform, master, listen)
+                : new ScriptedControllers(platform, master, listen);
+    }
+
+    /** In each of its channels a television's goal is {@link #JOIN_KBPS}. */
+    static NetworkConfig network(int channels) {
+        NetworkConfig.Builder network = BuiltIn.network(channels).toBuilder();
+        network.getChannelsBuilderList().forEach(channel -> channel.setComplexity(0.6));
+        network.getPolicyBuilder().clearMinScore().addAllMinScore(List.of(3.8, 3.8, 3.8, 3.8));
+        return network.build();
+    }
+
+    Planning planning() {
+        return Planning.AT_CONTROLLERS;
+    }
+
+    /** The agent that was last granted the site. */
+    Owner owner() {
+        return ledger.owner();
+    }
+
+    /** Commits an operator's figure. If the site is over it, its viewers are lowered or parked. */
+    void declare(long kbps) {
+        SiteRecord.Builder record =
+                SiteRecord.newBuilder().setBudget(Budgets.of(kbps)).setWallMs(wallMs.getAsLong());
+        List<Integer> channels = IntStream.range(0, ledger.size())
+                .mapToObj(ledger::channel)
+                .distinct()
+                .toList();
+        int tierKbps = network.getChannels(0).getTiersList().stream()
+                .map(TierConfig::getKbps)
+                .reduce((lower, higher) -> (long) higher * channels.size() <= kbps ? higher : lower)
+                .orElseThrow();
+        for (int slot = 0; slot < ledger.size() && ledger.loadKbps() > kbps; slot++) {
+            int toKbps = channels.indexOf(ledger.channel(slot)) < kbps / tierKbps ? tierKbps : 0;
+            if (toKbps < ledger.kbps(slot)) {
+                record.addChanges(
+                        place(ledger.viewer(slot), ledger.channel(slot), toKbps).setReason(Reason.BUDGET));
+            }
+        }
+        commit(record);
+        appliedBudget = AppliedBudget.newBuilder()
+                .setVersion(ledger.version())
+                .setKbps(kbps)
+                .build();
+    }
+
+    /** Everyone goes back to {@link #JOIN_KBPS}. A site that plans finds its own reason, and its own time. */
+    void endCut(Reason reason) {
+        declare(BUDGET_KBPS);
+        for (int slot = 0; slot < ledger.size(); slot++) {
+            SiteRecord.Builder raise = moveOf(ledger.viewer(slot), JOIN_KBPS);
+            raise.getChangesBuilder(0).setReason(reason);
+            commit(raise.setOldestMeasurementMs(siteNowMs()));
+        }
+    }
+
+    void leaveRoomForGroups(int groups) {
+        withdrawLowTiers();
+        declare((long) groups * JOIN_KBPS);
+    }
+
+    void restoreLowTiers() {
+        publish(network(120).toBuilder().setVersion(network.getVersion() + 1).build());
+    }
+
+    /** Makes {@link #JOIN_KBPS} the lowest tier. */
+    void withdrawLowTiers() {
+        NetworkConfig.Builder next = network.toBuilder().setVersion(network.getVersion() + 1);
+        for (ChannelConfig.Builder channel : next.getChannelsBuilderList()) {
+            while (channel.getTiers(0).getKbps() < JOIN_KBPS) {
+                channel.removeTiers(0);
+            }
+        }
+        publish(next.build());
+    }
+
+    /** Makes {@link #RAISED_KBPS} everyone's goal. */
+    void raiseGoals() {
+        IntStream.range(0, ledger.size()).forEach(slot -> move(ledger.viewer(slot), RAISED_KBPS, 0));
+    }
+
+    /** Puts a fact of the site's into its budget, which a site that plans does by itself. */
+    void takeFromSite(UnaryOperator<Budget> fact) {
+        commit(SiteRecord.newBuilder().setBudget(fact.apply(ledger.budget())));
+    }
+
+    /** The reading that the site counts. */
+    long linkKbps() {
+        return lastDigest.getLinkCapacityKbps();
+    }
+
+    /** Lowers a viewer whose link state calls for it, and returns its rate in the log. */
+    int followLine(long viewer) {
+        int ceilingKbps = LinkState.ceilingKbps(measurements.link(viewer));
+        if (ceilingKbps < kbpsOf(viewer)) {
+            move(viewer, ceilingKbps, 0);
+        }
+        return kbpsOf(viewer);
+    }
+
+    int kbpsOf(long viewer) {
+        return ledger.kbps(ledger.slotOf(viewer));
+    }
+
+    boolean hasFreshStates() {
+        return measurements.isFresh(owner().getClockId(), siteNowMs());
+    }
+
+    boolean hasSurveyOfOwner() {
+        return lastDigest.getSurveyedVersion() == ledger.version();
+    }
+
+    void take(SiteSummary newest) {
+        summary = newest;
+        missedFallbacks = summary.getMissedCutsList();
+        summary.getLocalRefusalsList().forEach(local -> localRefusals.add(local.getRefusal()));
+        vitals = summary.getVitalsCount() == 0 ? vitals : summary.getVitalsList();
     }
 
     long siteNowMs() {
@@ -142,6 +277,10 @@ class ScriptedControllers {
     }
 
     void commit(SiteRecord.Builder draft) {
+        append(draft);
+    }
+
+    private void append(SiteRecord.Builder draft) {
         SiteRecord record = draft.setSite(SITE).setVersion(ledger.version() + 1).build();
         ledger.apply(record);
         log.add(record);
@@ -161,6 +300,13 @@ class ScriptedControllers {
     SiteRecord.Builder answering(SiteRecord.Builder draft) {
         Mend question = mends.get(mends.size() - 1);
         return draft.setMendId(question.getId()).setMendsFrom(question.getTableVersion() + 1);
+    }
+
+    /** If the site has asked for a mend, it gets one that leaves this viewer on this tier. */
+    void mendIfAsked(long viewer, int kbps) {
+        if (!mends.isEmpty()) {
+            commit(answering(moveOf(viewer, kbps)));
+        }
     }
 
     /** From now on the site may fall back. */
@@ -206,9 +352,15 @@ class ScriptedControllers {
         }
         if (owner && message.hasDigest()) {
             lastDigest = message.getDigest();
-            missedFallbacks = message.getMissedFallbacksList();
-            lastDigest.getLocalRefusalsList().forEach(local -> localRefusals.add(local.getRefusal()));
-            vitals = lastDigest.getVitalsCount() == 0 ? vitals : lastDigest.getVitalsList();
+            take(SiteSummary.newBuilder()
+                    .setForwarderDown(lastDigest.getForwarderDown())
+                    .setSentKbps(lastDigest.getSentKbps())
+                    .setLinkKbps(lastDigest.getLinkCapacityKbps())
+                    .addAllUntold(lastDigest.getUntoldList())
+                    .addAllVitals(lastDigest.getVitalsList())
+                    .addAllLocalRefusals(lastDigest.getLocalRefusalsList())
+                    .addAllMissedCuts(message.getMissedFallbacksList())
+                    .build());
             if (!measurements.accept(message.getClockId(), lastDigest)) {
                 send(link, ToSite.newBuilder().setWantFullDigest(true));
             }
@@ -240,7 +392,7 @@ class ScriptedControllers {
         bidMs = loop.nowMs();
         boolean bidBefore = bidMs - firstBidMs >= 1_000;
         boolean isWellElsewhere =
-                attach.getNeverMet() && !lastDigest.getForwarderDown() && loop.nowMs() - ownerHeardMs <= 1_500;
+                attach.getNeverMet() && !summary.getForwarderDown() && loop.nowMs() - ownerHeardMs <= 1_500;
         return grantsClaims
                 && (!attach.getStandby()
                         || (attach.getFailedEpoch() >= owner.getEpoch() && !isWellElsewhere)
@@ -248,6 +400,7 @@ class ScriptedControllers {
     }
 
     Owner.Builder successorOf(Owner owner, FromSite claim) {
+        grantees.add(claim.getAttach().getViewerAddress());
         return Owner.newBuilder()
                 .setReplaced(replaced)
                 .setHadSecondAgent(hadSecondAgent)
@@ -391,13 +544,14 @@ class ScriptedControllers {
         frame.setTopology(topology)
                 .setPresence(Presence.newBuilder()
                         .setController(id)
+                        .setProtocol(planning().protocol())
                         .setWallMs(wallMs.getAsLong())
                         .addShards(ShardPresence.newBuilder()
                                 .setTerm(term)
                                 .setLeader(leader)
                                 .setServed(served)));
         if (echoes) {
-            frame.getEchoBuilder().setAgentMs(echoedMs == 0 ? timeToEcho(link) : echoedMs);
+            frame.getEchoBuilder().setAgentMs(echoedMs == 0 ? Math.max(0, timeToEcho(link) - echoLagMs) : echoedMs);
         }
         link.send(frame.build().toByteArray());
     }

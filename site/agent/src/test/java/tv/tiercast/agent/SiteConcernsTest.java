@@ -11,14 +11,15 @@ import tv.tiercast.core.link.LossSpells;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.forwarder.plane.Holdings;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.forwarder.PortList;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.LossSpell;
 
+@OnBothPaths
 class SiteConcernsTest {
     private AgentRig rig = new AgentRig();
 
@@ -62,6 +63,7 @@ class SiteConcernsTest {
     @Test
     void aCutThatTheMonitorReportsIsNoNews() {
         gather(1, 2, 3, 4);
+        rig.preventCuts();
         rig.setCapacity(100);
         rig.setLoss(0, 600_000);
         rig.run(10_000);
@@ -69,14 +71,17 @@ class SiteConcernsTest {
     }
 
     @Test
-    void aChannelWithAnInventedAddressIsRefusedWhereVideoIsRealUntilTheLeaderLeavesItOut() {
+    void aChannelWithAnInventedAddressIsRefusedWhereVideoIsRealUntilTheLedgerLeavesItOut() {
         rig.watching(1, 120);
         assertThat(concerns("no_address")).isEmpty();
 
         rig = new AgentRig(1, (site, loop, clockUs) -> new RealVideo());
         Player viewer = rig.watching(1, 119);
-        assertThat(viewer.tune(120).getReason()).isEqualTo(Reason.NO_ADDRESS);
-        assertThat(rig.holdings.get(1L).getChannel()).isEqualTo(119);
+        boolean leftOut = rig.controllers.ledger.budget().getRealAddressesOnly();
+        assertThat(leftOut).isEqualTo(rig.planning == Planning.AT_SITES);
+        assertThat(viewer.tune(120).getReason() == Reason.NO_ADDRESS).isNotEqualTo(leftOut);
+        rig.run(5);
+        assertThat(rig.holdings.get(1L).getChannel()).isEqualTo(leftOut ? 120 : 119);
         assertThat(concerns("no_address"))
                 .singleElement()
                 .extracting(Concern::getDetail)
@@ -126,8 +131,8 @@ class SiteConcernsTest {
         NetworkConfig.Builder network = rig.controllers.network.toBuilder();
         network.getChannelsBuilder(117).getTiersBuilderList().forEach(tier -> tier.setInvented(true));
         rig.controllers.publish(network.setVersion(network.getVersion() + 1).build());
-        rig.controllers.commit(SiteRecord.newBuilder()
-                .setBudget(rig.controllers.ledger.budget().toBuilder().setRealAddressesOnly(true)));
+        rig.controllers.takeFromSite(
+                budget -> budget.toBuilder().setRealAddressesOnly(true).build());
         rig.run(2_000);
         return viewer;
     }

@@ -4,13 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 
 import org.junit.jupiter.api.Test;
-import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.protocol.site.AppliedBudget;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
 
 /** A standby misses a new budget, and is the first to reach a forwarder that has lost its disk. */
+@OnBothPaths
 class StaleStandbyTest {
     private final AgentRig rig = new AgentRig();
     private final ScriptedControllers controllers = rig.controllers;
@@ -29,12 +28,13 @@ class StaleStandbyTest {
     }
 
     @Test
-    void asTheNextOwnerItInstallsThatTableOnlyWithItsMend() {
+    void asTheNextOwnerItInstallsThatTableOnlyWithTheCut() {
         controllers.answersMends = false;
         missBudget(800);
         rig.agent.kill();
-        rig.await("the question", 10_000, () -> !controllers.mends.isEmpty());
-        controllers.commit(controllers.answering(controllers.moveOf(1, 800)));
+        rig.await("the takeover", 10_000, () -> controllers.owner().getEpoch() == 2);
+        rig.run(500);
+        controllers.mendIfAsked(1, 800);
         rig.run(1_000);
 
         assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 800);
@@ -77,11 +77,7 @@ class StaleStandbyTest {
     private SimNetwork.Partition missBudget(int kbps) {
         rig.run(5_000);
         SimNetwork.Partition standbyAway = rig.world.network().partition(standby, rig.forwarder);
-        controllers.commit(controllers.moveOf(1, kbps).setBudget(Budgets.of(kbps)));
-        controllers.appliedBudget = AppliedBudget.newBuilder()
-                .setVersion(controllers.ledger.version())
-                .setKbps(kbps)
-                .build();
+        controllers.declare(kbps);
         rig.run(4_000);
         rig.forwarder.kill();
         rig.forwarder.disk().erase();

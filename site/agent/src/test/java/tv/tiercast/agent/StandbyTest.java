@@ -16,12 +16,12 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
 
+@OnBothPaths
 class StandbyTest {
     private static final Address STANDBY = Address.loopback(7501);
     /** From when an owner's pulses are late until it counts as silent. */
@@ -44,19 +44,18 @@ class StandbyTest {
 
     @ParameterizedTest
     @MethodSource("failures")
-    void aMoveOnItsWayIsHeardInTimeAndIsNotPlannedAgain(Consumer<AgentRig> failure, long longerMs) {
+    void aCutOnItsWayIsHeardInTime(Consumer<AgentRig> failure, long longerMs) {
         rig.run(100_000);
-        rig.controllers.move(1, 800, 3_000);
+        rig.controllers.declare(800);
         failure.accept(rig);
 
         rig.await("the move", 200 + longerMs, () -> viewer.assignment.getKbps() == 800);
-        assertThat(rig.controllers.mends).isEmpty();
     }
 
     @Test
     void aMovedViewerIsToldAtOnceButCalledOverInItsTurn() {
         rig.run(5_000);
-        rig.controllers.move(1, 800, 0);
+        rig.controllers.declare(800);
         rig.agent.kill();
 
         rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
@@ -90,17 +89,6 @@ class StandbyTest {
         }
     }
 
-    @Test
-    void aPredecessorsMoveThatHasExpiredIsNotDelivered() {
-        rig.run(5_000);
-        rig.controllers.move(1, 9_000, 4_900);
-        rig.agent.pause();
-        rig.run(1_000);
-
-        assertThat(epoch()).isEqualTo(2);
-        assertThat(rig.ratesHeld.get(1L)).doesNotContain(9_000);
-    }
-
     @ParameterizedTest
     @MethodSource("failures")
     void aRequestInFlightAtAnyMomentTakesEffectOnce(Consumer<AgentRig> failure) {
@@ -131,6 +119,7 @@ class StandbyTest {
     @Test
     void aFaultThatBothAgentsShareChangesNoOwner() {
         for (long lastsMs : new long[] {120, 170, 300, 800, 1_600, 2_900, 3_300, 8_000}) {
+
             rig.run(5_013);
             SimNetwork.Partition cut = cutOffBoth();
             rig.run(lastsMs);
@@ -142,16 +131,18 @@ class StandbyTest {
                 rig.run(lastsMs);
                 paused.forEach(Machine::resume);
                 rig.run(3_000);
-                assertThat(epoch())
+                assertThat(rig.controllers.grantees)
                         .as("after a pause of %s for %d ms", paused, lastsMs)
-                        .isEqualTo(1);
+                        .containsOnly(AgentRig.AGENT.toString());
             }
             rig.run(5_013);
             rig.forwarder.kill();
             rig.run(lastsMs);
             rig.forwarder.restart();
             rig.run(5_000);
-            assertThat(epoch()).as("after faults of %d ms", lastsMs).isEqualTo(1);
+            assertThat(rig.controllers.grantees)
+                    .as("after faults of %d ms", lastsMs)
+                    .containsOnly(AgentRig.AGENT.toString());
         }
     }
 
@@ -163,7 +154,7 @@ class StandbyTest {
         assertThat(epoch()).isEqualTo(2);
         assertThat(viewer.agent.getPort()).isEqualTo(STANDBY.port());
 
-        rig.controllers.move(1, 800, 0);
+        rig.controllers.declare(800);
         standby.powerLoss();
         rig.await("the move", 200 + LONGER_IF_SILENT_MS, () -> viewer.assignment.getKbps() == 800);
     }
@@ -384,7 +375,7 @@ class StandbyTest {
     @Test
     void aHoldDownOutlastsATakeoverByAnAgentThatStartedAfterIt() {
         standby.kill();
-        rig.controllers.move(1, 800, 0);
+        rig.narrowLine(viewer, 800);
         rig.run(100);
         standby.restart();
         rig.run(2_500);
@@ -398,14 +389,12 @@ class StandbyTest {
 
     @Test
     void aPlaceThatAStartingAgentFindsIsNoTryThatCouldFail() {
-        SiteRecord.Builder cut = rig.controllers.moveOf(1, 1_500);
-        cut.getChangesBuilder(0).setReason(Reason.BUDGET);
-        rig.controllers.commit(cut);
+        rig.controllers.declare(1_500);
         rig.run(1_000);
         standby.kill();
         standby.restart();
         rig.run(5_000);
-        rig.controllers.move(1, 800, 0);
+        rig.narrowLine(viewer, 800);
         rig.run(100);
         rig.agent.kill();
         rig.run(15_000);
@@ -420,7 +409,7 @@ class StandbyTest {
         viewer.checkIns.forEach(elsewhere::sendRaw);
         rig.run(10);
 
-        rig.controllers.move(1, 800, 0);
+        rig.controllers.declare(800);
         rig.agent.kill();
         rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
     }
@@ -431,10 +420,12 @@ class StandbyTest {
         old.checksIn = false;
         old.tune(5);
         rig.run(2_000);
-        rig.controllers.move(2, 800, 0);
+        rig.controllers.declare(800);
         rig.agent.kill();
 
         rig.await("the move", 200, () -> old.assignment.getKbps() == 800);
+        rig.controllers.declare(100_000);
+        rig.run(10);
         assertThat(old.tune(6).getOutcome()).isEqualTo(ADMITTED);
     }
 
@@ -470,8 +461,8 @@ class StandbyTest {
     }
 
     private List<String> concerns() {
-        rig.await("vitals", 3_000, () -> rig.controllers.lastDigest.getVitalsCount() > 0);
-        return rig.controllers.lastDigest.getVitals(0).getConcernsList().stream()
+        rig.await("vitals", 3_000, () -> rig.controllers.summary.getVitalsCount() > 0);
+        return rig.controllers.summary.getVitals(0).getConcernsList().stream()
                 .map(Concern::getName)
                 .toList();
     }
@@ -481,7 +472,7 @@ class StandbyTest {
     }
 
     private long epoch() {
-        return rig.controllers.ledger.owner().getEpoch();
+        return rig.controllers.owner().getEpoch();
     }
 
     private static Player behindNat(Player player) {

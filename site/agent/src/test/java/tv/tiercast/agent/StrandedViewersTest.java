@@ -9,13 +9,12 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.SimNetwork;
 
 /** An agent takes a site before it has read the table or been briefed, and the agent that the viewers know then dies. */
+@OnBothPaths
 class StrandedViewersTest {
     private static final Address RIVAL = Address.loopback(7502);
 
@@ -230,10 +229,10 @@ class StrandedViewersTest {
         rig.startStandby("standby", Address.loopback(7501));
         rig.run(3_000);
         rig.world.network().partition(rig.homes, rig.agent);
-        rig.controllers.move(1, 800, 0);
+        rig.controllers.declare(800);
         rig.await("the move, with a check-in", 50_000, () -> viewer.assignment.getKbps() == 800);
 
-        rig.controllers.commit(rig.controllers.moveOf(1, 400));
+        rig.controllers.declare(400);
         rig.await("the next move, at once", 500, () -> viewer.assignment.getKbps() == 400);
     }
 
@@ -274,7 +273,7 @@ class StrandedViewersTest {
         List<Player> audience = new ArrayList<>();
         LongStream.rangeClosed(2, 5).forEach(id -> audience.add(rig.watching(id, 7)));
         audience.add(viewer);
-        rig.controllers.commit(SiteRecord.newBuilder().setBudget(Budgets.of(2 * ScriptedControllers.JOIN_KBPS)));
+        rig.controllers.leaveRoomForGroups(2);
         rig.run(1_000);
         return audience;
     }
@@ -297,6 +296,6 @@ class StrandedViewersTest {
     }
 
     private String ownerAddress() {
-        return rig.controllers.ledger.owner().getViewerAddress();
+        return rig.controllers.owner().getViewerAddress();
     }
 }

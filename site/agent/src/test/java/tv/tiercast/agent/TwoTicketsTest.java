@@ -20,6 +20,7 @@ import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.runtime.Address;
 
 /** One viewer runs two players, each with a ticket of its own. The first's is standard. */
+@OnBothPaths
 class TwoTicketsTest {
     private final AgentRig rig = new AgentRig();
     private SiteKey key = SiteKey.derive(rig.master, SITE);
@@ -102,6 +103,7 @@ class TwoTicketsTest {
         watch(next(STANDARD, 0));
         Player upgraded = watch(next(PREMIUM, 30));
         long number = upgraded.assignment.getNumber();
+        List<Integer> rates = List.copyOf(rig.ratesHeld.get(1L));
         upgraded.renew(next(PREMIUM, 3_600));
         rig.run(3_000);
         switchOff(upgraded);
@@ -110,7 +112,10 @@ class TwoTicketsTest {
         rig.run(60_000);
 
         assertThat(priority()).isEqualTo(PREMIUM);
-        assertThat(rig.controllers.ledger.number(0)).isEqualTo(number);
+        assertThat(rig.ratesHeld.get(1L)).isEqualTo(rates);
+        assertThat(rig.controllers.log)
+                .filteredOn(record -> record.getVersion() > number)
+                .allMatch(record -> record.getChangesCount() == 0);
     }
 
     @Test

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.simulator.SimNetwork;
 
 /** The forwarder's answers stop reaching the owner, and it comes back with an empty disk and a smaller link. */
+@OnBothPaths
 class UnconfirmedInstallTest {
     private final AgentRig rig = new AgentRig();
     private final SimNetwork.Partition deafness;
@@ -28,7 +29,7 @@ class UnconfirmedInstallTest {
 
     @Test
     void noFallbackTakesTheNumberOfAnInstallThatMayHaveBeenDelivered() {
-        rig.controllers.move(1, 4_500, 0);
+        rig.controllers.raiseGoals();
         rig.run(50);
         assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 4_500);
         long unconfirmed = rig.holdings.get(1L).getNumber();

@@ -15,6 +15,7 @@ import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.SimNetwork;
 
 /** An agent that still hears its controllers and its forwarder, but cannot serve the site, leaves no request waiting. */
+@OnBothPaths
 class UnservedSiteTest {
     private final AgentRig rig = new AgentRig();
     private final Player viewer = rig.watching(1, 5);
@@ -37,7 +38,7 @@ class UnservedSiteTest {
     @Test
     void oneThatItsForwarderNoLongerHostsHasItsForwarderDown() {
         restartForwarderFor(SiteSet.parse("8"));
-        assertThat(rig.controllers.lastDigest.getForwarderDown()).isTrue();
+        assertThat(rig.controllers.summary.getForwarderDown()).isTrue();
         assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.FORWARDER_DOWN);
 
         restartForwarderFor(AgentRig.SITES);

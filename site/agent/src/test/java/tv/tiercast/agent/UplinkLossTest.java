@@ -10,6 +10,7 @@ import tv.tiercast.simulator.SimNetwork;
 import tv.tiercast.testing.KnownBug;
 
 /** Loss is not a viewer's own if the forwarder has measured it, or if the uplink may be overfull. */
+@OnBothPaths
 class UplinkLossTest {
     private static final int LOSS_PPM = 600_000;
     private static final int FEED_LOSS_PPM = 30_000;
@@ -19,6 +20,7 @@ class UplinkLossTest {
 
     @Test
     void lossWhileTheLoadIsOverTheLinkReadingIsNotTheViewersOwn() {
+        rig.preventCuts();
         rig.setCapacity(100);
         viewer.lossPpm = LOSS_PPM;
         expectNoLossFor(10_000);
@@ -34,11 +36,7 @@ class UplinkLossTest {
         viewer.lossPpm = LOSS_PPM;
         rig.run(10_000);
         partition.heal();
-        rig.await(
-                "contact",
-                3_000,
-                () -> rig.controllers.measurements.isFresh(
-                        rig.controllers.ledger.owner().getClockId(), rig.controllers.siteNowMs()));
+        rig.await("contact", 3_000, rig.controllers::hasFreshStates);
         expectNoLossFor(700);
         viewer.lossPpm = 0;
         expectNoLossFor(5_000);
@@ -51,8 +49,7 @@ class UplinkLossTest {
         expectNoLossFor(10_000);
 
         rig.setLoss(6, 10_000);
-        rig.run(5_000);
-        assertThat(lossPpm()).as("another channel's loss explains nothing").isPositive();
+        rig.await("its own loss, as another channel's explains nothing", 5_000, () -> lossPpm() > 0);
     }
 
     @Test

@@ -39,7 +39,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.agent.viewer.BrokenSessions;
 import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.web.WebSettings;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.runtime.Address;
@@ -48,6 +47,7 @@ import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
 import tv.tiercast.runtime.keys.Pki;
 
+@OnBothPaths
 class WebPlayersTest {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final String TUNE = "{'channel': 5, 'device': 'tv'}";
@@ -83,9 +83,11 @@ class WebPlayersTest {
 
         CompletableFuture<Reply> poll = send("/v1/assignment?after=" + joined.get("number"), null);
         assertThat(call("/v1/report", "{'bandwidth_kbps': 900}").status).isEqualTo(200);
-        site.script(cluster -> cluster.commit(cluster.moveOf(1, 800).setBudget(Budgets.of(800))));
+        site.script(ScriptedControllers::restoreLowTiers);
+        site.script(cluster -> cluster.declare(800));
         assertThat(poll.join().body.at("/assignment/kbps").asInt()).isEqualTo(800);
 
+        site.script(cluster -> cluster.declare(0));
         Reply refused = settled("/v1/tune", "{'channel': 6, 'device': 'tv'}");
         assertThat(refused.status).isEqualTo(409);
         assertThat(refused.body.get("reason").asText()).isEqualTo("budget");
@@ -212,7 +214,7 @@ class WebPlayersTest {
         awaitText(inbox, "\"admitted\"");
         socket.sendText("[]", true).join();
         awaitText(inbox, "expected a JSON object");
-        site.script(cluster -> cluster.commit(cluster.moveOf(1, 0)));
+        site.script(cluster -> cluster.declare(0));
         awaitText(inbox, "\"parked\"");
 
         Address next = site.startAgent(WebSettings.PLAIN);
@@ -423,6 +425,7 @@ class WebPlayersTest {
         assertThat(ceilingAfter(() -> "{'bandwidth_kbps': 50000}")).isEqualTo(JOIN_KBPS);
         ticket = site.ticket(2);
         settled("/v1/tune", TUNE);
+        site.script(ScriptedControllers::restoreLowTiers);
         assertThat(ceilingAfter(() -> "{'bandwidth_kbps': 900}")).isLessThan(JOIN_KBPS);
     }
 
@@ -607,9 +610,8 @@ class WebPlayersTest {
         settled("/v1/tune", TUNE);
         site.stopNewestAgent();
 
-        site.await(cluster -> !cluster.ledger.owner().getViewerAddress().equals(next)
-                && cluster.lastDigest.getSurveyedVersion() == cluster.ledger.version());
-        site.script(cluster -> assertThat(cluster.lastDigest.getUntoldList()).isEmpty());
+        site.await(cluster -> !cluster.ledger.owner().getViewerAddress().equals(next) && cluster.hasSurveyOfOwner());
+        site.script(cluster -> assertThat(cluster.summary.getUntoldList()).isEmpty());
     }
 
     @Test
@@ -619,12 +621,12 @@ class WebPlayersTest {
             call("/v1/report", "{'bandwidth_kbps': 9000}");
         }
         ticket = site.ticket(2);
-        settled("/v1/tune", TUNE);
-        site.script(cluster -> cluster.commit(cluster.moveOf(2, 800)));
+        settled("/v1/tune", "{'channel': 6, 'device': 'tv'}");
+        site.script(cluster -> cluster.declare(JOIN_KBPS));
 
         site.await(cluster -> {
-            assertThat(cluster.lastDigest.getUntoldList()).doesNotContain(1L);
-            return cluster.lastDigest.getUntoldList().contains(2L);
+            assertThat(cluster.summary.getUntoldList()).doesNotContain(1L);
+            return cluster.summary.getUntoldList().contains(2L);
         });
     }
 
@@ -664,7 +666,7 @@ class WebPlayersTest {
         expect(503, "key", call("/v1/assignment", null));
         say(socket, "{'type': 'hello', 'ticket': '" + ticket + "'}");
         awaitText(inbox, "\"status\":503");
-        site.script(cluster -> cluster.commit(cluster.moveOf(1, 0)));
+        site.script(cluster -> cluster.declare(0));
         awaitText(inbox, "\"parked\"");
     }
 

@@ -21,6 +21,7 @@ import tv.tiercast.agent.web.WebGateway;
 import tv.tiercast.agent.web.WebSettings;
 import tv.tiercast.forwarder.ForwarderNode;
 import tv.tiercast.forwarder.ForwarderSettings;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.TicketTerm;
@@ -39,6 +40,7 @@ final class WebSite implements AutoCloseable {
     private static final Address ANY = Address.loopback(0);
 
     final Pki pki;
+    private final Planning planning = BothPaths.present();
     private final Path folder;
     private final TicketKey master = MasterKeys.generate(1, new SecureRandom()::nextLong);
     private final List<RealPlatform> platforms = new ArrayList<>();
@@ -53,7 +55,8 @@ final class WebSite implements AutoCloseable {
         pki = Pki.create(folder.resolve("ca"));
         cluster = platform(Role.CONTROLLER);
         forwarding = platform(Role.FORWARDER);
-        controllers = new ScriptedControllers(cluster, master, Collections.nCopies(3, ANY));
+        controllers = ScriptedControllers.of(planning, cluster, master, Collections.nCopies(3, ANY));
+        script(ScriptedControllers::withdrawLowTiers); // so that a player needs no measurement to join at its goal
         forwarder = new ForwarderNode(forwarding, new ForwarderSettings(ANY, folder.resolve("f"), AgentRig.SITES))
                 .address();
     }
@@ -62,8 +65,8 @@ final class WebSite implements AutoCloseable {
     Address startAgent(WebSettings web) {
         Entrance lane = launchAgent(web);
         Address address = lane.address();
-        await(cluster -> cluster.ledger.owner().getViewerAddress().equals(address.toString())
-                && cluster.measurements.isFresh(cluster.ledger.owner().getClockId(), cluster.siteNowMs()));
+        await(cluster ->
+                cluster.ledger.owner().getViewerAddress().equals(address.toString()) && cluster.hasFreshStates());
         await(cluster -> CompletableFuture.supplyAsync(() -> lane.serves(SITE), lane.loop())
                 .join());
         return address;
@@ -76,7 +79,8 @@ final class WebSite implements AutoCloseable {
                 new AgentSettings(
                         controllers.addresses,
                         List.of(new LaneSettings(AgentRig.SITES, freeForTcpAndUdp(), forwarder)),
-                        StartingRole.TAKE_OVER));
+                        StartingRole.TAKE_OVER,
+                        planning));
         WebGateway.start(platform, agent.entrances(), web);
         newestAgent = agent.entrances().get(0);
         return newestAgent;

@@ -69,7 +69,7 @@ final class OwnershipClaimer {
                         || (!briefings.awaitsRound(ownerDetector.ownersListeners(), nowMs)
                                 && lane.takeovers().draw(viewers, nowMs)));
         if (cause != null) {
-            return nowMs == causeSinceMs ? 1 : nowMs - causeSinceMs < EAGER_FOR_MS ? EAGER_EVERY_MS : CLAIM_EVERY_MS;
+            return claimedFor == null ? 1 : nowMs - causeSinceMs < EAGER_FOR_MS ? EAGER_EVERY_MS : CLAIM_EVERY_MS;
         }
         if (turnCame || ownership.highestEpoch() == 0) {
             // A forwarder that has lost its disk shows no epoch either, and only the controllers can tell.
