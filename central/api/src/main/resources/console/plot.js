@@ -2,6 +2,7 @@
 
 import {roundUp} from './chart.js';
 import {badge, el, muted, svg} from './dom.js';
+import {dateTime} from './format.js';
 import {minute} from './period.js';
 
 const HEIGHT = 200;
@@ -29,6 +30,7 @@ export function plot({steps, step_ms: stepMs, to_ms: toMs, gaps}, lines, format,
   const band = (startMs, endMs) => ({x: x(startMs), width: x(endMs) - x(startMs), y: TOP, height: BOTTOM - TOP});
   const path = line => steps.map((step, i) => (steps[i - 1]?.from_ms === step.from_ms - stepMs ? 'V' : `M${x(step.from_ms)},`)
     + `${y(line.of(step))}H${x(step.from_ms + stepMs).toFixed(1)}`).join('');
+  const label = wallMs => dateTime(wallMs).slice(toMs - fromMs > 86_400_000 ? 5 : 11, toMs - fromMs > 1_800_000 ? 16 : 19);
   const figures = step => [minute(step.from_ms), ...lines.map(line => `${line.label}: ${format(line.of(step))}`)].join('\n');
   return [
     svg('svg', {class: 'chart', viewBox: `0 0 ${width} ${HEIGHT}`, role: 'img', 'aria-label': lines.map(line => line.label).join(', ')},
@@ -36,7 +38,7 @@ export function plot({steps, step_ms: stepMs, to_ms: toMs, gaps}, lines, format,
       TICKS.map(tick => svg('path', {class: 'grid', d: `M${LEFT},${y(tick * top)}H${width}`})),
       TICKS.map(tick => svg('text', {x: LEFT - 8, y: y(tick * top), dy: 4, 'text-anchor': 'end'}, tick ? format(tick * top) : '0')),
       (width < 560 ? [0, 1] : TICKS).map(tick => svg('text', {x: LEFT + tick * (width - LEFT), y: HEIGHT - 4, 'text-anchor': tick === 1 ? 'end' : 'middle'},
-        minute(fromMs + tick * (toMs - fromMs)).slice(toMs - fromMs > 86_400_000 ? 5 : 11))),
+        label(fromMs + tick * (toMs - fromMs)))),
       lines.map(line => svg('path', {class: `line ${line.tone}`, d: path(line)})),
       steps.map(step => svg('a', zoom ? {href: zoom(step), tabindex: -1} : {},
         svg('rect', {class: 'step', ...band(step.from_ms, step.from_ms + stepMs)}, svg('title', {}, figures(step)))))),

@@ -29,7 +29,8 @@ function draw({total, harms, sites, upgrades}, chosen) {
       tile('No picture', lasting(lostS(total)) || 'None', `${share(lostS(total), wantedS)}: parked, dark or shut out`, lostS(total) ? 'parking' : ''),
       tile('Lowered', lasting(total.lowered_s) || 'None', `${share(total.lowered_s, wantedS)}: below goal for lack of uplink`, total.lowered_s ? 'short' : ''),
       tile('Refused', count(total.refused), `${share(total.refused, total.refused + total.admitted)} of requests`, total.refused ? 'short' : '')),
-    card('Why, and whom', harms.length === 0 ? muted('Nobody is known to have lost picture or quality.') : causes(harms)),
+    card('Why, and whom', harms.length === 0 ? muted('Nobody is known to have lost picture or quality.') : causes(harms),
+      el('p', {class: 'muted'}, 'Viewers’ times are added up. What their own lines cost them is not counted.')),
     siteCard('Uplinks to upgrade, with what they cost outside cuts', 'Every uplink, as it is configured now, has room for its site’s peak need.',
       ['Site', '>Uplink', '>Peak TV need', '>Add', '>No picture', '>Lowered'], upgrades, site => [
         name(site), rate(site.uplink_kbps), rate(site.totals.peak_need_kbps), el('b', {}, `${count(site.upgrade_kbps / 1000)} Mbit/s`),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import static tv.tiercast.history.ThreeHistories.START_MS;
 import static tv.tiercast.history.ThreeHistories.join;
 
+import com.google.common.util.concurrent.Futures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,14 +18,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.history.ask.EventCursor;
+import tv.tiercast.history.ask.InquiryDesk;
 import tv.tiercast.history.ask.Investigation;
+import tv.tiercast.history.follow.FleetFollower;
+import tv.tiercast.history.row.AudienceMinute;
+import tv.tiercast.history.row.CoveredSpan;
 import tv.tiercast.history.row.HistoryGap;
+import tv.tiercast.history.row.Inquiry;
 import tv.tiercast.history.row.PastEvent;
 import tv.tiercast.history.row.SiteMinute;
 import tv.tiercast.history.row.TimelineStep;
 import tv.tiercast.history.store.HistoryFolder;
 import tv.tiercast.history.store.Housekeeper;
+import tv.tiercast.history.store.RowWriter;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /** The history under faults and limits: each event is there once, or a gap says that it may not be. */
@@ -90,6 +100,55 @@ class KeptHistoryTest {
                     .extracting(PastEvent::getFromChannel)
                     .containsExactly(1);
         }
+    }
+
+    @Test
+    void aSiteWhoseRecordFailsInTheHistoryIsCopiedAnew() {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            three.pass(5);
+            SiteRecord unfit = three.unheard(0, SiteRecord.newBuilder().addChanges(join(5000, 1, 400))).toBuilder()
+                    .setBudget(Budgets.of(1))
+                    .build();
+            three.tell(chronicler -> chronicler.onRecord(unfit, three.wallMs, false));
+            assertThat(three.ask().gaps()).hasSize(1);
+            three.pass(70);
+
+            assertThat(three.ask().lastTiers())
+                    .extracting(AudienceMinute::getViewers)
+                    .containsExactly(1L);
+        }
+    }
+
+    @Test
+    void aFollowerThatStallsHoldsNobodyUpAndAdmitsWhatItHasMissed() {
+        HistoryFolder folder = new HistoryFolder(root);
+        RowWriter writer = new RowWriter(folder);
+        FleetFollower stalled = new FleetFollower(writer, true);
+        Ledger ledger = new Ledger(0);
+        OneSiteShard shard = new OneSiteShard(Lineup.builtIn(), ledger, ledger, true);
+        SiteRecord.Builder idle = SiteRecord.newBuilder();
+        IntStream.range(0, 50_000)
+                .forEach(viewer -> idle.addChangesBuilder().setViewer(viewer).setGone(true));
+        for (int second = -2; second < 90; second++) {
+            if (second > 60) {
+                ledger.apply(
+                        SiteRecord.newBuilder().setVersion(ledger.version() + 1).build());
+                stalled.tap().onRecord(idle.setVersion(ledger.version()).build(), START_MS + second * 1000L, false);
+            }
+            stalled.tap().onTick(shard, START_MS + second * 1000L, true, true);
+        }
+
+        InquiryDesk desk = new InquiryDesk(
+                folder, (table, from, to) -> Futures.submit(() -> stalled.filesOf(table, from, to), Runnable::run));
+        Inquiry coverage = Inquiry.newBuilder()
+                .setSubject(Inquiry.Subject.COVERAGE)
+                .setFromMs(START_MS)
+                .setToMs(START_MS + 90_000)
+                .build();
+        assertThat(desk.answer(coverage).getSpansList())
+                .extracting(CoveredSpan::getGrade)
+                .containsExactlyInAnyOrder(101, 30);
+        writer.discard();
     }
 
     @Test

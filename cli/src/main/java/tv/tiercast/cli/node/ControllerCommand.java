@@ -101,6 +101,7 @@ public final class ControllerCommand implements Runnable {
                 new Queries(),
                 ClusterInit.foundingKey(keys));
         try (RealPlatform platform = RealPlatform.startNode(credentials)) {
+            historyOptions.lockFolder(platform);
             ControllerHistory history = new ControllerHistory(kept, platform::wallMs);
             ControllerNode node = new ControllerNode(main.adapt(platform), settings, history.chronicler());
             InquiryExchange exchange = history.join(node);

@@ -1,10 +1,13 @@
 package tv.tiercast.cli.node;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tv.tiercast.history.HistorySettings;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.OperationFailedException;
+import tv.tiercast.runtime.Platform;
 
 /** A controller's options for what it keeps of the past. */
 final class HistoryOptions {
@@ -28,6 +31,19 @@ final class HistoryOptions {
 
     @Option(names = "--history-without-viewers", description = "Leave viewers' numbers out of the history.")
     private boolean withoutViewers;
+
+    /** Two controllers would delete each other's files. A folder that fails stops only the history, which then warns. */
+    void lockFolder(Platform platform) {
+        try {
+            if (folder != null) {
+                platform.disk(folder);
+            }
+        } catch (OperationFailedException e) {
+            if (!(e.getCause() instanceof IOException)) {
+                throw e;
+            }
+        }
+    }
 
     HistorySettings settings(Path data) {
         if (days < 0 || days > HistorySettings.MAX_DAYS) {

@@ -46,7 +46,8 @@ public final class ReportCommand extends HistoryCommand {
         SiteMinute total = report.getTotal();
         long wantedS = total.getViewerS() + total.getShutOutS();
         screen.line(Screen.count(report.getSitesCount()) + (report.getSitesCount() == 1 ? " site, " : " sites, ")
-                        + period(report.getFromMs(), report.getToMs()) + ". Viewers' times are added up.")
+                        + period(report.getFromMs(), report.getToMs())
+                        + ". Viewers' times are added up, without what their own lines cost them.")
                 .line("Watched     " + lasting(total.getViewerS()))
                 .line("No picture  " + share(lostS(total), wantedS, lasting(lostS(total))))
                 .line("Lowered     "

@@ -94,7 +94,8 @@ final class LedgerEvents {
             boolean other = !owner.getReplaced().isEmpty();
             events.accept(PastEvent.newBuilder()
                     .setKind(other ? PastEvent.Kind.TAKEOVER : PastEvent.Kind.OPENED)
-                    .setDetail(owner.getCertificate() + (other ? ", in place of " + owner.getReplaced() : "")));
+                    .setDetail(nameOn(owner.getCertificate())
+                            + (other ? ", in place of " + nameOn(owner.getReplaced()) : "")));
         }
         if (Budgets.effectiveKbps(budget) != before.budgetKbps()) {
             events.accept(PastEvent.newBuilder()
@@ -103,6 +104,11 @@ final class LedgerEvents {
                     .setFromKbps(before.budgetKbps())
                     .setDetail(BudgetSource.of(budget).words()));
         }
+    }
+
+    /** Without its serial number and date. */
+    private static String nameOn(String certificate) {
+        return certificate.replaceFirst(" \\(.*", "");
     }
 
     private static PastEvent.Builder placed(ChangeOrBuilder change, Ledger before, int slot) {

@@ -25,7 +25,7 @@ import tv.tiercast.runtime.SiteSet;
  */
 final class ShardTap implements Chronicler {
     /** In changes, refusals and sites. A storm at a fifth of 5 million viewers fits. */
-    static final long MAX_QUEUED = 1_000_000;
+    private static final long MAX_QUEUED = 1_000_000;
 
     private static final int COPIED_VIEWERS_PER_TICK = 50_000;
     private static final long NOT_FOLLOWED = -1;
@@ -47,15 +47,17 @@ final class ShardTap implements Chronicler {
         boolean followed = versions.get(site) == parent
                 && offer(
                         1 + record.getChangesCount() + record.getRefusalsCount(),
-                        fleet -> fleet.site(site).onRecord(record, loggedWallMs, pending));
-        versions.setRelease(site, followed ? record.getVersion() : NOT_FOLLOWED);
+                        at(site, follower -> follower.onRecord(record, loggedWallMs, pending)));
+        if (!followed || !versions.compareAndSet(site, parent, record.getVersion())) {
+            versions.set(site, NOT_FOLLOWED);
+        }
     }
 
     @Override
     public void onOpening(SiteSnapshot opening, long loggedWallMs) {
         int site = opening.getSite();
         boolean followed = versions.get(site) != NOT_FOLLOWED
-                && offer(1 + opening.getViewerCount(), fleet -> fleet.site(site).onOpening(opening, loggedWallMs));
+                && offer(1 + opening.getViewerCount(), at(site, follower -> follower.onOpening(opening, loggedWallMs)));
         versions.set(site, followed ? opening.getVersion() : NOT_FOLLOWED);
     }
 
@@ -95,6 +97,18 @@ final class ShardTap implements Chronicler {
             note.news.accept(follower);
         }
         return note != null;
+    }
+
+    /** A follower that fails is out of step with its site. */
+    private Consumer<FleetFollower> at(int site, Consumer<SiteFollower> step) {
+        return fleet -> {
+            try {
+                step.accept(fleet.site(site));
+            } catch (RuntimeException e) {
+                versions.set(site, NOT_FOLLOWED);
+                throw e;
+            }
+        };
     }
 
     private void copy(Ledger ledger) {

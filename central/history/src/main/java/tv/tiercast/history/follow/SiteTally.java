@@ -42,6 +42,9 @@ final class SiteTally {
     private final int site;
     private long endMs;
 
+    /** While all are dark no session can end, so newcomers would be counted on top of those whom they replace. */
+    private long darkUntilMs;
+
     SiteTally(int site) {
         this.site = site;
     }
@@ -81,6 +84,7 @@ final class SiteTally {
 
     void addSeconds(SiteSecond second, long seconds, Ledger ledger, ShardSecond look, SiteNeed need) {
         endMs = look.minuteMs() + HistoryTable.MINUTE_MS;
+        darkUntilMs = second.isBlackedOut() ? look.wallMs() + 1000 : darkUntilMs;
         if (sums.getSeconds() == 0) {
             early.forEach(event -> count(event, need.cause()));
             early.clear();
@@ -174,7 +178,8 @@ final class SiteTally {
     private void endWait(long viewer, long wallMs) {
         Wait wait = shutOut.remove(viewer);
         if (wait != null) {
-            amounts.merge(wait.key, Math.max(0, Math.min(WAITS_MS, wallMs - wait.sinceMs)), Long::sum);
+            long waitedMs = Math.min(wallMs, wait.sinceMs + WAITS_MS) - Math.max(wait.sinceMs, darkUntilMs);
+            amounts.merge(wait.key, Math.max(0, waitedMs), Long::sum);
         }
     }
 

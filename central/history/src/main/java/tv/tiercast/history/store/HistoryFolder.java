@@ -3,6 +3,7 @@ package tv.tiercast.history.store;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -20,6 +21,8 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -93,6 +96,16 @@ public final class HistoryFolder {
 
     Path pathOf(HistoryFile file) {
         return root.resolve(file.table().folderName()).resolve(file.name());
+    }
+
+    /** What a failed write, or a question that was given up, has left in the scratch folder. */
+    void deleteLeftovers() throws IOException {
+        long abandonedMs = System.currentTimeMillis() - TimeUnit.MINUTES.toMillis(5);
+        File[] old =
+                root.resolve(SCRATCH).toFile().listFiles(file -> file.isFile() && file.lastModified() < abandonedMs);
+        for (File file : Objects.requireNonNullElse(old, new File[0])) {
+            Files.deleteIfExists(file.toPath());
+        }
     }
 
     long freeBytes() {

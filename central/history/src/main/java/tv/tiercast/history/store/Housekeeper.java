@@ -41,6 +41,7 @@ public final class Housekeeper {
 
     public void tidy(long wallMs) {
         try {
+            folder.deleteLeftovers();
             deleteOldest(wallMs);
             for (HistoryTable table : HistoryTable.values()) {
                 mergeSmall(table, TimeUnit.MILLISECONDS.toHours(wallMs - 2 * HistoryTable.MINUTE_MS));

@@ -99,11 +99,6 @@ class RecordedNightTest {
                         past.siteTotals(), site -> site.toBuilder().clearSite().build()))
                 .get(0);
         List<HarmMinute> harms = past.harms();
-        long shutOutInTheDarkS = harms.stream()
-                .filter(harm ->
-                        harm.getHarm() == Harm.SHUT_OUT && harm.getCause().equals("forwarder_down"))
-                .mapToLong(HarmMinute::getAmount)
-                .sum();
         double seconds = (double) total.getSeconds() / SITES;
         double labViewerS =
                 lab.at("/viewers").asDouble() * lab.at("/duration_s").asDouble();
@@ -128,6 +123,10 @@ class RecordedNightTest {
                         "no picture",
                         total.getParkedS() + total.getDarkS() + total.getShutOutS(),
                         lab.at("/lost_viewer_seconds").asDouble()),
+                new Figure(
+                        "dark",
+                        total.getDarkS(),
+                        lab.at("/lost_viewer_seconds_by_cause/forwarder_down").asDouble()),
                 new Figure("lowered", total.getLoweredS(), labBelowGoalS),
                 new Figure(
                         "admitted",
@@ -143,19 +142,12 @@ class RecordedNightTest {
                         lab.at("/moves_per_viewer_hour").asDouble() * labViewerS / 3600))) {
             figure.check(each, 2);
         }
-        // Two parts of "no picture". The controllers see neither a leave during an outage nor the wait for a first
-        // refusal.
-        for (Figure figure : List.of(
-                new Figure(
-                        "forwarder down",
-                        total.getDarkS() + shutOutInTheDarkS,
-                        lab.at("/lost_viewer_seconds_by_cause/forwarder_down").asDouble()),
-                new Figure(
+        // This is a fiftieth of "no picture", and lacks the wait for a first refusal.
+        new Figure(
                         "shut out",
-                        total.getShutOutS() - shutOutInTheDarkS,
-                        lab.at("/lost_viewer_seconds_by_cause/not_admitted").asDouble()))) {
-            figure.check(each, 5);
-        }
+                        total.getShutOutS(),
+                        lab.at("/lost_viewer_seconds_by_cause/not_admitted").asDouble())
+                .check(each, 5);
         each.assertAll();
         assertThat(harms)
                 .extracting(HarmMinute::getHarm, HarmMinute::getCause)
