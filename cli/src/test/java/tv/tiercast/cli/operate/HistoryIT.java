@@ -38,6 +38,12 @@ class HistoryIT {
                             .sum())
                     .isEqualTo(48);
             tiercast.run("channel", 1).says("16 watching");
+            tiercast.run("channel", 1, "--disable-tier", 1800, "--for", "1h").says("out of service");
+            tiercast.run("channel", 1).says("DISABLED.*\\s+1 +1800");
+            tiercast.start("channel", 1, "--enable-tier", 1800, "--cluster", readOnly)
+                    .ends(1);
+            tiercast.start("channel", 1, "--for", "1h").ends(2).says("goes with --disable-tier");
+            tiercast.run("channel", 1, "--enable-tier", 1800).says("every tier in service");
 
             tiercast.start("events", "--with-viewers", "--cluster", readOnly)
                     .ends(1)

@@ -18,7 +18,7 @@ public record Shortage(int lowered, boolean binding, int withoutTier) {
     private record HighestTier(int kbps) {
         static HighestTier of(Lineup lineup) {
             return new HighestTier(lineup.ladders().stream()
-                    .mapToInt(ladder -> ladder.kbps(ladder.size() - 1))
+                    .mapToInt(ladder -> ladder.costKbps(ladder.size() - 1))
                     .max()
                     .orElse(0));
         }

@@ -59,7 +59,7 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
             obstacle = Obstacle.UNMEASURED;
         } else if (carried) {
             obstacle = Obstacle.DELAY;
-        } else if (goalKbps > roomKbps(ledger)) {
+        } else if (lineup.charges().costKbps(ladder.number(), goalKbps) > roomKbps(ledger)) {
             obstacle = Obstacle.BUDGET;
         } else {
             boolean atLimit = carriedTiers(ledger.groups(), ladder.number()) >= lineup.maxGroups();

@@ -3,6 +3,7 @@ package tv.tiercast.core.ledger;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import tv.tiercast.protocol.ledger.SiteTiers;
 
 /**
  * A ledger's groups, each a (channel, kbps) with at least one member. A group's id is good until the
@@ -27,6 +28,8 @@ public final class Groups {
     private int firstFree = NONE;
     private int carried;
     private long loadKbps;
+    private long ratesKbps;
+    private Charges charges = Charges.NONE;
 
     Groups() {
         firstOfChannel = new Int2IntOpenHashMap();
@@ -41,6 +44,8 @@ public final class Groups {
         firstFree = original.firstFree;
         carried = original.carried;
         loadKbps = original.loadKbps;
+        ratesKbps = original.ratesKbps;
+        charges = original.charges;
     }
 
     /** Ids are below this; skip those that are not {@link #isOpen}. */
@@ -137,6 +142,20 @@ public final class Groups {
         return loadKbps;
     }
 
+    /** What these groups would cost under other charges. */
+    public long loadKbps(Charges others) {
+        return ratesKbps + others.extraKbps((channel, kbps) -> find(channel, kbps) != NONE);
+    }
+
+    public Charges charges() {
+        return charges;
+    }
+
+    void charge(SiteTiers tiers) {
+        charges = charges.updatedTo(tiers);
+        loadKbps = loadKbps(charges);
+    }
+
     void setFirstMember(int group, int slot) {
         rows[group * WIDTH + FIRST_MEMBER] = slot;
     }
@@ -170,7 +189,8 @@ public final class Groups {
             before = other;
         }
         link(channel(group), before, next(group));
-        loadKbps -= kbps(group);
+        loadKbps -= charges.costKbps(channel(group), kbps(group));
+        ratesKbps -= kbps(group);
         carried -= Integer.signum(kbps(group));
         rows[group * WIDTH + CHANNEL] = 0;
         rows[group * WIDTH + NEXT] = firstFree;
@@ -192,7 +212,8 @@ public final class Groups {
         rows[group * WIDTH + KBPS] = kbps;
         rows[group * WIDTH + NEXT] = next;
         setFirstMember(group, NONE);
-        loadKbps += kbps;
+        loadKbps += charges.costKbps(channel, kbps);
+        ratesKbps += kbps;
         carried += Integer.signum(kbps);
         return group;
     }

@@ -242,7 +242,7 @@ public final class Ledger {
         return budgetKbps;
     }
 
-    /** The sum of the groups' rates. */
+    /** What the groups cost; see {@link Charges}. */
     public long loadKbps() {
         return groups.loadKbps();
     }
@@ -499,6 +499,7 @@ public final class Ledger {
     private void setBudget(Budget next) {
         budget = next;
         budgetKbps = Budgets.effectiveKbps(next);
+        groups.charge(next.getTiers());
     }
 
     private int intern(String device) {

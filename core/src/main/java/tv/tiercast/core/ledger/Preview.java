@@ -24,17 +24,19 @@ final class Preview {
 
     private int[] kbpsOfNewGroup = IntArrays.EMPTY_ARRAY;
     private SiteRecord latest = SiteRecord.getDefaultInstance();
-    private long loadKbps;
+    private Charges charges;
+    private long ratesKbps;
 
     Preview(Ledger ledger, int expectedChanges) {
         this.ledger = ledger;
         this.groups = ledger.groups();
         this.newGroups = new Long2IntOpenHashMap(Math.min(expectedChanges, groups.limit()));
-        this.loadKbps = ledger.loadKbps();
+        this.ratesKbps = groups.loadKbps(Charges.NONE);
+        this.charges = groups.charges();
     }
 
     long loadKbps() {
-        return loadKbps;
+        return ratesKbps + charges.extraKbps(this::isOpen);
     }
 
     /** Whether the viewer is in the site after the records so far. {@code slot} is its slot in the ledger. */
@@ -54,6 +56,7 @@ final class Preview {
             count(groupAfter(change), 1);
         }
         latest = record;
+        charges = record.hasBudget() ? charges.updatedTo(record.getBudget().getTiers()) : charges;
     }
 
     /** Put off until another record follows, which is rare. */
@@ -77,7 +80,7 @@ final class Preview {
         if (group != NONE) {
             return group;
         }
-        long key = (long) change.getChannel() << 32 | Integer.toUnsignedLong(change.getKbps());
+        long key = Charges.key(change.getChannel(), change.getKbps());
         int index = newGroups.getOrDefault(key, newGroups.size());
         if (index == newGroups.size()) {
             newGroups.put(key, index);
@@ -86,13 +89,21 @@ final class Preview {
         return groups.limit() + index;
     }
 
+    private boolean isOpen(int channel, int kbps) {
+        int known = groups.find(channel, kbps);
+        int index = newGroups.getOrDefault(Charges.key(channel, kbps), NONE);
+        int group = index == NONE ? known : groups.limit() + index;
+        return group != NONE
+                && (group < gained.length ? gained[group] : 0) + (known == NONE ? 0 : groups.members(known)) > 0;
+    }
+
     private void count(int group, int step) {
         if (group != NONE) {
             boolean isNew = group >= groups.limit();
             int before = gained[group] + (isNew ? 0 : groups.members(group));
             long kbps = isNew ? kbpsOfNewGroup[group - groups.limit()] : groups.kbps(group);
             gained[group] += step;
-            loadKbps += kbps * (Integer.signum(before + step) - Integer.signum(before));
+            ratesKbps += kbps * (Integer.signum(before + step) - Integer.signum(before));
         }
     }
 }

@@ -17,11 +17,15 @@ final class RecordCheck {
         checkForm(ledger, ledger.version(), record, slots, null);
         long budgetKbps = record.hasBudget() ? Budgets.effectiveKbps(record.getBudget()) : ledger.budgetKbps();
         // Most records fit even if each change opens a group and none closes one.
+        boolean charged = (record.hasBudget() ? record.getBudget() : ledger.budget())
+                        .getTiers()
+                        .getChargesCount()
+                > 0;
         long mostKbps = ledger.loadKbps();
         for (int i = 0; i < slots.length && mostKbps <= budgetKbps; i++) {
             mostKbps += record.getChanges(i).getKbps();
         }
-        if (mostKbps > budgetKbps) {
+        if (charged || mostKbps > budgetKbps) {
             Preview preview = new Preview(ledger, slots.length);
             preview.add(record, slots);
             checkLoad(ledger.site(), record.getVersion(), preview.loadKbps(), budgetKbps);

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.doubles.DoubleList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.stream.IntStream;
+import tv.tiercast.core.ledger.Charges;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.quality.Codec;
 import tv.tiercast.core.quality.Quality;
@@ -19,7 +20,7 @@ import tv.tiercast.runtime.BadInputException;
 /** A channel's tiers, numbered from 0 by rising rate, scored for each of a lineup's devices. Immutable. */
 public final class Ladder {
     public static final int MAX_TIERS = 16;
-    public static final int MAX_KBPS = 1_000_000;
+    public static final int MAX_KBPS = Charges.MAX_KBPS;
     public static final int MAX_LINES = 8640;
     public static final int MAX_FPS = 1000;
 
@@ -28,6 +29,7 @@ public final class Ladder {
     private final int shape;
     private final double lossEventsConstant;
     private final int[] kbps;
+    private final int[] costs;
     private final long[] addresses;
     private final int[] sources;
     private final int[] playableByDevice;
@@ -42,6 +44,7 @@ public final class Ladder {
         this.shape = number;
         this.lossEventsConstant = lossEventsConstant;
         this.kbps = config.getTiersList().stream().mapToInt(TierConfig::getKbps).toArray();
+        this.costs = kbps;
         this.addresses =
                 config.getTiersList().stream().mapToLong(TierConfig::getAddress).toArray();
         this.sources =
@@ -86,6 +89,7 @@ public final class Ladder {
         this.shape = alike.shape;
         this.lossEventsConstant = alike.lossEventsConstant;
         this.kbps = alike.kbps;
+        this.costs = alike.costs;
         this.playableByDevice = alike.playableByDevice;
         this.scores = alike.scores;
         this.commonLowestTier = alike.commonLowestTier;
@@ -97,7 +101,7 @@ public final class Ladder {
      * then has the worst score. So a viewer leaves that one as it would for any raise, on a fresh report and within the budget,
      * and no tier's loss can park anyone.
      */
-    Ladder(Ladder whole, SiteTiers site) {
+    Ladder(Ladder whole, SiteTiers site, Charges charges) {
         this.config = whole.config;
         this.number = whole.number;
         this.addresses = whole.addresses;
@@ -105,6 +109,8 @@ public final class Ladder {
         this.shape = number;
         this.lossEventsConstant = whole.lossEventsConstant;
         this.kbps = whole.kbps;
+        this.costs =
+                IntStream.of(kbps).map(rate -> charges.costKbps(number, rate)).toArray();
         this.playableByDevice = whole.playableByDevice.clone();
         this.scores = whole.scores.clone();
         this.commonLowestTier = whole.commonLowestTier;
@@ -147,6 +153,11 @@ public final class Ladder {
 
     public int kbps(int tier) {
         return kbps[tier];
+    }
+
+    /** What its group takes of the budget, which is its rate unless the site has measured more. */
+    public int costKbps(int tier) {
+        return costs[tier];
     }
 
     public long address(int tier) {
@@ -261,7 +272,7 @@ public final class Ladder {
 
     /** All that a plan depends on. */
     List<?> contents() {
-        return List.of(IntList.of(kbps), IntList.of(playableByDevice), DoubleList.of(scores));
+        return List.of(IntList.of(kbps), IntList.of(costs), IntList.of(playableByDevice), DoubleList.of(scores));
     }
 
     private double rate(DeviceConfig device, TierConfig tier) {

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Charges;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
@@ -46,6 +47,7 @@ public final class Lineup {
     private final Supplier<Lineup> realPart;
     private final LoadingCache<Holdover, Lineup> byHoldover;
     private final SiteTiers tiers;
+    private final Charges charges;
     private final LoadingCache<SiteTiers, Lineup> byTiers;
     private final boolean hasInventedAddresses;
 
@@ -62,6 +64,7 @@ public final class Lineup {
             @Nullable Lineup plain,
             SiteTiers tiers) {
         this.tiers = tiers;
+        this.charges = Charges.NONE.updatedTo(tiers);
         this.config = config;
         this.catalog = whole == null ? this : whole;
         this.realOnly = realOnly;
@@ -94,7 +97,7 @@ public final class Lineup {
                     "channel " + channel.getName() + " needs a number from 1 to " + Ledger.MAX_CHANNEL);
             Ladder scored = plain == null ? null : plain.ladder(channel.getNumber());
             Ladder ladder = scored != null
-                    ? new Ladder(scored, tiers)
+                    ? new Ladder(scored, tiers, charges)
                     : new Ladder(
                             channel, config.getDevicesList(), config.getPolicy().getLossEventsConstant(), mixed);
             compiled.add(new Ladder(ladder, byContents.computeIfAbsent(ladder.contents(), contents -> ladder)));
@@ -165,6 +168,10 @@ public final class Lineup {
 
     public boolean hasInventedAddresses() {
         return hasInventedAddresses;
+    }
+
+    public Charges charges() {
+        return charges;
     }
 
     public NetworkConfig config() {

@@ -7,6 +7,7 @@ import tv.tiercast.protocol.config.DisabledTier;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.DeadTier;
 import tv.tiercast.protocol.ledger.SiteTiers;
+import tv.tiercast.protocol.ledger.TierCharge;
 
 /** Brings what the forwarder finds of a site's tiers, and what the operator rules, into the site's budget. */
 public final class TierFacts {
@@ -56,6 +57,19 @@ public final class TierFacts {
                         .sorted(Comparator.comparingInt(DeadTier::getChannel).thenComparingInt(DeadTier::getKbps))
                         .distinct()
                         .toList())
+                .addAllCharges(found.getChargesList().stream()
+                        .limit(MOST_LISTED)
+                        .map(tier -> charge(tier.getChannel(), tier.getKbps(), tier.getChargedKbps()))
+                        .sorted(Comparator.comparingInt(TierCharge::getChannel).thenComparingInt(TierCharge::getKbps))
+                        .toList())
+                .build();
+    }
+
+    public static TierCharge charge(int channel, int kbps, int chargedKbps) {
+        return TierCharge.newBuilder()
+                .setChannel(channel)
+                .setKbps(kbps)
+                .setChargedKbps(chargedKbps)
                 .build();
     }
 

@@ -77,7 +77,7 @@ final class WatchedTiers {
                     int tier = Integer.numberOfTrailingZeros(unserved & untried);
                     untried &= ~(1 << tier);
                     long rest = cheapestCover(ladder, options, chosen | 1 << tier, untried, groupsLeft - 1);
-                    least = Math.min(least, ladder.kbps(tier) + rest);
+                    least = Math.min(least, ladder.costKbps(tier) + rest);
                 }
                 return least;
             }

@@ -180,8 +180,8 @@ public final class SitePlanner {
      */
     private @Nullable Decision decide(Occasion now, SiteHolds holds) {
         Ledger ledger = now.ledger;
-        boolean cut = ledger.loadKbps() > holds.budgetKbps();
         Draft draft = now.draft();
+        boolean cut = draft.loadKbps() > holds.budgetKbps();
         noteChanges(draft, holds, now.changed);
         if (cut || now.work.upsets(ledger, now.lineup)) {
             return refit(now, draft, holds, cut || now.work.mendsCut(holds.budgetKbps()));

@@ -191,6 +191,12 @@ final class Fanout implements Holdings {
 
     @Override
     public long roomKbps() {
+        return limitKbps()
+                - ledger.groups().charges().extraKbps((channel, kbps) -> traffic.carries(GroupKey.of(channel, kbps)));
+    }
+
+    @Override
+    public long limitKbps() {
         return Math.min(ledger.budgetKbps(), capacityKbps.orElse(Long.MAX_VALUE));
     }
 
@@ -250,7 +256,8 @@ final class Fanout implements Holdings {
                 || ledger.reason(slot) == Reason.TRIAL) {
             return;
         }
-        if (traffic.loadKbps() + (traffic.carries(group) ? 0 : GroupKey.kbps(group)) <= roomKbps()) {
+        int costKbps = ledger.groups().charges().costKbps(GroupKey.channel(group), GroupKey.kbps(group));
+        if (traffic.loadKbps() + (traffic.carries(group) ? 0 : costKbps) <= roomKbps()) {
             handoffs.begin(handoff);
             traffic.setCarried(group, true);
         }

@@ -56,7 +56,6 @@ final class ForwardedSite {
     private final SiteReadings readings;
     private final MonitorWatch monitors;
     private final LateReadings late = new LateReadings();
-    private final RateWatch rates = new RateWatch();
     private final List<Link> agents = new ArrayList<>();
     private final List<Watcher> watchers = new ArrayList<>();
     private LinkCapacity capacity;
@@ -346,7 +345,6 @@ final class ForwardedSite {
         NodeVitals vitals = Readouts.vitals(fanout, ofProcess)
                 .addAllConcerns(monitors.refusedKeys())
                 .addAllConcerns(monitors.review(readings.monitors(false), clockUs.getAsLong()))
-                .addAllConcerns(rates.review(fanout, clockUs))
                 .build();
         Counters whole = Readouts.counters(fanout, clockUs, isWatchedFor(Watch::getGroupCounters))
                 .build();

@@ -14,14 +14,12 @@ import tv.tiercast.forwarder.plane.MulticastPlane;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
-import tv.tiercast.protocol.forwarder.SavedCatalog;
 import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.DeadTier;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteTiers;
-import tv.tiercast.protocol.site.SealedCatalogs;
 import tv.tiercast.runtime.Identity.Role;
 
 /** Viewer 1 watches channel 7 at 4,500 kbit/s. With a budget of 4,500, the site has no room to spare. */
@@ -38,20 +36,14 @@ class DeadTiersTest {
 
     @BeforeEach
     void giveTheCatalog() {
-        SealedCatalogs.Builder sealed = SealedCatalogs.newBuilder();
-        NetworkConfig.Builder network = sealed.addCatalogsBuilder().getConfigBuilder();
+        NetworkConfig.Builder network = NetworkConfig.newBuilder();
         for (int number : List.of(7, 8)) {
             ChannelConfig.Builder channel = network.addChannelsBuilder().setNumber(number);
             List.of(800, 2_500, 4_500)
                     .forEach(kbps ->
                             channel.addTiersBuilder().setKbps(kbps).setAddress(FakeSwitch.address(number, kbps)));
         }
-        agent.link.send(ToForwarder.newBuilder()
-                .setCatalog(SavedCatalog.newBuilder()
-                        .setTag(1)
-                        .setSealed(sealed.build().toByteString()))
-                .build()
-                .toByteArray());
+        agent.giveCatalog(network.build());
         agent.open(0);
     }
 

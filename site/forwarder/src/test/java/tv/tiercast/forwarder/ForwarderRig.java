@@ -12,17 +12,20 @@ import java.util.function.Predicate;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.forwarder.plane.ByteCounters;
 import tv.tiercast.forwarder.plane.DataPlane;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Open;
+import tv.tiercast.protocol.forwarder.SavedCatalog;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.SealedCatalogs;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
@@ -117,6 +120,17 @@ final class ForwarderRig {
         ForwarderEvent install(Install.Builder install) {
             call(0, ForwarderCall.newBuilder().setInstall(install));
             return last(event -> event.hasInstalled() || event.hasRejected(), Function.identity());
+        }
+
+        void giveCatalog(NetworkConfig network) {
+            SealedCatalogs.Builder sealed = SealedCatalogs.newBuilder();
+            sealed.addCatalogsBuilder().setConfig(network);
+            link.send(ToForwarder.newBuilder()
+                    .setCatalog(SavedCatalog.newBuilder()
+                            .setTag(1)
+                            .setSealed(sealed.build().toByteString()))
+                    .build()
+                    .toByteArray());
         }
 
         Table open(int site) {

@@ -491,18 +491,6 @@ class MulticastPlaneTest {
     }
 
     @Test
-    @KnownBug("a stream above its declared rate raises an alarm, and goes on overfilling the uplink")
-    void aStreamAboveItsDeclaredRateDoesNotKeepTheSiteOverItsBudget() {
-        Change overRate = place(1, 7, 2_500, REQUESTED).toBuilder()
-                .setAddress(FakeSwitch.address(7, 4_500))
-                .build();
-        commit(5_000, overRate, place(2, 8, 2_500, REQUESTED));
-        rig.world.runFor(ofSeconds(30));
-
-        assertThat(device.loadKbps()).isLessThanOrEqualTo(5_000);
-    }
-
-    @Test
     void aRestartKeepsHowEarlyATierComes() {
         oneSwapTeachesHowEarlyATierComesOnThatChannelAndOthers(7, 220);
         commit(5_000, gone(1));

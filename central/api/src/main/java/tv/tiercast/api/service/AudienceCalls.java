@@ -14,7 +14,6 @@ import tv.tiercast.api.model.ChannelRequest;
 import tv.tiercast.api.model.ChannelsRequest;
 import tv.tiercast.api.model.TierFigures;
 import tv.tiercast.core.lineup.Ladder;
-import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.Pictures;
 import tv.tiercast.history.ask.Investigation;
 import tv.tiercast.history.ask.RowSums;
@@ -60,7 +59,7 @@ public final class AudienceCalls {
     }
 
     public ChannelHistory channel(ChannelRequest request) {
-        Ladder ladder = ladderOf(request.getChannel());
+        Ladder ladder = history.index().ladder(request.getChannel());
         HistoryAccess.Period period = history.period(request.getFromMs(), request.getToMs(), USUAL);
         long stepMs = period.stepMs(request.getSteps());
         Investigation past = history.open(List.of(), period);
@@ -76,20 +75,14 @@ public final class AudienceCalls {
                 .addAllCounts(counts)
                 .setFigures(figures(ladder.number(), last, ofChannel, past.recordedSteps(stepMs)))
                 .addAllTiers(tiers(ladder, last))
+                .addAllDisabledTiers(history.disabledTiers().stream()
+                        .filter(tier -> tier.getChannel() == ladder.number())
+                        .toList())
                 .setFromMs(period.fromWholeMinute().fromMs())
                 .setToMs(period.toMs())
                 .setStepMs(stepMs)
                 .addAllGaps(past.gaps())
                 .build();
-    }
-
-    private Ladder ladderOf(String channel) {
-        Lineup lineup = history.index().lineup();
-        Ladder ladder = channel.matches("\\d{1,5}") ? lineup.ladder(Integer.parseInt(channel)) : lineup.ladder(channel);
-        if (ladder == null) {
-            throw ApiException.notFound("there is no channel '" + channel + "'");
-        }
-        return ladder;
     }
 
     private ChannelFigures figures(

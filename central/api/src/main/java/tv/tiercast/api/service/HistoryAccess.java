@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import tv.tiercast.api.wire.Endpoint;
+import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.history.HistorySettings;
 import tv.tiercast.history.ask.InquiryExchange;
 import tv.tiercast.history.ask.Investigation;
 import tv.tiercast.history.store.HistoryTable;
+import tv.tiercast.protocol.config.DisabledTier;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
@@ -63,6 +65,10 @@ public final class HistoryAccess {
 
     long nowMs() {
         return backend.wallMs() - LOOKED_AT_MS;
+    }
+
+    List<DisabledTier> disabledTiers() {
+        return TierFacts.running(index().config().getDisabledTiersList(), backend.wallMs());
     }
 
     /** A time of 0 is one that was not given. */

@@ -80,7 +80,7 @@ record PlaceExplanation(
 
     private String parked() {
         Ladder ladder = ladder();
-        int lowestKbps = ladder.kbps(Integer.numberOfTrailingZeros(ladder.playable(device())));
+        int lowestKbps = ladder.costKbps(Integer.numberOfTrailingZeros(ladder.playable(device())));
         return lowestKbps <= ledger.budgetKbps() - ledger.loadKbps()
                 ? "It is parked, and waits its turn: there is room for its lowest tier again, and viewers resume by themselves, in priority order."
                 : "It is parked: the budget cannot carry even the lowest tier of every watched channel. " + budget()

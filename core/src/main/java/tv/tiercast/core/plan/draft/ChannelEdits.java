@@ -6,19 +6,24 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import tv.tiercast.core.ledger.Charges;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 
 /** What a draft has changed in one channel: the sizes of its groups, and who has a seat of its own. */
 final class ChannelEdits {
+    private final int channel;
+    private final Charges charges;
     private List<Seat> singles = List.of();
 
     private int[] kbpsThenMembers = new int[4];
     private int length;
     private IntList vacated = IntList.of();
 
-    ChannelEdits(Groups groups, int channel) {
+    ChannelEdits(Groups groups, int channel, Charges charges) {
+        this.channel = channel;
+        this.charges = charges;
         for (int group = groups.first(channel); group != Ledger.NONE; group = groups.next(group)) {
             add(groups.kbps(group), groups.members(group));
         }
@@ -64,7 +69,7 @@ final class ChannelEdits {
         }
         int before = kbpsThenMembers[at + 1];
         kbpsThenMembers[at + 1] += members;
-        return kbps * (Integer.signum(before + members) - Integer.signum(before));
+        return charges.costKbps(channel, kbps) * (Integer.signum(before + members) - Integer.signum(before));
     }
 
     int openTiers(Ladder ladder) {

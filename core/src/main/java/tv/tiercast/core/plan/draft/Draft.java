@@ -52,7 +52,7 @@ public final class Draft {
         this.newLineup = !lineup.isThatOf(ledger);
         this.links = links;
         this.cache = MenuCache.of(lineup);
-        this.loadKbps = ledger.loadKbps();
+        this.loadKbps = newLineup ? ledger.groups().loadKbps(lineup.charges()) : ledger.loadKbps();
         this.size = ledger.size();
         this.deviceByLedgerIndex = new int[ledger.deviceCount()];
         for (int i = 0; i < deviceByLedgerIndex.length; i++) {
@@ -419,7 +419,7 @@ public final class Draft {
     ChannelEdits editsOf(int channel) {
         ChannelEdits edits = editsByChannel.get(channel);
         if (edits == null) {
-            edits = new ChannelEdits(ledger.groups(), channel);
+            edits = new ChannelEdits(ledger.groups(), channel, lineup.charges());
             editsByChannel.put(channel, edits);
         }
         return edits;

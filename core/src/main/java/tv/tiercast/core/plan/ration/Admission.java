@@ -136,7 +136,8 @@ final class Admission {
     /** It needs its whole lowest tier, which is what is then kept for it. */
     private Refusal refusal(SiteRequest request, Seat seat, Reason reason, long lackedKbps) {
         Ladder ladder = site.surveyOf(seat.channel).ladder;
-        int neededKbps = ladder.kbps(Integer.numberOfTrailingZeros(seat.wish().options()));
+        int neededKbps =
+                ladder.costKbps(Integer.numberOfTrailingZeros(seat.wish().options()));
         return RequestScreening.refusal(request, reason)
                 .setPriority(request.getPriority())
                 .setDevice(request.getDevice())

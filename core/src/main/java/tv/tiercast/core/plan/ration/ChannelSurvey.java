@@ -63,7 +63,7 @@ public final class ChannelSurvey {
     static int costKbps(Ladder ladder, int tiers) {
         int kbps = 0;
         for (int rest = tiers; rest != 0; rest &= rest - 1) {
-            kbps += ladder.kbps(Integer.numberOfTrailingZeros(rest));
+            kbps += ladder.costKbps(Integer.numberOfTrailingZeros(rest));
         }
         return kbps;
     }

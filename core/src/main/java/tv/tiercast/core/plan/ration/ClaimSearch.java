@@ -132,7 +132,7 @@ final class ClaimSearch {
             if (extraKbps < cheaperKbps) {
                 cheaperKbps = extraKbps;
                 int tier = Integer.numberOfTrailingZeros(bit);
-                claims.addStep(rank, extraKbps, tier, (bit & others) != 0 ? 0 : ladder.kbps(tier));
+                claims.addStep(rank, extraKbps, tier, (bit & others) != 0 ? 0 : ladder.costKbps(tier));
             }
         }
     }

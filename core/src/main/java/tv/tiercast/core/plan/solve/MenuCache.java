@@ -27,7 +27,7 @@ public final class MenuCache {
     private MenuCache(Lineup lineup) {
         this.lineup = lineup;
         this.topKbps = lineup.ladders().stream()
-                .mapToInt(ladder -> ladder.kbps(ladder.size() - 1))
+                .mapToInt(ladder -> ladder.costKbps(ladder.size() - 1))
                 .max()
                 .orElse(0);
     }

@@ -101,7 +101,7 @@ public final class MenuSearch {
         for (int rest = remaining; rest != 0; rest &= rest - 1) {
             int tier = Integer.numberOfTrailingZeros(rest);
             int set = chosen | 1 << tier;
-            int setKbps = chosenKbps + ladder.kbps(tier);
+            int setKbps = chosenKbps + ladder.costKbps(tier);
             if (nextRow == lastDepthRow && setKbps >= floorKbps && (set & tastes.narrowest()) == 0) {
                 continue; // it parks someone, and can take no further tier
             }

@@ -29,6 +29,11 @@ public interface Holdings {
     /** What the groups cost, with those that handoffs keep open. */
     long loadKbps();
 
-    /** The lower of the budget and the link's capacity. */
+    /** What is left of {@link #limitKbps} for the groups' rates, after what they are charged beyond those. */
     long roomKbps();
+
+    /** The lower of the budget and the link's capacity. */
+    default long limitKbps() {
+        return roomKbps();
+    }
 }

@@ -185,7 +185,7 @@ public final class MulticastPlane implements DataPlane {
 
     private void start(Holdings table) {
         started = true;
-        tiers.inherit(table.tiers());
+        tiers.inherit(table.tiers(), clockUs.getAsLong());
         tuners.setPorts(ports.get());
         Set<MulticastSwitch.Entry> present = device.entries();
         seatAsFound(table, present);
@@ -201,7 +201,7 @@ public final class MulticastPlane implements DataPlane {
         audit.answer(0, clockUs.getAsLong());
         device.listen(new UplinkListener());
         device.tap(loss);
-        loop.every(UplinkMeter.EVERY_US, MICROSECONDS, this::look);
+        loop.every(UplinkMeter.EVERY_US, MICROSECONDS, () -> look(table));
         loop.every(1, SECONDS, this::tend);
     }
 
@@ -255,11 +255,11 @@ public final class MulticastPlane implements DataPlane {
                 : loop.schedule(Math.max(0, atUs - clockUs.getAsLong()), MICROSECONDS, this::step);
     }
 
-    private void look() {
+    private void look(Holdings table) {
         long nowUs = clockUs.getAsLong();
         meter.read(nowUs);
         leaveTime.look(nowUs);
-        if (tiers.look(nowUs)) {
+        if (tiers.look(table.limitKbps(), nowUs)) {
             step();
         }
         tierReport.accept(tiers.findings());

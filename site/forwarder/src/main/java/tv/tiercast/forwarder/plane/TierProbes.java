@@ -80,9 +80,10 @@ final class TierProbes {
                     .filter(silence -> !silence.isSuspect() && isWatched(silence.feed))
                     .forEach(silence -> settled.add(silence.feed.channel()));
         }
+        int most = settled.isEmpty() ? MOST_CHANNELS : suspects.size();
         return suspects.stream()
                 .filter(silence -> settled.add(silence.feed.channel()))
-                .limit(MOST_CHANNELS)
+                .limit(most)
                 .toList();
     }
 

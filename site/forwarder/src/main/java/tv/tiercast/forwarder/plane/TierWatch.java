@@ -3,29 +3,33 @@ package tv.tiercast.forwarder.plane;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.forwarder.plane.SilentGroups.Silence;
+import tv.tiercast.forwarder.plane.UplinkLossMeter.Membership;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.GroupAddress;
-import tv.tiercast.protocol.ledger.DeadTier;
 import tv.tiercast.protocol.ledger.SiteTiers;
+import tv.tiercast.protocol.ledger.TierCharge;
 import tv.tiercast.protocol.vitals.Concern;
 
-/** Finds out which of a site's tiers are dead, for the planner, and which groups are silent, for the operator. */
+/** Finds out which of a site's tiers are dead or above their rates, for the planner and for the operator. */
 final class TierWatch {
     final TierProbes probes;
     final DeadTiers dead = new DeadTiers();
     private final UpstreamMemberships upstream;
     private final UplinkLossMeter loss;
     private final SilentGroups silences;
+    private final RateWatch rates;
     private IntFunction<List<Feed>> catalog = channel -> List.of();
 
     TierWatch(UpstreamMemberships upstream, UplinkMeter meter, UplinkLossMeter loss) {
         this.upstream = upstream;
         this.loss = loss;
         probes = new TierProbes(upstream);
+        rates = new RateWatch(meter, loss::longestPauseUs);
         silences = new SilentGroups(meter, loss::longestPauseUs);
     }
 
@@ -34,26 +38,35 @@ final class TierWatch {
     }
 
     /** Goes on from an earlier forwarder's findings. */
-    void inherit(SiteTiers table) {
-        for (DeadTier tier : table.getDeadList()) {
-            catalog.apply(tier.getChannel()).stream()
-                    .filter(feed -> feed.kbps() == tier.getKbps())
-                    .forEach(dead::onDeath);
+    void inherit(SiteTiers table, long nowUs) {
+        table.getDeadList()
+                .forEach(tier -> feedOf(tier.getChannel(), tier.getKbps()).ifPresent(dead::onDeath));
+        for (TierCharge tier : table.getChargesList()) {
+            feedOf(tier.getChannel(), tier.getKbps())
+                    .ifPresent(feed -> rates.inherit(feed, tier.getChargedKbps(), nowUs));
         }
     }
 
+    private Optional<Feed> feedOf(int channel, int kbps) {
+        return catalog.apply(channel).stream()
+                .filter(feed -> feed.kbps() == kbps)
+                .findFirst();
+    }
+
     /** Call it just after each regular reading of the meter. Returns whether the probes may have changed. */
-    boolean look(long nowUs) {
-        silences.look(upstream.memberships(), loss.isOverfull(), nowUs);
+    boolean look(long limitKbps, long nowUs) {
+        List<Membership> joined = upstream.memberships();
+        rates.review(joined, limitKbps, catalog, nowUs);
+        silences.look(joined, loss.isOverfull(), nowUs);
         dead.judge(silences);
-        dead.forget(this::hasNewAddress);
+        dead.forget(feed -> feed.hasMovedIn(catalog.apply(feed.channel())));
         return probes.choose(silences, dead, catalog);
     }
 
     SiteTiers findings() {
         SiteTiers.Builder found = SiteTiers.newBuilder();
         dead.all().forEach(feed -> found.addDead(TierFacts.dead(feed.channel(), feed.kbps())));
-        return found.build();
+        return found.addAllCharges(rates.charges()).build();
     }
 
     /** @param shown the groups that some port's picture comes from */
@@ -68,7 +81,7 @@ final class TierWatch {
             }
         }
         boolean darkens = dead.all().stream().anyMatch(shown::contains);
-        List<Concern> concerns = new ArrayList<>();
+        List<Concern> concerns = new ArrayList<>(rates.concerns());
         add(
                 concerns,
                 Concerns.TIER_DEAD,
@@ -88,11 +101,6 @@ final class TierWatch {
     private boolean arrives(int channel) {
         return silences.all().stream()
                 .anyMatch(silence -> silence.feed.channel() == channel && silence.wasHeard && !silence.isTooLong());
-    }
-
-    private boolean hasNewAddress(Feed feed) {
-        return catalog.apply(feed.channel()).stream()
-                .anyMatch(tier -> tier.kbps() == feed.kbps() && !tier.equals(feed));
     }
 
     private void add(List<Concern> concerns, String name, boolean critical, List<Feed> feeds, String rest) {

@@ -41,7 +41,7 @@ final class ProbedLine {
     /** What the client reports of a second in which its line had this rate. */
     Measurement report(Measurement seen, int lineKbps) {
         long startUs = random.nextLong(CLUMP_US);
-        long tokens = BUCKET_BYTES - random.nextInt(STREAM_DATAGRAM_BYTES);
+        long tokens = (long) BUCKET_BYTES - random.nextInt(STREAM_DATAGRAM_BYTES);
         long readUs = 0;
         for (long sent = 1; sent <= asked && lineKbps > 0; sent++) {
             long passedUs = startUs + Math.max(0, sent * DATAGRAM_BYTES - tokens) * 8_000 / lineKbps;
