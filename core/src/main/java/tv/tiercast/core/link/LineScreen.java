@@ -5,6 +5,7 @@ import tv.tiercast.core.lineup.Lineup;
 
 /** One of the screens on a {@link SharedLine}, for the length of one survey. */
 public final class LineScreen {
+    public final long viewer;
     final LinkFilter filter;
     final Ladder ladder;
     final int device;
@@ -32,7 +33,8 @@ public final class LineScreen {
      * @param heldKbps 0 if it is parked
      * @param state from {@link LinkSurvey#survey}. With {@link LinkState#NONE} it keeps {@code heldKbps} of the line.
      */
-    public LineScreen(LinkFilter filter, Lineup lineup, Ladder ladder, int device, int rank, int heldKbps, int state) {
+    public LineScreen(long viewer, LinkFilter filter, Lineup lineup, Ladder ladder, int device, int rank, int heldKbps, int state) {
+        this.viewer = viewer;
         this.filter = filter;
         this.ladder = ladder;
         this.device = device;

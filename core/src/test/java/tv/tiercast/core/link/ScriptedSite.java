@@ -175,7 +175,7 @@ final class ScriptedSite {
     }
 
     private LineScreen screen(Tv tv) {
-        return new LineScreen(
+        return new LineScreen(tvs.indexOf(tv) + 1L, 
                 tv.filter,
                 lineup,
                 lineup.ladder(tv.channel),

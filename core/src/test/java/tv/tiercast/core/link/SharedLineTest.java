@@ -78,7 +78,7 @@ class SharedLineTest {
     @Test
     void aScreenThatIsChangingChannelTakesNoStepWithItsGroup() {
         Lineup lineup = threeLikeChannels();
-        LineScreen asker = new LineScreen(new LinkFilter(), lineup, lineup.ladder(1), -1, 0, 1500, LinkState.NONE);
+        LineScreen asker = new LineScreen(1, new LinkFilter(), lineup, lineup.ladder(1), -1, 0, 1500, LinkState.NONE);
         LineScreen premium = holding1500(lineup, 1, 1, 2500);
         LineScreen basic = holding1500(lineup, 1, 3, 1500);
 
@@ -88,7 +88,7 @@ class SharedLineTest {
     }
 
     private static LineScreen holding1500(Lineup lineup, int channel, int rank, int ceilingKbps) {
-        return new LineScreen(
+        return new LineScreen(1, 
                 new LinkFilter(),
                 lineup,
                 lineup.ladder(channel),
@@ -170,7 +170,7 @@ class SharedLineTest {
         LinkFilter filter = new LinkFilter();
         filter.report(1000, 1000, 15_000, LinkFilter.ABSENT, 0, 0);
         filter.report(2000, 2000, 15_000, LinkFilter.ABSENT, 0, 0);
-        return new LineScreen(
+        return new LineScreen(1, 
                 filter, lineup, lineup.ladder(channel), lineup.device("tv"), rank, kbps, LinkState.of(4500, 0));
     }
 

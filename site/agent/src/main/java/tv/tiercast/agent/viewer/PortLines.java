@@ -131,6 +131,6 @@ final class PortLines {
         Ladder ladder = lineup == null ? null : lineup.ladder(channel);
         return lineup == null || ladder == null
                 ? null
-                : new LineScreen(session.filter(), lineup, ladder, lineup.device(device), rank, kbps, link);
+                : new LineScreen(session.viewer, session.filter(), lineup, ladder, lineup.device(device), rank, kbps, link);
     }
 }

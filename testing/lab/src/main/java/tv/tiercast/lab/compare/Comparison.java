@@ -1,5 +1,8 @@
 package tv.tiercast.lab.compare;
 
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.lab.compare.rules.Load;
+import tv.tiercast.lab.optimum.LineOptimum;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -32,9 +35,6 @@ public final class Comparison {
     private final double[] budgetMbps;
 
     private Comparison(Scenario scenario, Set<Contender> contenders) {
-        if (scenario.sites().screensPerLine() > 1) {
-            throw new BadInputException("compare gives each viewer a line of its own; leave out 'screens_per_line'");
-        }
         population = new Population(scenario);
         timeline = new ComparisonTimeline(population);
         int devices = population.lineup().deviceCount();
@@ -102,17 +102,42 @@ public final class Comparison {
 
     /** The optimum gives every viewer the channel that it wants, whatever the rule being played has done. */
     private void solve(SiteRun run, int sample, Picture best) {
-        List<ComparedViewer> viewers = run.viewers();
-        List<Demand> demands =
-                viewers.stream().map(viewer -> viewer.demand(viewer.wanted())).toList();
-        Optimum.Plan plan = new Optimum(demands, population.lineup().maxGroups()).within(run.budgetKbps());
+        List<List<ComparedViewer>> lines =
+                run.viewers().stream().map(ComparedViewer::line).distinct().toList();
+        List<List<Demand>> demands = lines.stream().map(this::demandsOf).toList();
+        List<Demand> all = demands.stream().flatMap(List::stream).toList();
+        Optimum.Plan plan = new Optimum(all, population.lineup().maxGroups()).within(run.budgetKbps());
         best.carried(sample, plan.kbps());
-        for (int i = 0; i < demands.size(); i++) {
+        for (int i = 0; i < lines.size(); i++) {
+            look(lines.get(i), demands.get(i), plan, best);
+        }
+    }
+
+    private List<Demand> demandsOf(List<ComparedViewer> line) {
+        List<Demand> alone = line.stream()
+                .map(viewer -> viewer.demand(viewer.wanted(), viewer.linkKbps()))
+                .toList();
+        if (line.size() == 1) {
+            return alone;
+        }
+        int lineKbps = line.stream().mapToInt(ComparedViewer::linkKbps).min().orElseThrow();
+        int[] ceilingsKbps =
+                LineOptimum.ceilingsKbps(alone, lineKbps, population.lineup().maxGroups());
+        return IntStream.range(0, line.size())
+                .mapToObj(i -> line.get(i).demand(line.get(i).wanted(), ceilingsKbps[i]))
+                .toList();
+    }
+
+    /** As for the rules, a screen's goal is what the others leave room for. */
+    private static void look(List<ComparedViewer> line, List<Demand> demands, Optimum.Plan plan, Picture best) {
+        Load load = new Load();
+        demands.forEach(demand -> load.add(demand.ladder(), plan.tierOf(demand)));
+        for (int i = 0; i < line.size(); i++) {
+            Ladder ladder = demands.get(i).ladder();
             int tier = plan.tierOf(demands.get(i));
-            best.look(
-                    demands.get(i),
-                    tier,
-                    Viewing.score(demands.get(i), tier, viewers.get(i).linkKbps()));
+            int roomKbps = (int) Math.max(0, line.get(i).linkKbps() - load.kbps() + (tier < 0 ? 0 : ladder.kbps(tier)));
+            Demand seen = line.get(i).demand(ladder, roomKbps);
+            best.look(seen, tier, Viewing.score(seen, tier, roomKbps));
         }
     }
 

@@ -1,5 +1,7 @@
 package tv.tiercast.lab.compare;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -35,6 +37,7 @@ final class SiteAudience implements AudienceScript.Stage<ComparedViewer> {
     private final PriorityQueue<Due> agenda =
             new PriorityQueue<>(Comparator.comparingDouble(Due::atS).thenComparingLong(Due::order));
     private final List<ComparedViewer> present = new ArrayList<>();
+    private final Map<Integer, List<ComparedViewer>> lines = new HashMap<>();
     private final BitSet gone = new BitSet();
     private final Population population;
     private final Habits habits;
@@ -93,8 +96,10 @@ final class SiteAudience implements AudienceScript.Stage<ComparedViewer> {
 
     @Override
     public ComparedViewer arrive(@Nullable Priority priority, int channel) {
+        List<ComparedViewer> line = lines.computeIfAbsent(population.firstOnLine(arrivals), first -> new ArrayList<>(1));
         ViewerProfile profile = population.viewer(site, arrivals++).with(priority, channel);
-        ComparedViewer viewer = new ComparedViewer(profile, ladder(profile.channel()), population.lineup(), listener);
+        ComparedViewer viewer = new ComparedViewer(profile, line, ladder(profile.channel()), population.lineup(), listener);
+        line.add(viewer);
         present.add(viewer);
         listener.arrives(viewer);
         after(habits.firstZapS(random), () -> surf(viewer));
@@ -127,6 +132,7 @@ final class SiteAudience implements AudienceScript.Stage<ComparedViewer> {
             return false;
         }
         gone.set(viewer.index());
+        viewer.line().remove(viewer);
         listener.leaves(viewer);
         return true;
     }

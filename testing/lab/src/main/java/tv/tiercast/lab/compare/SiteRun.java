@@ -117,7 +117,7 @@ final class SiteRun implements SiteAudience.Listener {
         if (tick >= 0) {
             outcome.moves().count(viewer, up, reason, tick);
             boolean canWait =
-                    viewer.kbps() > 0 && viewer.kbps() <= viewer.linkKbps() && (up || loadKbps <= budgetKbps());
+                    viewer.kbps() > 0 && viewer.kbps() <= viewer.roomKbps() && (up || loadKbps <= budgetKbps());
             outcome.switchingMs += canWait ? KEY_FRAME_SWITCH_MS : FORCED_SWITCH_MS;
         }
     }
@@ -151,8 +151,9 @@ final class SiteRun implements SiteAudience.Listener {
         int sample = timeline.sampleAt(tick);
         Load load = new Load();
         for (ComparedViewer viewer : viewers()) {
-            Demand demand = viewer.demand(viewer.ladder());
-            double score = Viewing.score(demand, viewer.tier(), viewer.linkKbps());
+            int roomKbps = viewer.roomKbps();
+            Demand demand = viewer.demand(viewer.ladder(), roomKbps);
+            double score = Viewing.score(demand, viewer.tier(), roomKbps);
             load.add(viewer.ladder(), viewer.tier());
             outcome.always().look(demand, viewer.tier(), score);
             if (sample >= 0) {

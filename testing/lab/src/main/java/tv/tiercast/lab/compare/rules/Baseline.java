@@ -59,7 +59,9 @@ final class Baseline implements GroupingRule {
         if (!seats.containsKey(viewer.index())) {
             seats.put(viewer.index(), new Seat(pickers.get()));
         }
-        seats.get(viewer.index()).picker.sample(viewer.linkKbps());
+        // A player's downloads get an equal part of a busy line, and whatever the others leave.
+        int kbps = Math.max(viewer.roomKbps(), viewer.linkKbps() / viewer.line().size());
+        seats.get(viewer.index()).picker.sample(kbps);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package tv.tiercast.lab.compare.rules;
 
+import tv.tiercast.lab.link.ViewerLink;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
@@ -33,13 +35,16 @@ public final class ComparedViewer {
     private final Listener listener;
     private final int rank;
     private final int device;
+    private final List<ComparedViewer> line;
     private Ladder wanted;
     private @Nullable Ladder watched;
     private int tier = NO_PICTURE;
     private int linkKbps;
     private int lossPpm;
 
-    public ComparedViewer(ViewerProfile profile, Ladder wanted, Lineup lineup, Listener listener) {
+    /** {@code line} has the viewers that are on its line at any time, itself included. */
+    public ComparedViewer(ViewerProfile profile, List<ComparedViewer> line, Ladder wanted, Lineup lineup, Listener listener) {
+        this.line = line;
         this.profile = profile;
         this.wanted = wanted;
         this.lineup = lineup;
@@ -96,22 +101,46 @@ public final class ComparedViewer {
         lossPpm = events.lossPpm(profile.link().lossPpm(second));
     }
 
+    /** Of its whole line. */
     public int linkKbps() {
         return linkKbps;
     }
 
-    public int lossPpm() {
-        return lossPpm;
+    public List<ComparedViewer> line() {
+        return line;
     }
 
-    /** Its options and goal on the true link. */
-    public Demand demand(Ladder channel) {
+    /** What the other groups on its line leave of it. */
+    public int roomKbps() {
+        return Math.max(0, linkKbps - lineLoadKbps() + kbps());
+    }
+
+    int receivedKbps() {
+        return (int) ((long) kbps() * linkKbps / Math.max(1, Math.max(linkKbps, lineLoadKbps())));
+    }
+
+    /** With what an overfull line drops. */
+    int lostPpm() {
+        return ViewerLink.lossOnTierPpm(kbps() == 0 ? 0 : lineLoadKbps(), linkKbps, lossPpm);
+    }
+
+    private int lineLoadKbps() {
+        if (line.size() == 1) {
+            return kbps();
+        }
+        Load load = new Load();
+        line.forEach(screen -> load.add(screen.ladder(), screen.tier));
+        return (int) load.kbps();
+    }
+
+    /** Its options and goal with the true loss, and so much room. */
+    public Demand demand(Ladder channel, int roomKbps) {
         return Demand.of(
                 lineup,
                 channel,
                 rank,
                 device,
-                linkKbps,
+                roomKbps,
                 lossPpm / 1e6 / profile.link().burstPackets());
     }
 

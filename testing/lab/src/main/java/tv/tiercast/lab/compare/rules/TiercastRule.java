@@ -1,5 +1,8 @@
 package tv.tiercast.lab.compare.rules;
 
+import tv.tiercast.core.link.SharedLine;
+import tv.tiercast.core.link.LineScreen;
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -45,6 +48,10 @@ final class TiercastRule implements GroupingRule {
         final ComparedViewer viewer;
         final LinkFilter filter = new LinkFilter();
         final @Nullable ProbedLine line;
+        /** What it will probably get, while its request waits. */
+        int askedKbps;
+
+        int ownLink;
         int listedLink;
         int listedChannel;
 
@@ -56,8 +63,8 @@ final class TiercastRule implements GroupingRule {
         Measurement measure() {
             Measurement seen = new Measurement(
                     line != null || viewer.profile().paced() ? Measurement.UNKNOWN : viewer.linkKbps(),
-                    Math.min(viewer.kbps(), viewer.linkKbps()),
-                    ViewerLink.lossOnTierPpm(viewer.kbps(), viewer.linkKbps(), viewer.lossPpm()),
+                    viewer.receivedKbps(),
+                    viewer.lostPpm(),
                     viewer.profile().link().burstPackets());
             if (line == null) {
                 return seen;
@@ -136,11 +143,12 @@ final class TiercastRule implements GroupingRule {
         LinkFilter filter = seats.get(viewer.profile().id()).filter;
         int channel = viewer.wanted().number();
         int present = viewer.isAdmitted() ? viewer.ladder().number() : 0;
+        int link = survey.forRequest(filter, present, rates.get(channel), viewer.kbps(), nowMs);
         requests.add(nextRequest(viewer)
                 .setChannel(channel)
                 .setPriority(viewer.profile().priority())
                 .setDevice(viewer.profile().device())
-                .setLink(survey.forRequest(filter, present, rates.get(channel), viewer.kbps(), nowMs))
+                .setLink(besideItsMates(viewer, link, nowMs))
                 .setOldestMeasurementMs(filter.oldestMeasurementMs(nowMs))
                 .build());
     }
@@ -179,6 +187,10 @@ final class TiercastRule implements GroupingRule {
         if (budgetKbps != ledger.budgetKbps()) {
             plan(Work.of(Budgets.of(budgetKbps)), nowMs);
         }
+        requests.stream()
+                .map(request -> seats.get(request.getViewer()))
+                .filter(Objects::nonNull)
+                .forEach(seat -> seat.askedKbps = 0);
         while (!requests.isEmpty()) {
             long settled = ledger.throughSeq();
             plan(Work.of(requests), nowMs);
@@ -209,13 +221,14 @@ final class TiercastRule implements GroupingRule {
             if (viewer.isAdmitted()) {
                 Seat seat = seats.get(viewer.profile().id());
                 int channel = viewer.ladder().number();
-                int link = survey.survey(seat.filter, channel, rates.get(channel), viewer.kbps());
-                if (link != seat.listedLink || channel != seat.listedChannel) {
-                    seat.listedLink = link;
-                    seat.listedChannel = channel;
-                    digest.addViewer(viewer.profile().id()).addLink(link);
-                    viewer.relisted();
-                }
+                seat.ownLink = survey.survey(seat.filter, channel, rates.get(channel), viewer.kbps());
+            }
+        }
+        for (ComparedViewer viewer : present) {
+            if (viewer.line().size() == 1) {
+                list(viewer.profile().id(), seats.get(viewer.profile().id()).ownLink);
+            } else if (viewer.equals(viewer.line().get(0))) {
+                divide(screensOn(viewer.line(), null), nowMs);
             }
         }
         measurements.accept(
@@ -224,6 +237,49 @@ final class TiercastRule implements GroupingRule {
                         .setSurveyedVersion(ledger.version())
                         .build());
         digest = Digest.newBuilder().setSeq(digest.getSeq() + 1);
+    }
+
+    private void divide(List<LineScreen> screens, long nowMs) {
+        if (screens.size() > 1) {
+            new SharedLine(screens, nowMs).divide();
+        }
+        screens.forEach(screen -> list(screen.viewer, screen.state()));
+    }
+
+    private void list(long viewer, int link) {
+        Seat seat = seats.get(viewer);
+        int channel = seat.viewer.ladder().number();
+        if (seat.viewer.isAdmitted() && (link != seat.listedLink || channel != seat.listedChannel)) {
+            seat.listedLink = link;
+            seat.listedChannel = channel;
+            digest.addViewer(viewer).addLink(link);
+            seat.viewer.relisted();
+        }
+    }
+
+    private int besideItsMates(ComparedViewer viewer, int link, long nowMs) {
+        Seat seat = seats.get(viewer.profile().id());
+        LineScreen asker = screen(seat, viewer.wanted(), 0, link);
+        int shared = new SharedLine(screensOn(viewer.line(), viewer), nowMs).forRequest(asker);
+        seat.askedKbps = asker.likelyKbps(shared);
+        return shared;
+    }
+
+    private List<LineScreen> screensOn(List<ComparedViewer> line, @Nullable ComparedViewer leftOut) {
+        return line.stream()
+                .filter(viewer -> !viewer.equals(leftOut))
+                .map(viewer -> seats.get(viewer.profile().id()))
+                .filter(seat -> seat.viewer.isAdmitted() || seat.askedKbps > 0)
+                .map(seat -> seat.askedKbps > seat.viewer.kbps()
+                        ? screen(seat, seat.viewer.wanted(), seat.askedKbps, LinkState.NONE)
+                        : screen(seat, seat.viewer.ladder(), seat.viewer.kbps(), seat.ownLink))
+                .toList();
+    }
+
+    private LineScreen screen(Seat seat, Ladder ladder, int kbps, int link) {
+        ComparedViewer viewer = seat.viewer;
+        return new LineScreen(
+                viewer.profile().id(), seat.filter, lineup, ladder, viewer.device(), viewer.rank(), kbps, link);
     }
 
     private void plan(Work work, long nowMs) {
