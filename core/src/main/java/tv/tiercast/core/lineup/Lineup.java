@@ -33,6 +33,7 @@ public final class Lineup {
     private static final int KNOWN_SITE_TIERS = 256;
 
     private final NetworkConfig config;
+    private final PortRates portRates;
     private final List<Ladder> ladders;
     private final @Nullable Ladder[] byNumber;
     private final Map<String, Ladder> byName = new HashMap<>();
@@ -80,6 +81,7 @@ public final class Lineup {
         boolean mixed = !holdover.equals(Holdover.getDefaultInstance());
         hasInventedAddresses = !InventedAddresses.of(config).namesByChannel().isEmpty();
         checkPolicy(config.getPolicy());
+        portRates = new PortRates(config.getPolicy().getPortKbpsMap());
         require(mixed || config.getDevicesCount() <= MAX_DEVICES, "there can be at most " + MAX_DEVICES + " devices");
         for (DeviceConfig device : config.getDevicesList()) {
             require(
@@ -219,6 +221,10 @@ public final class Lineup {
     /** The minimum score of a priority; see {@link Priorities#rank}. */
     public double minScore(int rank) {
         return config.getPolicy().getMinScore(rank);
+    }
+
+    public PortRates portRates() {
+        return portRates;
     }
 
     public int maxGroups() {

@@ -1,19 +1,19 @@
 package tv.tiercast.core.link;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ToIntFunction;
 
 /**
- * Gives each screen of a line its {@link LineScreen#shareKbps share}. All start on their lowest tier, and take steps up
+ * Gives each screen of a line a {@link LineScreen#shareKbps share}. All start on their lowest tier, and take steps up
  * while those fit: by priority, and within one the worst picture first. Screens in one group step together, and a group
  * counts once.
  */
 final class LineDivision {
+
     /** @param score of the picture that it improves */
     private record Step(List<LineScreen> party, int kbps, boolean pastGoal, int rank, double score, boolean raise) {}
 
@@ -24,11 +24,13 @@ final class LineDivision {
 
     private final Long2IntOpenHashMap membersByGroup = new Long2IntOpenHashMap();
     private final List<Step> steps = new ArrayList<>();
+    private final List<LineScreen> screens;
     private long loadKbps;
 
     /** Unless {@code canLower}, all start on what they hold. */
     LineDivision(List<LineScreen> screens, boolean canLower) {
-        Map<Long, List<LineScreen>> parties = new LinkedHashMap<>();
+        this.screens = screens;
+        Long2ObjectLinkedOpenHashMap<List<LineScreen>> parties = new Long2ObjectLinkedOpenHashMap<>(screens.size());
         for (LineScreen screen : screens) {
             screen.baseKbps = screen.heldKbps;
             screen.wantedKbps = screen.heldKbps;
@@ -37,7 +39,7 @@ final class LineDivision {
                 screen.baseKbps = screen.kbpsUpTo(Math.min(screen.heldKbps, ceilingKbps));
                 screen.wantedKbps = Math.max(screen.baseKbps, screen.goalKbps(ceilingKbps));
             }
-            parties.computeIfAbsent(group(screen, screen.baseKbps), unused -> new ArrayList<>())
+            parties.computeIfAbsent(group(screen, screen.baseKbps), unused -> new ArrayList<>(1))
                     .add(screen);
         }
         parties.values()
@@ -61,24 +63,45 @@ final class LineDivision {
 
     /** What is held must fit {@code keepKbps}; a raise, and all that yields to it, {@code riseKbps}. Returns what is left of that. */
     long divide(long keepKbps, long riseKbps) {
+        return divide(keepKbps, riseKbps, true);
+    }
+
+    /** The same if nobody is raised. */
+    long divideWhatIsHeld(long keepKbps, long riseKbps) {
+        return divide(keepKbps, riseKbps, false);
+    }
+
+    /** The most that a screen could have for its share and so much more. */
+    long reachKbps(LineScreen screen, long moreKbps) {
+        boolean sharesItsGroup = membersByGroup.get(group(screen, screen.shareKbps)) > 1;
+        long reachKbps = Math.max(screen.shareKbps, moreKbps + (sharesItsGroup ? 0 : screen.shareKbps));
+        // A group that the line carries anyway costs nothing, but a ceiling cannot leave out the tiers below it.
+        int tier = screen.tierUpTo(reachKbps) + 1;
+        while (tier < screen.ladder.size() && membersByGroup.get(group(screen, screen.ladder.kbps(tier))) > 0) {
+            reachKbps = Math.max(reachKbps, screen.ladder.kbps(tier++));
+        }
+        return reachKbps;
+    }
+
+    private long divide(long keepKbps, long riseKbps, boolean withRaises) {
+        membersByGroup.clear();
+        loadKbps = 0;
+        for (LineScreen screen : screens) {
+            screen.shareKbps = screen.leastKbps;
+            count(screen, 1);
+        }
+        int[] before = new int[screens.size()];
         boolean raised = false;
         for (Step step : steps) {
-            int[] before =
-                    step.party.stream().mapToInt(screen -> screen.shareKbps).toArray();
-            long loadBeforeKbps = loadKbps;
-            for (LineScreen screen : step.party) {
-                if (screen.isMeasured()) {
-                    move(
-                            screen,
-                            staysBehind(screen, step)
-                                    ? screen.leastKbps
-                                    : Math.max(screen.shareKbps, reach(screen, step)));
-                }
+            if (step.raise && !withRaises) {
+                continue;
             }
+            long loadBeforeKbps = loadKbps;
+            take(step, before);
             if (loadKbps <= Math.max(loadBeforeKbps, raised || step.raise ? riseKbps : keepKbps)) {
                 raised |= step.raise && loadKbps > loadBeforeKbps;
             } else {
-                for (int i = 0; i < before.length; i++) {
+                for (int i = 0; i < step.party.size(); i++) {
                     move(step.party.get(i), before[i]);
                 }
             }
@@ -86,42 +109,52 @@ final class LineDivision {
         return Math.max(0, riseKbps - loadKbps);
     }
 
-    boolean sharesItsGroup(LineScreen screen) {
-        return membersByGroup.get(group(screen, screen.shareKbps)) > 1;
+    /** A lower priority that a step leaves behind needs a group of its own, and gets that only in its own turn. */
+    private void take(Step step, int[] before) {
+        int deservedTiers = 0;
+        for (LineScreen screen : step.party) {
+            deservedTiers |= step.pastGoal || screen.rank <= step.rank ? screen.ladder.bitOf(reach(screen, step)) : 0;
+        }
+        for (int i = 0; i < step.party.size(); i++) {
+            LineScreen screen = step.party.get(i);
+            before[i] = screen.shareKbps;
+            if (screen.isMeasured()) {
+                int kbps = reach(screen, step);
+                boolean staysBehind = (screen.ladder.bitOf(kbps) & deservedTiers) == 0;
+                move(screen, staysBehind ? screen.leastKbps : Math.max(screen.shareKbps, kbps));
+            }
+        }
     }
 
     private static int reach(LineScreen screen, Step step) {
         return screen.isMeasured() ? screen.kbpsUpTo(Math.min(step.kbps, screen.wantedKbps)) : screen.shareKbps;
     }
 
-    /** A lower priority that a step leaves behind needs a group of its own, and gets that only in its own turn. */
-    private static boolean staysBehind(LineScreen screen, Step step) {
-        return !step.pastGoal
-                && screen.rank > step.rank
-                && step.party.stream()
-                        .noneMatch(mate -> mate.rank <= step.rank && reach(mate, step) == reach(screen, step));
-    }
-
     private void enter(List<LineScreen> party, boolean canBeLowered) {
+        int first = steps.size();
         for (LineScreen screen : party) {
-            screen.shareKbps = canBeLowered ? screen.kbpsUpTo(0) : screen.baseKbps;
-            screen.leastKbps = screen.shareKbps;
-            count(screen, 1);
+            screen.leastKbps = canBeLowered ? screen.kbpsUpTo(0) : screen.baseKbps;
             for (int tier = 1; screen.isMeasured() && tier < screen.ladder.size(); tier++) {
                 int kbps = screen.ladder.kbps(tier);
                 double score = screen.scoreUpTo(kbps - 1L);
                 boolean pastGoal = score >= screen.minScore;
-                if (kbps > screen.shareKbps && (pastGoal ? kbps == screen.baseKbps : kbps <= screen.wantedKbps)) {
-                    steps.add(new Step(party, kbps, pastGoal, screen.rank, score, kbps > screen.baseKbps));
+                if (kbps > screen.leastKbps && (pastGoal ? kbps == screen.baseKbps : kbps <= screen.wantedKbps)) {
+                    Step step = new Step(party, kbps, pastGoal, screen.rank, score, kbps > screen.baseKbps);
+                    // Screens that are alike make one step, so the work does not grow with the square of a group.
+                    if (party.size() == 1 || !steps.subList(first, steps.size()).contains(step)) {
+                        steps.add(step);
+                    }
                 }
             }
         }
     }
 
     private void move(LineScreen screen, int kbps) {
-        count(screen, -1);
-        screen.shareKbps = kbps;
-        count(screen, 1);
+        if (kbps != screen.shareKbps) {
+            count(screen, -1);
+            screen.shareKbps = kbps;
+            count(screen, 1);
+        }
     }
 
     private void count(LineScreen screen, int members) {

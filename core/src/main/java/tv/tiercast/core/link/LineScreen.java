@@ -25,6 +25,8 @@ public final class LineScreen {
     int leastKbps;
 
     int shareKbps;
+    /** The ceiling that it is left with if every screen takes its share. */
+    int dueKbps;
 
     /**
      * Takes a screen as it would be on a line of its own.
@@ -59,11 +61,16 @@ public final class LineScreen {
         return canPlay() ? goalKbps(LinkState.ceilingKbps(withState)) : 0;
     }
 
+    /** The most that it may come to hold. */
+    int mostKbps() {
+        return isMeasured() ? Math.max(heldKbps, kbpsUpTo(LinkState.ceilingKbps(state))) : heldKbps;
+    }
+
     boolean isMeasured() {
         return LinkState.isFresh(state) && canPlay();
     }
 
-    private boolean canPlay() {
+    boolean canPlay() {
         return device >= 0 && ladder.playable(device) != 0;
     }
 

@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.core.plan.draft.LineLimits;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -23,6 +24,7 @@ public final class Measurements {
     private final ViewerIndex links = new ViewerIndex();
     private final LongArrayList changed = new LongArrayList();
     private final LongSet ignored = new LongOpenHashSet(0);
+    private final LineLimits lines = new LineLimits(this::noteChange);
     private boolean allChanged;
     private boolean complete;
     private boolean news;
@@ -68,6 +70,7 @@ public final class Measurements {
         seq = digest.getSeq();
         oldestMs = digest.getOldestMeasurementMs();
         surveyedVersion = digest.hasSurveyedVersion() ? digest.getSurveyedVersion() : Long.MAX_VALUE;
+        lines.onSurvey(digest.getLinesList(), surveyedVersion);
         complete = true;
         news = true;
         return true;
@@ -80,7 +83,7 @@ public final class Measurements {
 
     /** The viewer's packed link state, or 0. It counts only while {@link #isFresh}. */
     public int link(long viewer) {
-        return links.get(viewer);
+        return lines.capped(viewer, links.get(viewer));
     }
 
     /**
@@ -136,6 +139,11 @@ public final class Measurements {
             @Override
             public long surveyedVersion() {
                 return surveyedVersion;
+            }
+
+            @Override
+            public LineLimits lines() {
+                return lines;
             }
 
             @Override

@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.OptionalLong;
@@ -54,6 +55,17 @@ public final class SitePlanner {
             OfferBar bar) {
         Draft draft() {
             return new Draft(ledger, lineup, links, roster);
+        }
+
+        /** With more viewers whose links have changed, or null. */
+        Occasion with(@Nullable LongList more) {
+            roster.noteChanges(ledger, more);
+            LongList all = null;
+            if (changed != null && more != null) {
+                all = new LongArrayList(changed);
+                all.addAll(more);
+            }
+            return new Occasion(ledger, lineup, links, roster, work, all, bar);
         }
     }
 
@@ -126,6 +138,7 @@ public final class SitePlanner {
         Decision decision = decide(now, holds);
         while (decision == null) {
             survey = null;
+            now = now.with(measurements.takeChanges());
             decision = decide(now, holds);
         }
         Draft draft = decision.draft();
@@ -152,6 +165,7 @@ public final class SitePlanner {
         long planVersion = silent ? ledger.planVersion() : ledger.planVersionAfter(record);
         expected = new Basis(planVersion, draft.loadKbps(), draft.size(), budgetKbps, lineup.version());
         mayResume = !silent;
+        links.lines().onPlanned(silent ? ledger.version() : record.getVersion());
         return silent ? null : record;
     }
 
@@ -175,8 +189,8 @@ public final class SitePlanner {
     /**
      * Drafts the first kind of record that there is cause for. While the budget binds, a record is of one kind only.
      *
-     * @return null if the draft gave a higher priority's room away. It must then be made again, under the new
-     *     {@link OfferBar}.
+     * @return null if the draft gave a higher priority's room away, or overfilled a line. It must then be made again, under
+     *     the new {@link OfferBar} and link states.
      */
     private @Nullable Decision decide(Occasion now, SiteHolds holds) {
         Ledger ledger = now.ledger;
@@ -240,6 +254,9 @@ public final class SitePlanner {
     /** Nobody waits for uplink, so the order of requests does not matter, and one record takes many. */
     private @Nullable Decision ample(Occasion now, Draft draft, SiteHolds holds, int settled) {
         survey = null;
+        if (draft.overfillsLine()) {
+            return null;
+        }
         if (!holds.isReviewDue(draft.ledger) && shortcuts != Shortcuts.NONE) {
             return new Decision(draft, new MoveReasons(Priorities.COUNT, false), settled);
         }

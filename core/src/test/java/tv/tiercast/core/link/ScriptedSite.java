@@ -70,6 +70,8 @@ final class ScriptedSite {
 
     /** Whether all its TVs are behind one port. */
     boolean oneLine;
+    /** That of the port, if it has one. */
+    int ratedKbps;
 
     /** What its forwarder measures in each second. The lines' readings must include it. */
     IntFunction<MeasuredLoss> upstreamLoss = second -> MeasuredLoss.getDefaultInstance();
@@ -94,7 +96,7 @@ final class ScriptedSite {
     }
 
     Tv join(int channel, Priority priority, Line line) {
-        SharedLine others = new SharedLine(oneLine ? screens() : List.of(), nowMs);
+        SharedLine others = new SharedLine(oneLine ? screens() : List.of(), ratedKbps, nowMs);
         Tv tv = new Tv(channel, line);
         tv.priority = priority;
         tvs.add(tv);
@@ -144,7 +146,7 @@ final class ScriptedSite {
         tvs.forEach(tv -> tv.state = survey.survey(tv.filter, tv.channel, rates(tv), tv.kbps));
         List<LineScreen> screens = screens();
         if (oneLine) {
-            new SharedLine(screens, nowMs).divide();
+            new SharedLine(screens, ratedKbps, nowMs).divide(digest::addLines);
         }
         for (int i = 0; i < tvs.size(); i++) {
             digest.addViewer(i + 1L).addLink(screens.get(i).state());

@@ -149,7 +149,7 @@ class SharedLineTest {
         Lineup lineup = threeLikeChannels();
         List<LineScreen> screens = List.of(thin(lineup, 1, 0, 400), thin(lineup, 2, 3, 4500));
 
-        new SharedLine(screens, 2000).divide();
+        new SharedLine(screens, 0, 2000).divide(limit -> {});
 
         assertThat(LinkState.ceilingKbps(screens.get(1).state())).isGreaterThanOrEqualTo(4500);
     }
@@ -158,7 +158,7 @@ class SharedLineTest {
     @Test
     void aScreenThatAsksAgainKeepsWhatItHolds() {
         Lineup lineup = threeLikeChannels();
-        SharedLine others = new SharedLine(List.of(thin(lineup, 1, 0, 9000)), 2000);
+        SharedLine others = new SharedLine(List.of(thin(lineup, 1, 0, 9000)), 0, 2000);
 
         assertThat(LinkState.ceilingKbps(others.forRequest(thin(lineup, 2, 0, 4500))))
                 .isEqualTo(4500);

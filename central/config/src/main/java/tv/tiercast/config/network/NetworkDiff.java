@@ -1,5 +1,6 @@
 package tv.tiercast.config.network;
 
+import tv.tiercast.protocol.config.Policy;
 import com.google.common.collect.Maps;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -97,6 +98,9 @@ public final class NetworkDiff {
         }
         if (message instanceof TierConfig tier && field.isMapField()) {
             return new TreeMap<>(tier.getScoresMap()).toString();
+        }
+        if (message instanceof Policy policy && field.isMapField()) {
+            return new TreeMap<>(policy.getPortKbpsMap()).toString();
         }
         if (message instanceof DeviceConfig device && field.getNumber() == DeviceConfig.SWITCHES_CODEC_FIELD_NUMBER) {
             return device.hasSwitchesCodec() ? String.valueOf(device.getSwitchesCodec()) : "unstated";

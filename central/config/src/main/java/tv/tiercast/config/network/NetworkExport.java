@@ -34,6 +34,9 @@ public final class NetworkExport {
         root.put("max_groups", network.getPolicy().getMaxGroups());
         root.put("loss_events_constant", network.getPolicy().getLossEventsConstant());
         putUnless(false, root, "require_addresses", network.getPolicy().getRequireAddresses());
+        Map<String, Object> portMbps = new TreeMap<>();
+        network.getPolicy().getPortKbpsMap().forEach((pattern, kbps) -> portMbps.put(pattern, kbps / 1000.0));
+        putUnless(Map.of(), root, "port_mbps", portMbps);
         boolean mixesCodecs = CodecRule.matters(network);
         root.put(
                 "devices",

@@ -1,5 +1,6 @@
 package tv.tiercast.config.network;
 
+import tv.tiercast.core.lineup.PortRates;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,6 +61,7 @@ public final class NetworkFile {
                         "devices",
                         "min_score",
                         "max_groups",
+                        "port_mbps",
                         "loss_events_constant",
                         "packet_overhead_percent",
                         "require_addresses");
@@ -193,6 +195,11 @@ public final class NetworkFile {
                                 : given.number(1, 5));
             }
         });
+        YamlMap ports = root.map("port_mbps");
+        for (String pattern : ports.keys()) {
+            policy.putPortKbps(pattern, (int) Math.round(1000 * ports.number(pattern, 0.001, PortRates.MAX_KBPS / 1e3)));
+            located(ports.require(pattern)::error, () -> PortRates.check(policy.getPortKbpsMap()));
+        }
         return policy.build();
     }
 }

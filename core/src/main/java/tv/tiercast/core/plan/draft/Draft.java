@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.draft;
 
+import java.util.function.LongConsumer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -40,6 +41,7 @@ public final class Draft {
     private final boolean newLineup;
     private boolean prefetched;
     private boolean caughtUp;
+    private boolean overfillsLine;
     private boolean reseatedParked;
     private long loadKbps;
     private int size;
@@ -78,6 +80,26 @@ public final class Draft {
                 Seat seat = seatAt(slot, cohort.heldKbps);
                 seat.follow(cohort);
                 action.accept(seat);
+            }
+        }
+    }
+
+    /** Whether it must be made again, as {@link LineLimits} have capped someone. */
+    public boolean overfillsLine() {
+        overfillsLine = overfillsLine || links.lines().tighten(this);
+        return overfillsLine;
+    }
+
+    void forEachRaised(LongConsumer action) {
+        for (Seat seat : edited.values()) {
+            if (seat.request == null && seat.kbps > seat.heldKbps) {
+                action.accept(seat.viewer);
+            }
+        }
+        for (Cohort cohort : roster.edited()) {
+            int slot = cohort.kbps > cohort.heldKbps ? firstSlotOf(cohort) : Ledger.NONE;
+            for (; slot != Ledger.NONE; slot = nextSlotOf(cohort, slot)) {
+                action.accept(ledger.viewer(slot));
             }
         }
     }

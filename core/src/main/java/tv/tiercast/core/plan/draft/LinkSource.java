@@ -17,6 +17,8 @@ public interface LinkSource {
     /** The newest record that the site had installed when it made the states. */
     long surveyedVersion();
 
+    LineLimits lines();
+
     /** Before a look at many of the viewers. */
     void prefetch();
 

@@ -201,6 +201,9 @@ public final class Rationing {
 
     /** Returns whether the draft stands. No rank may open a group unless the claims above it still fit beside what it has. */
     private boolean judge() {
+        if (bar.hasRejected() || draft.overfillsLine()) {
+            return false;
+        }
         for (int ranks = fits > judgedFits ? Openers.ranks(site) : 0; ranks != 0; ranks &= ranks - 1) {
             int opener = Integer.numberOfTrailingZeros(ranks);
             if (!bar.bars(opener) && !claims.fitBeside(opener)) {

@@ -1,5 +1,7 @@
 package tv.tiercast.agent.site;
 
+import java.util.List;
+import tv.tiercast.protocol.site.LineLimit;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +29,7 @@ final class Digests {
     private long seq;
     private long oldestMeasurementMs;
     private long surveyedVersion;
+    private List<LineLimit> lines = List.of();
     private boolean surveyed;
     private boolean surveyDue;
     private boolean repeatDue;
@@ -107,9 +110,10 @@ final class Digests {
             surveyed = true;
             audience.listChanges(blind, nowMs, aheadMs, digest);
             oldestMeasurementMs = digest.getOldestMeasurementMs();
+            lines = List.copyOf(digest.getLinesList());
             surveyedVersion = backlog.installed().version();
         }
-        digest.setSurveyedVersion(surveyedVersion);
+        digest.setSurveyedVersion(surveyedVersion).clearLines().addAllLines(lines);
         repeatDue = false;
         sentCapacityKbps = link.kbps();
         sentTiers = vitals.tiers();

@@ -1,9 +1,11 @@
 package tv.tiercast.agent.viewer;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Priorities;
@@ -12,16 +14,45 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LineScreen;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.link.SharedLine;
+import tv.tiercast.protocol.site.LineLimit;
 
-/** The sessions whose tickets name a port, as of the last survey. Those with the same one share a line. */
+/**
+ * The sessions whose tickets name a port, as of the last survey. Those with the same one share a line. So do those inside a port
+ * that has a rate, as {@code pon3/home17} is inside {@code pon3}.
+ */
 final class PortLines {
-    /** A further screen cannot join, since the work of dividing a line grows with the square of its screens. */
-    private static final int MAX_SCREENS = 64;
 
-    private record Member(Session session, int link) {}
+    // A further screen cannot join, since each request looks at all those of its lines.
+    private static final int MAX_SCREENS = 64;
+    private static final int MAX_SCREENS_WITH_RATE = 1_024;
+
+    private static final class Member {
+        final Session session;
+        int link;
+
+        Member(Session session, int link) {
+            this.session = session;
+            this.link = link;
+        }
+    }
+
+    /** {@code ratedKbps} is 0 if only reports say what it carries. */
+    private record Line(String port, int ratedKbps, List<Member> members) {
+
+        boolean has(Session session) {
+            return members.stream().anyMatch(member -> member.session.equals(session));
+        }
+
+        void enter(Session session) {
+            if (!has(session)) {
+                members.add(new Member(session, LinkState.NONE));
+            }
+        }
+    }
 
     private final Ladders ladders;
-    private final Map<String, List<Member>> byPort = new LinkedHashMap<>(0);
+    private final Map<String, Line> byPort = new LinkedHashMap<>(0);
+    private final List<Member> surveyed = new ArrayList<>(0);
 
     PortLines(Ladders ladders) {
         this.ladders = ladders;
@@ -29,6 +60,7 @@ final class PortLines {
 
     void clear() {
         byPort.clear();
+        surveyed.clear();
     }
 
     /** Takes a session with its state for a line of its own, unless it returns false. */
@@ -36,82 +68,95 @@ final class PortLines {
         if (session.port == null || !(session.isMember() || session.requestUnderWay())) {
             return false;
         }
-        return lineAt(session.port).add(new Member(session, link));
+        Member member = new Member(session, link);
+        linesOf(session).forEach(line -> line.members.add(member));
+        return surveyed.add(member);
     }
 
-    /** Counts a screen that asks for a channel among its line's until the next survey, unless it is one too many. */
+    /** Counts a screen that asks for a channel among its lines' until the next survey, unless it is one too many. */
     boolean makeRoomFor(Session session) {
-        if (session.port == null) {
-            return true;
+        List<Line> lines = linesOf(session);
+        for (Line line : lines) {
+            line.members.removeIf(member -> !member.session.isMember() && member.session.requests.idle());
+            boolean full = line.members.size() >= (line.ratedKbps == 0 ? MAX_SCREENS : MAX_SCREENS_WITH_RATE);
+            if (full && !session.isMember() && !line.has(session)) {
+                return false;
+            }
         }
-        List<Member> line = lineAt(session.port);
-        line.removeIf(member -> !member.session.isMember() && member.session.requests.idle());
-        if (line.size() >= MAX_SCREENS && !session.isMember() && !has(line, session)) {
-            return false;
-        }
-        enter(line, session);
+        lines.forEach(line -> line.enter(session));
         return true;
     }
 
-    private List<Member> lineAt(String port) {
-        return byPort.computeIfAbsent(port, unused -> new ArrayList<>(2));
-    }
-
-    private static void enter(List<Member> line, Session session) {
-        if (!has(line, session)) {
-            line.add(new Member(session, LinkState.NONE));
-        }
-    }
-
-    private static boolean has(List<Member> line, Session session) {
-        return line.stream().anyMatch(member -> member.session.equals(session));
-    }
-
-    /** Gives each added session its state. */
-    void divide(long nowMs, ObjIntConsumer<Session> states) {
-        for (List<Member> line : byPort.values()) {
-            Map<Session, LineScreen> screens = line.size() == 1 ? Map.of() : screensOf(line, null);
-            if (screens.size() > 1) {
-                new SharedLine(List.copyOf(screens.values()), nowMs).divide();
-            }
-            for (Member member : line) {
-                LineScreen screen = screens.get(member.session);
-                states.accept(member.session, screen == null ? member.link : screen.state());
+    /** Gives each added session its state, and the planner the limits of the lines that those could overfill. */
+    void divide(long nowMs, ObjIntConsumer<Session> states, Consumer<LineLimit> limits) {
+        List<Line> innerFirst = new ArrayList<>(byPort.values());
+        innerFirst.sort(Comparator.comparingInt(line -> -line.port.length()));
+        for (Line line : innerFirst) {
+            if (line.members.size() > 1 || line.ratedKbps > 0) {
+                divide(line, nowMs, limits);
             }
         }
+        surveyed.forEach(member -> states.accept(member.session, member.link));
     }
 
     /** The state for a request, given the one for a line of its own. Until it is settled, the room stays taken. */
     int forRequest(PendingRequest ask, int link, long nowMs) {
         Session session = ask.session;
         int heldKbps = ask.channel == session.channel() ? session.kbps() : 0;
-        LineScreen asker = session.port == null
-                ? null
-                : screen(session, ask.channel, ask.device, Priorities.rank(ask.priority), heldKbps, link);
+        int shared = link;
         session.askedKbps = 0;
-        if (session.port == null || asker == null) {
-            return link;
+        for (Line line : linesOf(session)) {
+            LineScreen asker = screen(session, ask.channel, ask.device, Priorities.rank(ask.priority), heldKbps, shared);
+            if (asker != null) {
+                List<LineScreen> others = List.copyOf(screensOf(line, session).values());
+                shared = new SharedLine(others, line.ratedKbps, nowMs).forRequest(asker);
+                session.askedChannel = ask.channel;
+                session.askedKbps = asker.likelyKbps(shared);
+                line.enter(session);
+            }
         }
-        List<Member> line = lineAt(session.port);
-        int shared = new SharedLine(List.copyOf(screensOf(line, session).values()), nowMs).forRequest(asker);
-        session.askedChannel = ask.channel;
-        session.askedKbps = asker.likelyKbps(shared);
-        enter(line, session);
         return shared;
     }
 
-    /** When the oldest report of the session's line was measured. */
+    /** When the oldest report was measured that says what the session's own line carries. */
     long oldestMeasurementMs(Session session, long nowMs) {
         long oldestMs = session.filter().oldestMeasurementMs(nowMs);
-        for (Member member : byPort.getOrDefault(session.port, List.of())) {
-            oldestMs = Math.min(oldestMs, member.session.filter().oldestMeasurementMs(nowMs));
+        Line line = byPort.get(session.port);
+        if (line != null && line.ratedKbps == 0) {
+            for (Member member : line.members) {
+                oldestMs = Math.min(oldestMs, member.session.filter().oldestMeasurementMs(nowMs));
+            }
         }
         return oldestMs;
     }
 
-    private Map<Session, LineScreen> screensOf(List<Member> line, @Nullable Session leftOut) {
-        Map<Session, LineScreen> screens = new LinkedHashMap<>();
-        for (Member member : line) {
+    /** Its own, and then those around it. */
+    private List<Line> linesOf(Session session) {
+        String port = session.port;
+        if (port == null) {
+            return List.of();
+        }
+        Lineup lineup = ladders.lineup();
+        List<Line> lines = new ArrayList<>(2);
+        for (int end = port.length(); end > 0; end = port.lastIndexOf('/', end - 1)) {
+            String name = port.substring(0, end);
+            int ratedKbps = lineup == null ? 0 : lineup.portRates().kbps(name);
+            if (ratedKbps > 0 || lines.isEmpty()) {
+                lines.add(byPort.computeIfAbsent(name, unused -> new Line(name, ratedKbps, new ArrayList<>(2))));
+            }
+        }
+        return lines;
+    }
+
+    private void divide(Line line, long nowMs, Consumer<LineLimit> limits) {
+        Map<Member, LineScreen> screens = screensOf(line, null);
+        new SharedLine(List.copyOf(screens.values()), line.ratedKbps, nowMs).divide(limits);
+        screens.forEach((member, screen) -> member.link = screen.state());
+    }
+
+    private Map<Member, LineScreen> screensOf(Line line, @Nullable Session leftOut) {
+        Map<Member, LineScreen> screens = new LinkedHashMap<>();
+        for (Member member : line.members) {
             Session session = member.session;
             LineScreen screen = session.requestUnderWay() && session.askedKbps > session.kbps()
                     ? screen(session, session.askedChannel, "", 0, session.askedKbps, LinkState.NONE)
@@ -120,7 +165,7 @@ final class PortLines {
                 if (session.mayHoldUndated()) {
                     screen.doubtReports();
                 }
-                screens.put(session, screen);
+                screens.put(member, screen);
             }
         }
         return screens;
@@ -131,6 +176,7 @@ final class PortLines {
         Ladder ladder = lineup == null ? null : lineup.ladder(channel);
         return lineup == null || ladder == null
                 ? null
-                : new LineScreen(session.viewer, session.filter(), lineup, ladder, lineup.device(device), rank, kbps, link);
+                : new LineScreen(
+                        session.viewer, session.filter(), lineup, ladder, lineup.device(device), rank, kbps, link);
     }
 }

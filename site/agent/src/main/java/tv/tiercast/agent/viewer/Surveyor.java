@@ -52,7 +52,7 @@ final class Surveyor {
         for (int slot = 0; slot < sessions.size(); slot++) {
             survey(sessions, slot, blind, nowMs, digest);
         }
-        lines.divide(nowMs + aheadMs, (session, link) -> listIfChanged(session, link, digest));
+        lines.divide(nowMs + aheadMs, (session, link) -> listIfChanged(session, link, digest), digest::addLines);
         digest.setOldestMeasurementMs(survey.oldestMeasurementMs());
     }
 

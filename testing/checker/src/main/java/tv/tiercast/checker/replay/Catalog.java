@@ -1,5 +1,7 @@
 package tv.tiercast.checker.replay;
 
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -67,6 +69,13 @@ public final class Catalog {
         return priority >= 1 && priority <= network.getPolicy().getMinScoreCount()
                 ? network.getPolicy().getMinScore(priority - 1)
                 : 4.0;
+    }
+
+    /** The rates of all the patterns that match a port's name. */
+    IntStream portKbps(String port) {
+        return network.getPolicy().getPortKbpsMap().entrySet().stream()
+                .filter(rate -> port.matches(Pattern.quote(rate.getKey()).replace("*", "\\E[^/]*\\Q")))
+                .mapToInt(Map.Entry::getValue);
     }
 
     public int maxGroups() {

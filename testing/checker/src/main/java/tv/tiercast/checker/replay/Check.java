@@ -45,6 +45,7 @@ public enum Check {
 
     PLANNED_MOVE(Promise.FRESH),
     DELIVERED_MOVE(Promise.FRESH),
+    RAISE_ON_A_LINE(Promise.FRESH),
     REFILL(Promise.FRESH),
     UNMEASURED_OPENING(Promise.FRESH),
 

@@ -1,10 +1,14 @@
 package tv.tiercast.checker.replay;
 
+import java.util.function.Function;
+import java.util.IntSummaryStatistics;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The viewers whose tickets name one port. Each reports the whole line, so this works out how much of it the others
+ * The viewers whose tickets name one port, or one inside it. This works out how much of it the others
  * must surely have left to one of them.
  */
 public final class LineMates {
@@ -17,10 +21,46 @@ public final class LineMates {
     private static final long WINDOW_US = 5_000_000;
 
     private final List<ReplayedViewer> members = new ArrayList<>(2);
+    private final Map<Catalog, IntSummaryStatistics> ratesByCatalog = new HashMap<>(2);
     private final ReplayedSite site;
+    private final String port;
+    private final boolean named;
 
-    LineMates(ReplayedSite site) {
+    /** A port that is only around others, and not {@code named} itself, limits nobody unless it has a rate. */
+    LineMates(ReplayedSite site, String port, boolean named) {
         this.site = site;
+        this.port = port;
+        this.named = named;
+    }
+
+    public String port() {
+        return port;
+    }
+
+    /** The most that it can have been taken to carry between these times. */
+    public int mostKbps(long fromUs, long untilUs) {
+        int reportedKbps = 0;
+        for (ReplayedViewer mate : members) {
+            LinkBounds link = mate.link().between(fromUs, untilUs);
+            reportedKbps = Math.max(reportedKbps, link.paced() || !named ? ALL : link.mostKbps());
+        }
+        int mostKbps = 0;
+        for (Catalog catalog : site.catalogsBy(untilUs)) {
+            IntSummaryStatistics rates = ratesIn(catalog);
+            mostKbps = Math.max(mostKbps, rates.getCount() == 0 ? reportedKbps : rates.getMax());
+        }
+        return mostKbps;
+    }
+
+    /** The groups of these places, each once. It leaves out screens whose requests a survey may not have seen. */
+    public long loadKbps(long fromUs, long untilUs, Function<ReplayedViewer, Place> placeOf) {
+        return members.stream()
+                .filter(mate -> !mate.hasAskedToLeave() && !mate.hadRequestOpen(fromUs - WINDOW_US, untilUs))
+                .map(placeOf)
+                .map(place -> List.of(place.channel(), place.kbps()))
+                .distinct()
+                .mapToLong(group -> group.get(1))
+                .sum();
     }
 
     void add(ReplayedViewer viewer) {
@@ -45,6 +85,13 @@ public final class LineMates {
 
     /** With {@code byPriority}, lower priorities count as on their lowest tiers, if their reports allow moving them. */
     int leftKbps(ReplayedViewer viewer, long fromUs, long untilUs, boolean byPriority) {
+        int ratedKbps = site.catalogsBy(untilUs).stream()
+                .mapToInt(catalog -> ratesIn(catalog).getMin())
+                .min()
+                .orElse(ALL);
+        if (!named && ratedKbps == ALL) {
+            return ALL;
+        }
         long sinceUs = fromUs - DIVIDED_US;
         LinkBounds link = viewer.link().between(sinceUs, untilUs);
         long takenKbps = 0;
@@ -57,11 +104,18 @@ public final class LineMates {
                 pacedAlike &= mate.link().between(sinceUs, untilUs).paced();
             }
         }
+        if (ratedKbps != ALL) {
+            return (int) Math.max(0, ratedKbps - takenKbps);
+        }
         if (takenKbps == 0 || link.paced()) {
             // A paced viewer's own loss shows an overflow, but only others can say what it has a share of.
             return takenKbps == 0 || pacedAlike ? ALL : 0;
         }
         return (int) Math.max(0, link.sureKbps() - takenKbps);
+    }
+
+    private IntSummaryStatistics ratesIn(Catalog catalog) {
+        return ratesByCatalog.computeIfAbsent(catalog, unused -> catalog.portKbps(port).summaryStatistics());
     }
 
     private boolean canBeMoved(ReplayedViewer mate, long fromUs, long untilUs) {

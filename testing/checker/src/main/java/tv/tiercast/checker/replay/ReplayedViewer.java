@@ -1,5 +1,6 @@
 package tv.tiercast.checker.replay;
 
+import java.util.function.ToIntFunction;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ public final class ReplayedViewer {
     private boolean unsentRequest;
     private @Nullable RecentReports reports;
     private long reportsUs;
-    private @Nullable LineMates line;
+    private final List<LineMates> lines = new ArrayList<>(0);
 
     ReplayedViewer(long id, UnreadSpans unread) {
         this.link = new LinkLog(unread);
@@ -69,19 +70,30 @@ public final class ReplayedViewer {
 
     /** How much of its line it surely had a right to between these times; {@link LineMates#ALL} of a line of its own. */
     public int lineShareKbps(long fromUs, long untilUs) {
-        return line == null ? LineMates.ALL : line.shareKbps(this, fromUs, untilUs);
+        return leastOfLines(line -> line.shareKbps(this, fromUs, untilUs));
     }
 
     /** How much of its line no other screen, of whatever priority, can have wanted between these times. */
     public int lineSpareKbps(long fromUs, long untilUs) {
-        return line == null ? LineMates.ALL : line.leftKbps(this, fromUs, untilUs, false);
+        return leastOfLines(line -> line.leftKbps(this, fromUs, untilUs, false));
+    }
+
+    /** Its port, and those around that. */
+    public List<LineMates> lines() {
+        return lines;
     }
 
     void share(LineMates mates) {
-        if (line == null) {
-            line = mates;
-            mates.add(this);
+        lines.add(mates);
+        mates.add(this);
+    }
+
+    private int leastOfLines(ToIntFunction<LineMates> kbps) {
+        int least = LineMates.ALL;
+        for (LineMates line : lines) {
+            least = Math.min(least, kbps.applyAsInt(line));
         }
+        return least;
     }
 
     /** All that it has held since then, and what it is committed to. */

@@ -74,8 +74,9 @@ public final class SiteReplay {
 
     private void onRequest(ReplayedViewer viewer, RequestSent sent, long atUs) {
         viewer.describe(sent.getDevice(), sent.getPriorityValue());
-        if (!sent.getPort().isEmpty()) {
-            viewer.share(lines.computeIfAbsent(sent.getPort(), port -> new LineMates(site)));
+        String port = viewer.lines().isEmpty() ? sent.getPort() : "";
+        for (int end = port.length(); end > 0; end = port.lastIndexOf('/', end - 1)) {
+            viewer.share(lines.computeIfAbsent(port.substring(0, end), name -> new LineMates(site, name, name.equals(port))));
         }
         if (sent.getMadeUnder() != 0 || sent.getId() != 0) {
             viewer.requests().add(new Request(sent, atUs));

@@ -19,6 +19,7 @@ public final class Rules {
                 new PriorityRule(site),
                 new FreshRule(site),
                 new TierRule(site),
+                new LineRule(site),
                 new CutOffRule(site),
                 new FallbackRule(site)));
         if (site.sitesPlan()) {

@@ -35,6 +35,9 @@ public final class Comparison {
     private final double[] budgetMbps;
 
     private Comparison(Scenario scenario, Set<Contender> contenders) {
+        if (scenario.sites().linesPerPort() > 0) {
+            throw new BadInputException("compare knows no ports around lines; leave out 'lines_per_port' and 'port_mbps'");
+        }
         population = new Population(scenario);
         timeline = new ComparisonTimeline(population);
         int devices = population.lineup().deviceCount();

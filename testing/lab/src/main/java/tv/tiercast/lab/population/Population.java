@@ -63,6 +63,9 @@ public final class Population {
     /** The configuration for the cluster under test: the lineup, and every site with its uplink. */
     public NetworkConfig network() {
         NetworkConfig.Builder network = lineup.config().toBuilder().clearSites();
+        if (scenario.sites().linesPerPort() > 0) {
+            network.getPolicyBuilder().putPortKbps("pon*", scenario.sites().portKbps());
+        }
         for (int site = 0; site < scenario.sites().count(); site++) {
             network.addSites(SiteConfig.newBuilder()
                     .setId(site)
@@ -112,7 +115,12 @@ public final class Population {
 
     /** What the viewer's ticket names; empty if every viewer has a line of its own. */
     public String port(long viewer) {
-        return scenario.sites().screensPerLine() == 1 ? "" : "line" + firstOnLine(ViewerProfile.indexOf(viewer));
+        Scenario.Sites sites = scenario.sites();
+        int first = firstOnLine(ViewerProfile.indexOf(viewer));
+        if (sites.linesPerPort() > 0) {
+            return "pon" + first / sites.screensPerLine() / sites.linesPerPort() + "/line" + first;
+        }
+        return sites.screensPerLine() == 1 ? "" : "line" + first;
     }
 
     /** Basic TVs at site 0, each on a channel of its own. Their indexes are beyond those of any audience. */

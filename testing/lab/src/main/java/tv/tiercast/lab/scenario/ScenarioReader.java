@@ -1,5 +1,6 @@
 package tv.tiercast.lab.scenario;
 
+import tv.tiercast.core.lineup.PortRates;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -133,7 +134,8 @@ final class ScenarioReader {
     }
 
     private static Scenario.Sites sites(YamlMap sites) {
-        sites.allow("count", "viewers", "spread", "uplink_mbps", "screens_per_line");
+        sites.allow("count", "viewers", "spread", "uplink_mbps", "screens_per_line", "lines_per_port", "port_mbps");
+        boolean hasPorts = sites.has("lines_per_port") || sites.has("port_mbps");
         List<Double> uplink = sites.get("uplink_mbps")
                 .map(range -> range.oneOrMore().stream()
                         .map(end -> end.number(0.001, MAX_MBPS))
@@ -148,7 +150,9 @@ final class ScenarioReader {
                 sites.number("spread", 0.4, 0, 2),
                 uplink.get(0),
                 uplink.get(uplink.size() - 1),
-                sites.integer("screens_per_line", 1, 1, 32));
+                sites.integer("screens_per_line", 1, 1, 32),
+                hasPorts ? sites.integer("lines_per_port", 1, 128) : 0,
+                hasPorts ? (int) Math.round(1000 * sites.number("port_mbps", 0.001, PortRates.MAX_KBPS / 1e3)) : 0);
     }
 
     private static Scenario.Reports reports(YamlMap reports) {

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.compare.rules;
 
+import tv.tiercast.protocol.site.LineLimit;
 import tv.tiercast.core.link.SharedLine;
 import tv.tiercast.core.link.LineScreen;
 import org.jspecify.annotations.Nullable;
@@ -240,9 +241,7 @@ final class TiercastRule implements GroupingRule {
     }
 
     private void divide(List<LineScreen> screens, long nowMs) {
-        if (screens.size() > 1) {
-            new SharedLine(screens, nowMs).divide();
-        }
+        new SharedLine(screens, 0, nowMs).divide(digest::addLines);
         screens.forEach(screen -> list(screen.viewer, screen.state()));
     }
 
@@ -260,7 +259,7 @@ final class TiercastRule implements GroupingRule {
     private int besideItsMates(ComparedViewer viewer, int link, long nowMs) {
         Seat seat = seats.get(viewer.profile().id());
         LineScreen asker = screen(seat, viewer.wanted(), 0, link);
-        int shared = new SharedLine(screensOn(viewer.line(), viewer), nowMs).forRequest(asker);
+        int shared = new SharedLine(screensOn(viewer.line(), viewer), 0, nowMs).forRequest(asker);
         seat.askedKbps = asker.likelyKbps(shared);
         return shared;
     }
