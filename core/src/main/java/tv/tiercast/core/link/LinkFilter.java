@@ -271,8 +271,6 @@ public final class LinkFilter extends LossWindow {
         return get(SILENT_MS) < LAPSE_MS ? state : LinkState.LAPSED;
     }
 
-    long xSince(long nowMs) { return nowMs - cell(DROPPED_MS); }
-    int xStrikes() { return get(STRIKES); }
     private boolean isTrying(long nowMs) {
         return is(TRYING) && nowMs - cell(RAISED_MS) < TRY_MS;
     }

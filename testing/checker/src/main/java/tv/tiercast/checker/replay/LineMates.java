@@ -20,6 +20,10 @@ public final class LineMates {
 
     private static final long WINDOW_US = 5_000_000;
 
+    // A shared line whose reports differ by more than the first needs more headroom in proportion, up to the second.
+    private static final double STEADY_SWING = 1.15;
+    private static final double MOST_EXTRA_HEADROOM = 1.5;
+
     private final List<ReplayedViewer> members = new ArrayList<>(2);
     private final Map<Catalog, IntSummaryStatistics> ratesByCatalog = new HashMap<>(2);
     private final ReplayedSite site;
@@ -111,7 +115,8 @@ public final class LineMates {
             // A paced viewer's own loss shows an overflow, but only others can say what it has a share of.
             return takenKbps == 0 || pacedAlike ? ALL : 0;
         }
-        return (int) Math.max(0, link.sureKbps() - takenKbps);
+        double swing = link.mostKbps() / Math.max(1.0, link.leastKbps()) / STEADY_SWING;
+        return (int) Math.max(0, link.sureKbps() / Math.max(1, Math.min(MOST_EXTRA_HEADROOM, swing)) - takenKbps);
     }
 
     private IntSummaryStatistics ratesIn(Catalog catalog) {
