@@ -89,6 +89,14 @@ public final class SharedLine {
                 : asker.state;
     }
 
+    private long bestGuessKbps(LineScreen asker) {
+        long kbps = asker.filter.bestGuessKbps(nowMs);
+        for (LineScreen screen : screens) {
+            kbps = Math.max(kbps, screen.showsRoom ? screen.filter.bestGuessKbps(nowMs) : 0);
+        }
+        return kbps;
+    }
+
     /** Returns whether anything is known of it. */
     private boolean readRate() {
         if (ratedKbps > 0 || screens.size() < 2) {

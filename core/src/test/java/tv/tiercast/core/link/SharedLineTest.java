@@ -1,5 +1,8 @@
 package tv.tiercast.core.link;
 
+import tv.tiercast.protocol.site.LineLimit;
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Priority.BASIC;
 import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
@@ -48,6 +51,59 @@ class SharedLineTest {
         site.runUntil(120);
 
         assertThat(tvs).extracting(tv -> tv.kbps).containsOnly(2500);
+    }
+
+    /** Without a rate, TVs that each report 10,000 would be taken to share that. */
+    @ParameterizedTest
+    @CsvSource({"13500, 4500, 4500", "8000, 800, 2500"})
+    void aPortCarriesItsRateWhateverItsScreensReport(int ratedKbps, int basicKbps, int standardKbps) {
+        site.ratedKbps = ratedKbps;
+        Line home = (second, tier) -> Reading.of(10_000, 0);
+        List<Tv> tvs = List.of(site.join(1, BASIC, home), site.join(2, STANDARD, home), site.join(3, CRITICAL, home));
+        for (int second = 0; second <= 60; second++) {
+            site.runUntil(second);
+            assertThat(site.loadKbps()).isLessThanOrEqualTo(ratedKbps);
+        }
+
+        assertThat(tvs).extracting(tv -> tv.kbps).containsExactly(basicKbps, standardKbps, 4500);
+    }
+
+    @Test
+    void aJoinWithoutAReportGetsWhatAPortHasLeft() {
+        Lineup lineup = threeLikeChannels();
+        LineScreen asker = new LineScreen(
+                2, new LinkFilter(), lineup, lineup.ladder(2), lineup.device("tv"), 0, 0, LinkState.NONE);
+        List<LineScreen> others = List.of(thin(lineup, 1, 0, 4500));
+
+        assertThat(LinkState.ceilingKbps(new SharedLine(others, 6_500, 2000).forRequest(asker)))
+                .isEqualTo(1500);
+        assertThat(new SharedLine(others, 100_000, 2000).forRequest(asker)).isEqualTo(LinkState.NONE);
+    }
+
+    /** Its worst second has room for 4,500 twice, with the headroom of a screen on its own. */
+    @Test
+    void aLineThatSwingsIsFilledLessFar() {
+        Line line = line(second -> second < 10 ? 4_000 : second % 2 == 0 ? 12_000 : 24_000, false);
+        site.join(1, line);
+        site.join(2, line);
+        site.runUntil(90);
+
+        assertThat(site.loadKbps()).isEqualTo(5_000);
+    }
+
+    @Test
+    void aShareThatIsNotUsedIsOpenToAMateUnderTheLinesLimit() {
+        Lineup lineup = threeLikeChannels();
+        List<LineScreen> screens = List.of(thin(lineup, 1, 1, 400), thin(lineup, 2, 3, 400));
+        List<LineLimit> limits = new ArrayList<>();
+
+        new SharedLine(screens, 0, 2000).divide(limits::add);
+
+        assertThat(screens).extracting(screen -> LinkState.ceilingKbps(screen.state())).containsExactly(4500, 4500);
+        assertThat(limits).singleElement().satisfies(limit -> {
+            assertThat(limit.getKbps()).isEqualTo(7500);
+            assertThat(limit.getDueKbpsList()).containsExactly(4500, 2500);
+        });
     }
 
     @Test

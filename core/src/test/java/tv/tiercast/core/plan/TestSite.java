@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan;
 
+import tv.tiercast.protocol.site.LineLimit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ final class TestSite {
     final Measurements measurements = new Measurements();
     final List<SiteRecord> records = new ArrayList<>();
     final Map<Long, Integer> links = new LinkedHashMap<>();
+    final List<LineLimit> lines = new ArrayList<>();
     Lineup lineup;
     SitePlanner planner = new SitePlanner();
     Consumer<SiteRecord> afterRecord = record -> {};
@@ -249,7 +251,7 @@ final class TestSite {
         timeSilences();
         unsentLinks.forEach((viewer, link) -> digest.addViewer(viewer).addLink(link));
         unsentLinks.clear();
-        return digest.build();
+        return digest.addAllLines(lines).build();
     }
 
     /** As an agent does. However long since the last survey, it counts as one period. */

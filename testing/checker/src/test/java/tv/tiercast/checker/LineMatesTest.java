@@ -39,6 +39,36 @@ class LineMatesTest {
                 .containsOnly("priority");
     }
 
+    @Test
+    void noRaiseMayOverfillALine() {
+        assertThat(raised("p1", 0, 9_000)).isEmpty();
+        assertThat(raised("p1", 0, 8_900)).containsExactly("fresh");
+    }
+
+    @Test
+    void norAPortAroundItThatHasARate() {
+        assertThat(raised("pon1/home", 9_000, 50_000)).isEmpty();
+        assertThat(raised("pon1/home", 8_900, 50_000)).containsExactly("fresh");
+        assertThat(raised("eth1/home", 8_900, 50_000)).isEmpty();
+    }
+
+    private static List<String> raised(String port, int ponKbps, int lineKbps) {
+        Story story = new Story();
+        story.port = port;
+        story.header.getNetworkBuilder().getPolicyBuilder().putPortKbps("pon*", ponKbps);
+        return story.at(1)
+                .joins(1, 1, 4_500)
+                .joins(4, 2, 1_500)
+                .measures(1, lineKbps)
+                .measures(4, 1_500)
+                .waitsUntil(20)
+                .measures(4, lineKbps)
+                .waitsUntil(21)
+                .reported(4, lineKbps)
+                .delivers(holds(4, 2, 4_500, OWN_LINK))
+                .broken();
+    }
+
     private static List<String> lowered(long viewer, String port, int lineKbps) {
         return lowers(pair(port, lineKbps), viewer, lineKbps).broken();
     }

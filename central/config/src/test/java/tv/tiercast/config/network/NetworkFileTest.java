@@ -36,6 +36,19 @@ class NetworkFileTest extends NetworkFolder {
     }
 
     @Test
+    void portsMayHaveRates() {
+        String start = SITE + "catalog: built-in\n";
+        NetworkConfig network = read(start + "port_mbps: {'pon*': 2300, '*': 0.5, 7: 20}");
+
+        assertThat(read(NetworkExport.toYaml(network)).getPolicy()).isEqualTo(network.getPolicy());
+        assertThat(NetworkDiff.between(read(start), network))
+                .containsExactly("~ policy: port_kbps {} -> {*=500, 7=20000, pon*=2300000}");
+        refused(start + "port_mbps: {'p*n': 100}", "'p*n' is no pattern");
+        refused(start + "port_mbps: {pon1: 0}", "pon1");
+        refused(start + "port_mbps: 2300", "port_mbps");
+    }
+
+    @Test
     void readsTheExampleWithItsTableAndManifests() {
         NetworkConfig network = NetworkFile.read(EXAMPLE);
         assertThat(network.getSites(2).getName()).isEqualTo("airport");

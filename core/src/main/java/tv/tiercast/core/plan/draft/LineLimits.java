@@ -105,6 +105,7 @@ public final class LineLimits {
         boolean lowers = seat.isMeasured() && ceilingKbps < Math.min(seat.kbps, capOf(seat.viewer));
         if (lowers) {
             capKbps.put(seat.viewer, ceilingKbps);
+            onChange.accept(seat.viewer);
         }
         return lowers;
     }

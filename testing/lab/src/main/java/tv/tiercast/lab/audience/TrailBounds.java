@@ -12,6 +12,8 @@ final class TrailBounds {
 
     /** In place of the tier held, for a viewer that is below its minimum score. */
     static final int SHORT = -1;
+    /** The same for a screen on a shared line. Its rates are exact, since its mates may take nearly all of them. */
+    static final int SHARED = -2;
 
     private static final int REPORTS = 6;
     private static final int ON_TIME_MS = 100;
@@ -49,8 +51,12 @@ final class TrailBounds {
                 most = Math.max(most, paced ? AMPLE_KBPS : Math.max(1, ReportTrail.kbps(entry)));
             }
         }
-        least = paced ? least : roundDown(least);
-        most = most == 0 ? 0 : most >= STRONG_KBPS ? AMPLE_KBPS : roundDown(most) * 3 / 2 + 1;
+        if (heldKbps == SHARED) {
+            most = Math.min(most, AMPLE_KBPS);
+        } else {
+            least = paced ? least : roundDown(least);
+            most = most == 0 ? 0 : most >= STRONG_KBPS ? AMPLE_KBPS : roundDown(most) * 3 / 2 + 1;
+        }
         loss = loss == 0
                 ? 0
                 : Math.min(
@@ -58,7 +64,7 @@ final class TrailBounds {
                         Math.max(LEAST_LOSS_PPM, loss < HEAVY_LOSS_PPM ? Integer.highestOneBit(loss) * 2 : FIELD));
         missed = missed <= 1 ? missed : ALL_MISSED;
         missed = least == AMPLE_KBPS && !paced ? Math.max(missed, 1) : missed;
-        if (recorded == NONE || most == 0 || (paced && heldKbps == SHORT)) {
+        if (recorded == NONE || most == 0 || heldKbps == SHARED || (paced && heldKbps == SHORT)) {
             return pack(least, most, loss, missed);
         }
         loss = loss == 0 ? 0 : Math.max(loss, loss(recorded));

@@ -123,6 +123,18 @@ class ComparisonTest {
                 .doesNotContain("<b>", "NaN", "http");
     }
 
+    @Test
+    void screensThatShareLinesSeldomTurnBackAndComeNearTheOptimum() {
+        JsonNode rules = rules(shipped("three-screens"), Contender.TIERCAST, Contender.PLAYER_AT_GOAL);
+
+        assertThat(figure(rules, "/tiercast/reversals_per_viewer_hour")).isLessThan(3);
+        assertThat(figure(rules, "/tiercast/starved_share"))
+                .isGreaterThan(figure(rules, "/optimum/starved_share"))
+                .isLessThan(figure(rules, "/player_at_goal/starved_share"));
+        assertThat(figure(rules, "/tiercast/uplink_mbps_mean"))
+                .isLessThan(1.05 * figure(rules, "/optimum/uplink_mbps_mean"));
+    }
+
     private static Scenario shipped(String name) {
         return Scenario.load(Path.of("..", "..", "scenarios", "quality", name + ".yaml"))
                 .withSites(1);

@@ -1,0 +1,100 @@
+package tv.tiercast.core.plan;
+
+import static tv.tiercast.protocol.ledger.Priority.BASIC;
+import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
+import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
+import tv.tiercast.protocol.site.LineLimit;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.core.lineup.Lineup;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+/**
+ * A premium screen (2) and a basic one (3) share a line with room for one of them at goal. The budget keeps the premium one on
+ * its lowest tier, and the basic one rides the group of a critical neighbour (1).
+ */
+class LineLimitsTest {
+
+    private static final int LINE_KBPS = 6_000;
+
+    private final TestSite site = new TestSite(twoLikeChannels(), 4_950);
+
+    LineLimitsTest() {
+        site.join(1, 2, CRITICAL, 4_500);
+        site.join(2, 1, PREMIUM, 4_500);
+        site.join(3, 2, BASIC, 4_500);
+        site.lines.add(LineLimit.newBuilder()
+                .setKbps(LINE_KBPS)
+                .addViewer(2)
+                .addDueKbps(4_500)
+                .addViewer(3)
+                .addDueKbps(1_500)
+                .build());
+        site.afterRecord = record -> assertThat(site.kbps(2) + site.kbps(3)).isLessThanOrEqualTo(LINE_KBPS);
+        site.run(20_000);
+        assertThat(tiers()).containsExactly(400, 4_500);
+    }
+
+    @Test
+    void theRecordThatRaisesAScreenTakesItsShareBack() {
+        int before = site.records.size();
+        site.budget(100_000);
+        site.run(30_000);
+
+        assertThat(tiers()).containsExactly(4_500, 1_500);
+        assertThat(site.records.subList(before, site.records.size()))
+                .filteredOn(record -> record.getChangesCount() > 0)
+                .hasSize(1);
+    }
+
+    @Test
+    void aRaiseThatFitsBesideItsMateTakesNothing() {
+        site.budget(6_100);
+        site.run(30_000);
+
+        assertThat(tiers()).containsExactly(1_500, 4_500);
+    }
+
+    @Test
+    void aRaiseWaitsWhileItsMateIsUnmeasured() {
+        site.report(3, LinkState.NONE);
+        site.budget(100_000);
+        site.run(30_000);
+        assertThat(tiers()).containsExactly(400, 4_500);
+
+        site.report(3, LinkState.of(4_500, 0));
+        site.run(6_000);
+
+        assertThat(tiers()).containsExactly(4_500, 1_500);
+    }
+
+    @Test
+    void theBudgetPaysForTheGroupThatTheMateFallsTo() {
+        site.budget(9_500);
+        site.run(30_000);
+
+        assertThat(tiers()).containsExactly(4_500, 400);
+    }
+
+    @Test
+    void aLimitThatNamesStrangersAndNoDuesStillHolds() {
+        site.lines.set(0, site.lines.get(0).toBuilder().clearDueKbps().addViewer(99).build());
+        site.sendDigest();
+        site.budget(100_000);
+        site.run(30_000);
+
+        assertThat(tiers()).containsExactly(400, 4_500);
+    }
+
+    private List<Integer> tiers() {
+        return List.of(site.kbps(2), site.kbps(3));
+    }
+
+    private static Lineup twoLikeChannels() {
+        NetworkConfig.Builder network = BuiltIn.network(2).toBuilder();
+        network.getChannelsBuilder(1).setComplexity(network.getChannels(0).getComplexity());
+        return Lineup.of(network.build());
+    }
+}
