@@ -30,3 +30,5 @@ The checker does not yet report a line that is left overfull; `SharedLineTest` c
 
 A screen that the budget keeps low still claims its goal's share, so a mate may be lowered for nothing. Dropping the claim would flap: with a lower ceiling the screen counts as
 at goal, and claims again. Screens that are all on weak Wi-Fi are taken to share that rate.
+
+[A later design](lines-as-a-constraint.md) ends the first of these limits, and has the checker report raises that overfill a line.

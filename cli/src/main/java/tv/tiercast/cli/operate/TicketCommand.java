@@ -49,7 +49,7 @@ public final class TicketCommand extends ClientCommand {
     @Option(
             names = "--port",
             paramLabel = "NAME",
-            description = "Its port at the site. Screens with the same one share a line.")
+            description = "Its port, such as pon3/home17. Screens with the same one share a line.")
     private @Nullable String port;
 
     @Override

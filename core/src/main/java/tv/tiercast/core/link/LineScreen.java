@@ -35,7 +35,15 @@ public final class LineScreen {
      * @param heldKbps 0 if it is parked
      * @param state from {@link LinkSurvey#survey}. With {@link LinkState#NONE} it keeps {@code heldKbps} of the line.
      */
-    public LineScreen(long viewer, LinkFilter filter, Lineup lineup, Ladder ladder, int device, int rank, int heldKbps, int state) {
+    public LineScreen(
+            long viewer,
+            LinkFilter filter,
+            Lineup lineup,
+            Ladder ladder,
+            int device,
+            int rank,
+            int heldKbps,
+            int state) {
         this.viewer = viewer;
         this.filter = filter;
         this.ladder = ladder;

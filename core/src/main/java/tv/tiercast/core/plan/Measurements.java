@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan;
 
-import tv.tiercast.core.plan.draft.LineLimits;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -8,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.ViewerIndex;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.draft.LineLimits;
 import tv.tiercast.core.plan.draft.LinkSource;
 import tv.tiercast.protocol.site.Digest;
 

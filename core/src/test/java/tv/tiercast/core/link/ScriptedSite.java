@@ -177,7 +177,8 @@ final class ScriptedSite {
     }
 
     private LineScreen screen(Tv tv) {
-        return new LineScreen(tvs.indexOf(tv) + 1L, 
+        return new LineScreen(
+                tvs.indexOf(tv) + 1L,
                 tv.filter,
                 lineup,
                 lineup.ladder(tv.channel),

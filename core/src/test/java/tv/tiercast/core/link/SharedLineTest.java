@@ -1,18 +1,17 @@
 package tv.tiercast.core.link;
 
-import tv.tiercast.protocol.site.LineLimit;
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Priority.BASIC;
 import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
 import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
@@ -20,6 +19,7 @@ import tv.tiercast.core.link.ScriptedSite.Line;
 import tv.tiercast.core.link.ScriptedSite.Reading;
 import tv.tiercast.core.link.ScriptedSite.Tv;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.site.LineLimit;
 
 /** TVs behind one port. On each of the three channels a TV is at goal on 4,500 kbit/s. */
 class SharedLineTest {
@@ -99,7 +99,9 @@ class SharedLineTest {
 
         new SharedLine(screens, 0, 2000).divide(limits::add);
 
-        assertThat(screens).extracting(screen -> LinkState.ceilingKbps(screen.state())).containsExactly(4500, 4500);
+        assertThat(screens)
+                .extracting(screen -> LinkState.ceilingKbps(screen.state()))
+                .containsExactly(4500, 4500);
         assertThat(limits).singleElement().satisfies(limit -> {
             assertThat(limit.getKbps()).isEqualTo(7500);
             assertThat(limit.getDueKbpsList()).containsExactly(4500, 2500);
@@ -144,7 +146,8 @@ class SharedLineTest {
     }
 
     private static LineScreen holding1500(Lineup lineup, int channel, int rank, int ceilingKbps) {
-        return new LineScreen(1, 
+        return new LineScreen(
+                1,
                 new LinkFilter(),
                 lineup,
                 lineup.ladder(channel),
@@ -226,8 +229,8 @@ class SharedLineTest {
         LinkFilter filter = new LinkFilter();
         filter.report(1000, 1000, 15_000, LinkFilter.ABSENT, 0, 0);
         filter.report(2000, 2000, 15_000, LinkFilter.ABSENT, 0, 0);
-        return new LineScreen(1, 
-                filter, lineup, lineup.ladder(channel), lineup.device("tv"), rank, kbps, LinkState.of(4500, 0));
+        return new LineScreen(
+                1, filter, lineup, lineup.ladder(channel), lineup.device("tv"), rank, kbps, LinkState.of(4500, 0));
     }
 
     @Test

@@ -1,16 +1,18 @@
 package tv.tiercast.core.plan;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Priority.BASIC;
-import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
 import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
-import tv.tiercast.protocol.site.LineLimit;
-import tv.tiercast.core.link.LinkState;
-import tv.tiercast.protocol.config.NetworkConfig;
-import tv.tiercast.core.lineup.BuiltIn;
-import tv.tiercast.core.lineup.Lineup;
+import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.site.LineLimit;
+
 /**
  * A premium screen (2) and a basic one (3) share a line with room for one of them at goal. The budget keeps the premium one on
  * its lowest tier, and the basic one rides the group of a critical neighbour (1).
@@ -80,7 +82,8 @@ class LineLimitsTest {
 
     @Test
     void aLimitThatNamesStrangersAndNoDuesStillHolds() {
-        site.lines.set(0, site.lines.get(0).toBuilder().clearDueKbps().addViewer(99).build());
+        site.lines.set(
+                0, site.lines.get(0).toBuilder().clearDueKbps().addViewer(99).build());
         site.sendDigest();
         site.budget(100_000);
         site.run(30_000);

@@ -1,6 +1,5 @@
 package tv.tiercast.core.plan;
 
-import tv.tiercast.protocol.site.LineLimit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,6 +18,7 @@ import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.LineLimit;
 import tv.tiercast.protocol.site.SiteRequest;
 
 /** One site with its planner, standing in for the agent and the controller around it. */

@@ -1,6 +1,5 @@
 package tv.tiercast.config.network;
 
-import tv.tiercast.protocol.config.Policy;
 import com.google.common.collect.Maps;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -14,6 +13,7 @@ import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.Policy;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TierConfig;
 

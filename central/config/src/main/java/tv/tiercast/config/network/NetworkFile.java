@@ -1,6 +1,5 @@
 package tv.tiercast.config.network;
 
-import tv.tiercast.core.lineup.PortRates;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +14,7 @@ import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.CodecRule;
 import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.PortRates;
 import tv.tiercast.core.quality.Codec;
 import tv.tiercast.protocol.WireBytes;
 import tv.tiercast.protocol.config.ChannelConfig;
@@ -197,7 +197,8 @@ public final class NetworkFile {
         });
         YamlMap ports = root.map("port_mbps");
         for (String pattern : ports.keys()) {
-            policy.putPortKbps(pattern, (int) Math.round(1000 * ports.number(pattern, 0.001, PortRates.MAX_KBPS / 1e3)));
+            policy.putPortKbps(pattern, (int)
+                    Math.round(1000 * ports.number(pattern, 0.001, PortRates.MAX_KBPS / 1e3)));
             located(ports.require(pattern)::error, () -> PortRates.check(policy.getPortKbpsMap()));
         }
         return policy.build();

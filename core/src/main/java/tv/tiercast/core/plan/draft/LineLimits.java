@@ -80,7 +80,9 @@ public final class LineLimits {
         boolean any = false;
         for (int rank = Priorities.COUNT - 1; rank >= 0 && (!any || loadKbps(seats, cappedKbps) > limitKbps); rank--) {
             for (int i = 0; i < Math.min(seats.size(), line.getDueKbpsCount()); i++) {
-                any |= seats.get(i).rank == rank && isAsSurveyed(draft, seats.get(i)) && cap(seats.get(i), line.getDueKbps(i));
+                any |= seats.get(i).rank == rank
+                        && isAsSurveyed(draft, seats.get(i))
+                        && cap(seats.get(i), line.getDueKbps(i));
             }
         }
         if (!any) {
@@ -92,7 +94,9 @@ public final class LineLimits {
     }
 
     private static boolean isAsSurveyed(Draft draft, Seat seat) {
-        return seat.request == null && !seat.isAbsent() && draft.ledger.number(seat.slot) <= draft.links.surveyedVersion();
+        return seat.request == null
+                && !seat.isAbsent()
+                && draft.ledger.number(seat.slot) <= draft.links.surveyedVersion();
     }
 
     /** A request's own link state keeps it within what the others hold. */

@@ -1,8 +1,7 @@
 package tv.tiercast.agent.site;
 
-import java.util.List;
-import tv.tiercast.protocol.site.LineLimit;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -13,6 +12,7 @@ import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.agent.viewer.Audience;
 import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.LineLimit;
 
 /** A site's stream of digests. Every replica gets each one: the changes if it is in step, and all states if not. */
 final class Digests {

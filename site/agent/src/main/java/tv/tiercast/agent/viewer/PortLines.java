@@ -106,7 +106,8 @@ final class PortLines {
         int shared = link;
         session.askedKbps = 0;
         for (Line line : linesOf(session)) {
-            LineScreen asker = screen(session, ask.channel, ask.device, Priorities.rank(ask.priority), heldKbps, shared);
+            LineScreen asker =
+                    screen(session, ask.channel, ask.device, Priorities.rank(ask.priority), heldKbps, shared);
             if (asker != null) {
                 List<LineScreen> others = List.copyOf(screensOf(line, session).values());
                 shared = new SharedLine(others, line.ratedKbps, nowMs).forRequest(asker);

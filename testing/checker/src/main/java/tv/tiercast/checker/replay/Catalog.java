@@ -1,13 +1,13 @@
 package tv.tiercast.checker.replay;
 
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
 import tv.tiercast.protocol.config.NetworkConfig;

@@ -1,11 +1,11 @@
 package tv.tiercast.checker.replay;
 
-import java.util.function.Function;
-import java.util.IntSummaryStatistics;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 
 /**
  * The viewers whose tickets name one port, or one inside it. This works out how much of it the others
@@ -120,7 +120,8 @@ public final class LineMates {
     }
 
     private IntSummaryStatistics ratesIn(Catalog catalog) {
-        return ratesByCatalog.computeIfAbsent(catalog, unused -> catalog.portKbps(port).summaryStatistics());
+        return ratesByCatalog.computeIfAbsent(
+                catalog, unused -> catalog.portKbps(port).summaryStatistics());
     }
 
     private boolean canBeMoved(ReplayedViewer mate, long fromUs, long untilUs) {

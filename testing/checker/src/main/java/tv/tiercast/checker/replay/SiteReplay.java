@@ -76,7 +76,8 @@ public final class SiteReplay {
         viewer.describe(sent.getDevice(), sent.getPriorityValue());
         String port = viewer.lines().isEmpty() ? sent.getPort() : "";
         for (int end = port.length(); end > 0; end = port.lastIndexOf('/', end - 1)) {
-            viewer.share(lines.computeIfAbsent(port.substring(0, end), name -> new LineMates(site, name, name.equals(port))));
+            viewer.share(lines.computeIfAbsent(
+                    port.substring(0, end), name -> new LineMates(site, name, name.equals(port))));
         }
         if (sent.getMadeUnder() != 0 || sent.getId() != 0) {
             viewer.requests().add(new Request(sent, atUs));

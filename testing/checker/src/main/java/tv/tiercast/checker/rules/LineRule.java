@@ -2,24 +2,17 @@ package tv.tiercast.checker.rules;
 
 import static tv.tiercast.checker.replay.Promise.FRESH;
 import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import tv.tiercast.checker.replay.Check;
-import tv.tiercast.checker.replay.Commit;
-import tv.tiercast.checker.replay.Commit.Placement;
-import tv.tiercast.checker.replay.DeliveryStep;
-import tv.tiercast.checker.replay.LinkBounds;
-import tv.tiercast.checker.replay.Place;
-import tv.tiercast.checker.replay.PromiseRule;
-import tv.tiercast.checker.replay.ReplayedSite;
-import tv.tiercast.checker.replay.ReplayedViewer;
-import tv.tiercast.checker.replay.Reports;
-import tv.tiercast.checker.replay.Reports.Report;
-import tv.tiercast.protocol.ledger.Reason;
+
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import tv.tiercast.checker.replay.Check;
+import tv.tiercast.checker.replay.Commit;
+import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.LineMates;
+import tv.tiercast.checker.replay.PromiseRule;
+import tv.tiercast.checker.replay.ReplayedSite;
+import tv.tiercast.checker.replay.ReplayedViewer;
 
 /** No record's raises take a shared line past its rate, or past all that its screens have freshly reported. */
 final class LineRule implements PromiseRule {
@@ -58,9 +51,13 @@ final class LineRule implements PromiseRule {
         long fromUs = commit.decidedAfterUs() - SLACK_US;
         long untilUs = commit.acceptedUs();
         long beforeKbps = line.loadKbps(
-                fromUs, untilUs, mate -> moves.containsKey(mate) ? moves.get(mate).from() : mate.committed());
+                fromUs,
+                untilUs,
+                mate -> moves.containsKey(mate) ? moves.get(mate).from() : mate.committed());
         long afterKbps = line.loadKbps(
-                fromUs, untilUs, mate -> moves.containsKey(mate) ? moves.get(mate).to() : mate.committed());
+                fromUs,
+                untilUs,
+                mate -> moves.containsKey(mate) ? moves.get(mate).to() : mate.committed());
         int mostKbps = line.mostKbps(fromUs, untilUs);
         site.judge(Check.RAISE_ON_A_LINE);
         if (afterKbps > Math.max(beforeKbps, mostKbps)) {

@@ -337,7 +337,11 @@ final class SimViewer {
 
     private void recordBounds() {
         long next = TrailBounds.next(
-                bounds, trail, measuredUs, paced, sharesLine ? TrailBounds.SHARED : heldEnough ? heldKbps : TrailBounds.SHORT);
+                bounds,
+                trail,
+                measuredUs,
+                paced,
+                sharesLine ? TrailBounds.SHARED : heldEnough ? heldKbps : TrailBounds.SHORT);
         if (next != bounds) {
             bounds = next;
             // It may wait behind arrivals that record newer bounds, and must not then put older ones back.

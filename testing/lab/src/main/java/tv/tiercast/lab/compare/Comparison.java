@@ -1,8 +1,5 @@
 package tv.tiercast.lab.compare;
 
-import tv.tiercast.core.lineup.Ladder;
-import tv.tiercast.lab.compare.rules.Load;
-import tv.tiercast.lab.optimum.LineOptimum;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -13,9 +10,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.lab.compare.rules.ComparedViewer;
 import tv.tiercast.lab.compare.rules.Contender;
+import tv.tiercast.lab.compare.rules.Load;
 import tv.tiercast.lab.optimum.Demand;
+import tv.tiercast.lab.optimum.LineOptimum;
 import tv.tiercast.lab.optimum.Optimum;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Scenario;
@@ -36,7 +36,8 @@ public final class Comparison {
 
     private Comparison(Scenario scenario, Set<Contender> contenders) {
         if (scenario.sites().linesPerPort() > 0) {
-            throw new BadInputException("compare knows no ports around lines; leave out 'lines_per_port' and 'port_mbps'");
+            throw new BadInputException(
+                    "compare knows no ports around lines; leave out 'lines_per_port' and 'port_mbps'");
         }
         population = new Population(scenario);
         timeline = new ComparisonTimeline(population);

@@ -1,11 +1,11 @@
 package tv.tiercast.lab.compare;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
@@ -96,9 +96,11 @@ final class SiteAudience implements AudienceScript.Stage<ComparedViewer> {
 
     @Override
     public ComparedViewer arrive(@Nullable Priority priority, int channel) {
-        List<ComparedViewer> line = lines.computeIfAbsent(population.firstOnLine(arrivals), first -> new ArrayList<>(1));
+        List<ComparedViewer> line =
+                lines.computeIfAbsent(population.firstOnLine(arrivals), first -> new ArrayList<>(1));
         ViewerProfile profile = population.viewer(site, arrivals++).with(priority, channel);
-        ComparedViewer viewer = new ComparedViewer(profile, line, ladder(profile.channel()), population.lineup(), listener);
+        ComparedViewer viewer =
+                new ComparedViewer(profile, line, ladder(profile.channel()), population.lineup(), listener);
         line.add(viewer);
         present.add(viewer);
         listener.arrives(viewer);

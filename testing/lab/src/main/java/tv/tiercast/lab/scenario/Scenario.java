@@ -56,7 +56,14 @@ public record Scenario(
      * @param spread the log-normal sigma of a site's size
      */
     public record Sites(
-            int count, double viewers, double spread, double minUplinkMbps, double maxUplinkMbps, int screensPerLine, int linesPerPort, int portKbps) {}
+            int count,
+            double viewers,
+            double spread,
+            double minUplinkMbps,
+            double maxUplinkMbps,
+            int screensPerLine,
+            int linesPerPort,
+            int portKbps) {}
 
     /** Channel n, from 1, draws viewers in proportion to n to the power of minus {@code zipf}. */
     public record Channels(int count, double zipf) {}
@@ -117,7 +124,14 @@ public record Scenario(
                     "the number of sites must be from 1 to " + (SiteSet.MAX_SITE + 1) + ", not " + count);
         }
         Sites fleet = new Sites(
-                count, sites.viewers, sites.spread, sites.minUplinkMbps, sites.maxUplinkMbps, sites.screensPerLine, sites.linesPerPort, sites.portKbps);
+                count,
+                sites.viewers,
+                sites.spread,
+                sites.minUplinkMbps,
+                sites.maxUplinkMbps,
+                sites.screensPerLine,
+                sites.linesPerPort,
+                sites.portKbps);
         return with(seed, durationS, fleet, links, script);
     }
 

@@ -1,6 +1,5 @@
 package tv.tiercast.lab.scenario;
 
-import tv.tiercast.core.lineup.PortRates;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -14,6 +13,7 @@ import tv.tiercast.config.network.NetworkFile;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.config.yaml.YamlValue;
 import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.core.lineup.PortRates;
 import tv.tiercast.lab.link.LinkModel;
 import tv.tiercast.protocol.config.DeviceConfig;
 import tv.tiercast.protocol.config.NetworkConfig;

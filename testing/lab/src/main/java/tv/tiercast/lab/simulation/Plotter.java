@@ -214,7 +214,10 @@ public final class Plotter {
                 script.sites,
                 viewers,
                 uplinkMbps,
-                mix == Mix.LINES ? ", screens_per_line: 3" + script.one("", ", lines_per_port: 4, port_mbps: " + script.one(20, 35, 70)) : "",
+                mix == Mix.LINES
+                        ? ", screens_per_line: 3"
+                                + script.one("", ", lines_per_port: 4, port_mbps: " + script.one(20, 35, 70))
+                        : "",
                 channels,
                 stalls ? "cellular" : steady ? "fiber" : script.one("wifi", "fiber"),
                 stalls ? "cellular" : steady ? "fiber" : script.one("cellular", "fiber"),

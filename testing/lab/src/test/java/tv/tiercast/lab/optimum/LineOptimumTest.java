@@ -1,9 +1,11 @@
 package tv.tiercast.lab.optimum;
 
-import tv.tiercast.core.lineup.Lineup;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import tv.tiercast.core.lineup.Lineup;
+
 class LineOptimumTest {
 
     private final Lineup lineup = Lineup.builtIn();

@@ -1,9 +1,11 @@
 package tv.tiercast.lab.simulation;
 
-import tv.tiercast.checker.replay.Check;
-import tv.tiercast.checker.Checker;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tv.tiercast.checker.Checker;
+import tv.tiercast.checker.replay.Check;
+
 /** Each of a site's two ports has eight homes on fibre, with two screens each. */
 class PonPortTest {
 
@@ -12,7 +14,8 @@ class PonPortTest {
         SimulatedRun narrow = play(30);
 
         assertThat(narrow.figure("/uplink_mbps_mean")).isBetween(45.0, 60.0);
-        assertThat(Checker.check(narrow.history()).judged(Check.RAISE_ON_A_LINE)).isPositive();
+        assertThat(Checker.check(narrow.history()).judged(Check.RAISE_ON_A_LINE))
+                .isPositive();
         assertThat(play(2_300).figure("/uplink_mbps_mean")).isGreaterThan(70);
     }
 

@@ -1,11 +1,11 @@
 package tv.tiercast.lab.compare.rules;
 
-import tv.tiercast.lab.link.ViewerLink;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.lab.link.ViewerLink;
 import tv.tiercast.lab.optimum.Demand;
 import tv.tiercast.lab.population.LastMileEvents;
 import tv.tiercast.lab.population.ViewerProfile;
@@ -43,7 +43,8 @@ public final class ComparedViewer {
     private int lossPpm;
 
     /** {@code line} has the viewers that are on its line at any time, itself included. */
-    public ComparedViewer(ViewerProfile profile, List<ComparedViewer> line, Ladder wanted, Lineup lineup, Listener listener) {
+    public ComparedViewer(
+            ViewerProfile profile, List<ComparedViewer> line, Ladder wanted, Lineup lineup, Listener listener) {
         this.line = line;
         this.profile = profile;
         this.wanted = wanted;

@@ -1,9 +1,5 @@
 package tv.tiercast.lab.compare.rules;
 
-import tv.tiercast.protocol.site.LineLimit;
-import tv.tiercast.core.link.SharedLine;
-import tv.tiercast.core.link.LineScreen;
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -20,14 +16,15 @@ import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LineScreen;
 import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.link.LinkSurvey;
+import tv.tiercast.core.link.SharedLine;
 import tv.tiercast.core.plan.FallbackPlanner;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.core.plan.Work;
-import tv.tiercast.lab.link.ViewerLink;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.protocol.ledger.Budget;
