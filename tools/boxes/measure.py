@@ -17,7 +17,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from statistics import mean
 
-from network import Site, await_that, box_group, enter_own_network, host_of, ip, tier_group
+from network import Site, await_that, box_group, box_port, enter_own_network, host_of, ip, tier_group
 from players import KINDS, Player
 from video import broadcast, encode
 
@@ -35,7 +35,7 @@ def open_site(options: argparse.Namespace, lines: int, channels: int, tiers_kbps
 
 
 def seat_players(site: Site, rung: int) -> list[Player]:
-    players = [Player(KINDS[line % len(KINDS)], line, box_group(line), 5000, site.folder) for line in range(1, site.lines + 1)]
+    players = [Player(KINDS[line % len(KINDS)], line, box_group(line), box_port(line), site.folder) for line in range(1, site.lines + 1)]
     await_that("all play", lambda: all(each.shows(rung, pictures=100) for each in players))
     return players
 
@@ -55,11 +55,11 @@ def zap(options: argparse.Namespace) -> None:
     site = open_site(options, 2, 2, TIERS_KBPS[1:], 60 * options.rounds)
     # All share one network stack, so the neighbour watches channel 1 under another address.
     with (site.folder / "channels.csv").open("a") as channels:
-        channels.write(f"1,{box_group(99)}:5002\n")
+        channels.write(f"1,{box_group(99)}:{box_port(99)}\n")
     time.sleep(4)
     neighbour = join(2, 99)
-    ways = {"plain bridge": (site.plain, tier_group(1, 0), 5004), "relay": (1, box_group(1), 5000),
-            "relay, nobody else watches": (1, box_group(2), 5000)}
+    ways = {"plain bridge": (site.plain, tier_group(1, 0), 5004), "relay": (1, box_group(1), box_port(1)),
+            "relay, nobody else watches": (1, box_group(2), box_port(2))}
     taken: dict[tuple[str, str], list[float]] = {}
     time.sleep(3)
     for number in range(options.rounds):
@@ -123,7 +123,7 @@ def load(options: argparse.Namespace) -> None:
     for line, channel in zip(range(2, site.lines + 1), tastes):
         boxes.append(join(line, channel))
         time.sleep(0.02)
-    witness = Player("ffmpeg", 1, box_group(1), 5000, site.folder)
+    witness = Player("ffmpeg", 1, box_group(1), box_port(1), site.folder)
     time.sleep(25)
     for _ in range(3):
         since_s, before = time.monotonic(), readings(site)
@@ -141,7 +141,7 @@ def main() -> None:
     trials = {trial.__name__: trial for trial in (moves, zap, death, load)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("trial", choices=trials)
-    parser.add_argument("--rounds", type=int, default=5, help="of zap and death")
+    parser.add_argument("--rounds", type=int, default=6, help="of zap and death")
     parser.add_argument("--low-size", default="320x180", help="the lower tier's picture; the upper one has 320x180")
     parser.add_argument("--boxes", type=int, default=667, help="of load")
     parser.add_argument("--no-offload", action="store_true", help="for load: as with network cards that cannot cut up UDP")

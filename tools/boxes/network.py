@@ -51,6 +51,11 @@ def box_group(channel: int) -> str:
     return f"239.9.{channel // 250}.{channel % 250}"
 
 
+def box_port(channel: int) -> int:
+    """GStreamer binds to every address, and so would get the other lines' groups on a port that they shared."""
+    return 6000 + 2 * channel
+
+
 class Site:
     """Line N is the port lineN, with tvN at its far end. The line `plain` hangs on the upstream switch itself."""
 
@@ -81,7 +86,7 @@ class Site:
              "address": f"{HEAD_END}@{tier_group(channel, rung)}:5004"} for rung, kbps in enumerate(tiers_kbps)]} for channel in numbers]
         (self.folder / "network.yaml").write_text(json.dumps({"sites": [{"site": 0, "uplink_mbps": 10000}], "channels": catalog}, indent=1))
         (self.folder / "channels.csv").write_text(
-            "number,address\n" + "".join(f"{channel},{scheme}{box_group(channel)}:5000\n" for channel in numbers))
+            "number,address\n" + "".join(f"{channel},{scheme}{box_group(channel)}:{box_port(channel)}\n" for channel in numbers))
         self.run("keys create keys --controller 127.0.0.1:7100")
         for role in ("forwarder", "agent", "relay"):
             self.run(f"keys enrol keys {role} {role} --sites 0")
