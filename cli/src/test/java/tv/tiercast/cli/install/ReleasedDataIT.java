@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.cli.Distribution;
+import tv.tiercast.protocol.Planning;
 
 /** Starts this build on the keys, data folders, backups and tickets of earlier releases. */
 class ReleasedDataIT {
@@ -37,9 +38,10 @@ class ReleasedDataIT {
     private static final int CLAIM_PORT = 19100;
     private static final Pattern CLOCKS = Pattern.compile(".*holds\\.(now|wall|site)_ms");
 
-    /** An adoption is a new record, and a version and a stamp together name a record. */
+    /** An adoption is a new record, and a version and a stamp together name a record. An opening also numbers every viewer anew. */
     private static final Pattern RENEWED_BY_A_RESTORE = Pattern.compile(
-            "config/versions|config.version|.*ledger.(version|stamp|config_version|owner|through_seq|holds)");
+            "config/versions|config.version|.*ledger.(version|stamp|config_version|owner|through_seq|holds)"
+                    + (Planning.usual() == Planning.AT_SITES ? "|.*ledger.number" : ""));
 
     private final HttpClient http = HttpClient.newHttpClient();
 

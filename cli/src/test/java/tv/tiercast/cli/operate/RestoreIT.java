@@ -11,8 +11,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tv.tiercast.api.model.Place;
+import tv.tiercast.api.model.Viewer;
 import tv.tiercast.api.model.ViewerRequest;
 import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.protocol.Planning;
 
 class RestoreIT {
     private static final String NETWORK = """
@@ -46,7 +48,22 @@ class RestoreIT {
             cluster.startControllers(0, 1, 2);
             cluster.awaitStatus(status -> status.getTotals().getViewers() == 2 && status.getAlarmsCount() == 0);
 
-            assertThat(places(cluster)).as("not moved, even for a moment").isEqualTo(before);
+            if (Planning.usual() == Planning.AT_SITES) {
+                // An opening numbers everyone anew. A move in it shows in the place, and one after it is dated.
+                assertThat(places(cluster))
+                        .zipSatisfy(
+                                before,
+                                (now, was) -> assertThat(now.toBuilder()
+                                                .setNumber(was.getNumber())
+                                                .build())
+                                        .isEqualTo(was));
+                assertThat(viewers(cluster))
+                        .flatMap(Viewer::getEventsList)
+                        .isNotEmpty()
+                        .allMatch(event -> event.getRecord().getWallMs() == 0);
+            } else {
+                assertThat(places(cluster)).as("not moved, even for a moment").isEqualTo(before);
+            }
             cluster.tiercast.run("audit").says("which an agent had kept");
             cluster.tiercast
                     .start("watch", "--viewer", 3, "--site", 3, "--channel", 2)
@@ -54,12 +71,16 @@ class RestoreIT {
         }
     }
 
-    private static List<Place> places(LocalCluster cluster) {
+    private static Stream<Viewer> viewers(LocalCluster cluster) {
         return Stream.of(1, 2)
                 .map(viewer -> cluster.call(
-                                Endpoints.VIEWER,
-                                ViewerRequest.newBuilder().setViewer(viewer).build())
-                        .getPlace())
+                        Endpoints.VIEWER,
+                        ViewerRequest.newBuilder().setViewer(viewer).build()));
+    }
+
+    private static List<Place> places(LocalCluster cluster) {
+        return viewers(cluster)
+                .map(Viewer::getPlace)
                 .map(place -> Place.newBuilder()
                         .setKbps(place.getKbps())
                         .setAddress(place.getAddress())

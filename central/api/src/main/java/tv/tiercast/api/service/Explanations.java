@@ -1,6 +1,5 @@
 package tv.tiercast.api.service;
 
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -51,16 +50,12 @@ final class Explanations {
     }
 
     /** The move that its site has stored, and has yet to deliver or void. */
-    static String stored(List<Change> unconfirmed, long viewer) {
-        return unconfirmed.stream()
-                .filter(move -> move.getViewer() == viewer)
-                .findFirst()
-                .map(move -> " A move is stored, and the site has not confirmed it: if it is delivered, it will "
-                        + (move.getGone()
-                                ? "be gone"
-                                : move.getKbps() == 0 ? "be parked" : "have " + move.getKbps() + " kbit/s")
-                        + " (" + Reasons.describe(move.getReason()) + ").")
-                .orElse("");
+    static String stored(Change move) {
+        return " A move is stored, and the site has not confirmed it: once it is delivered, it will "
+                + (move.getGone()
+                        ? "be gone"
+                        : move.getKbps() == 0 ? "be parked" : "have " + move.getKbps() + " kbit/s")
+                + " (" + Reasons.describe(move.getReason()) + ").";
     }
 
     /** Stands in for the whole explanation when the controllers cannot tell which tier the viewer holds; else null. */
@@ -134,17 +129,22 @@ final class Explanations {
 
     /** What the state of its site adds to any explanation. */
     static String caveat(SiteSummary site) {
-        return switch (site.getCondition()) {
-            case UNKNOWN ->
-                " Its site's shard has no quorum, so all this may be out of date. Joins and channel changes are refused meanwhile.";
-            case CUT_OFF, BUDGET_PENDING ->
-                " Its site is cut off, and refuses joins and channel changes. Those refusals are listed here once the site is back."
-                        + (site.hasFallback()
-                                ? ""
-                                : " If its link shrank as it was cut off, its viewers are losing packets, or it has lowered them unheard.");
-            case FORWARDER_DOWN -> " Its site's forwarder is down, so nobody there has a picture.";
-            default -> "";
-        };
+        String cut = site.hasPendingBudgetKbps() && site.getPendingBudgetKbps() < site.getCommittedKbps()
+                ? " A cut to " + Units.mbps(site.getPendingBudgetKbps())
+                        + " Mbit/s is pending, so it may be lowered or parked once its site has that."
+                : "";
+        return cut
+                + switch (site.getCondition()) {
+                    case UNKNOWN ->
+                        " Its site's shard has no quorum, so all this may be out of date. Joins and channel changes are refused meanwhile.";
+                    case CUT_OFF, BUDGET_PENDING ->
+                        " Its site is cut off, and refuses joins and channel changes. Those refusals are listed here once the site is back."
+                                + (site.hasFallback()
+                                        ? ""
+                                        : " If its link shrank as it was cut off, its viewers are losing packets, or it has lowered them unheard.");
+                    case FORWARDER_DOWN -> " Its site's forwarder is down, so nobody there has a picture.";
+                    default -> "";
+                };
     }
 
     /** @param previous the last event that was not a refusal */

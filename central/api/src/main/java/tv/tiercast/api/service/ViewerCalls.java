@@ -27,6 +27,7 @@ import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.quality.Quality;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.TierConfig;
+import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 
 /** Finds a viewer and tells its story. */
@@ -83,7 +84,20 @@ public final class ViewerCalls {
         String context = Explanations.override(SettingsEdits.overridesOf(backend.settings(), site.getSite())
                         .get(request.getViewer()))
                 + Explanations.caveat(site);
-        String stored = Explanations.stored(copy.getLedger().getUnconfirmedList(), request.getViewer());
+        Optional<Change> storedMove = copy.getLedger().getUnconfirmedList().stream()
+                .filter(move -> move.getViewer() == request.getViewer())
+                .findFirst();
+        String stored = storedMove.map(Explanations::stored).orElse("");
+        if (storedMove.filter(move -> !move.getGone()).isPresent()
+                && !copy.getState().getConnected()) {
+            // Most likely the site has delivered it, and was cut off before it could say so.
+            Ledger likely = ledger.amendedBy(List.of(storedMove.get()));
+            return viewer.setPlace(place(index, likely, likely.slotOf(request.getViewer()), LinkState.NONE)
+                            .setNumber(trace.getNumber())
+                            .setUnconfirmed(true))
+                    .setExplanation("Its tier is not known." + stored + context)
+                    .build();
+        }
         int slot = ledger.slotOf(request.getViewer());
         if (slot == Ledger.NONE) {
             return viewer.setExplanation(Explanations.absent(found.unsure() > 0) + stored + context)

@@ -29,6 +29,10 @@ final class AgentFeeds {
     private static final class Agent {
         final AgentLink link;
         long clockId;
+
+        /** A log that is replayed has grants which nobody waits for. */
+        boolean claims;
+
         long relayUntilMs = Long.MIN_VALUE;
         long grantAgainMs = Long.MIN_VALUE;
         long sentEntry;
@@ -68,6 +72,7 @@ final class AgentFeeds {
             agent.clockId = message.getClockId();
             agent.grantAgainMs = Long.MIN_VALUE;
         }
+        agent.claims |= message.hasClaim();
         if (message.getRelay()) {
             agent.relayUntilMs = host.nowMs() + RELAY_MS;
         }
@@ -94,7 +99,7 @@ final class AgentFeeds {
 
     void send(SiteGrant grant) {
         for (Agent agent : agents) {
-            if (looksToUs(agent, grant.getAsker()) && host.nowMs() >= agent.grantAgainMs) {
+            if (agent.claims && looksToUs(agent, grant.getAsker()) && host.nowMs() >= agent.grantAgainMs) {
                 agent.grantAgainMs = host.nowMs() + grant.getSerializedSize() / GRANT_BYTES_PER_MS;
                 agent.forget();
                 ToSite.Builder message = newsFor(agent, host.node().fleet()).setGrant(grant);

@@ -104,8 +104,12 @@ final class WriteIntake {
     /** Tells an owner to open the site again, if the controllers may have lost history since its grant. */
     boolean demandsOpening(MessageOrigin origin, long clockId) {
         boolean demands = host.isLeading() && log.awaitsClaim(host.node().fleet());
-        if (demands) {
-            refuse(origin, clockId, broken(BrokenRule.HISTORY_LOST));
+        if (demands) { // A deposed leader would not know of a later grant.
+            host.afterProof(() -> {
+                if (log.awaitsClaim(host.node().fleet())) {
+                    refuse(origin, clockId, broken(BrokenRule.HISTORY_LOST));
+                }
+            });
         }
         return demands;
     }

@@ -192,6 +192,9 @@ final class LinkLane implements LinkHandler {
                 if ((message.hasAdopt() || message.hasClaim()) && lostSettings.delays(message, loop.nowMs())) {
                     continue;
                 }
+                if ((message.hasClaim() || message.hasAppend()) && lostSettings.awaitsGeneration()) {
+                    continue;
+                }
                 urgent |= agent.isUrgent(message);
                 byShard.computeIfAbsent(fleet.shardOf(site), unused -> new ArrayList<>())
                         .add(agent.vouchFor(message));

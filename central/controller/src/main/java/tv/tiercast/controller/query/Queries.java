@@ -214,6 +214,9 @@ public final class Queries implements QueryHandler {
                 .setDueBudget(site.dueBudget())
                 .addAllRefused(RefusedDemand.of(site.appliedLedger(), site.wallMs()))
                 .addAllSeries(withSeries ? site.series() : List.of());
+        if (site.ledger().owner().getEpoch() == 0 && site.ledger().size() == 0) {
+            copy.getLedgerBuilder().setBudget(site.dueBudget()); // no other is in force at a site that was never opened
+        }
         Ledger applied = site.appliedLedger();
         if (applied.version() < site.ledger().version()) {
             copy.setApplied(copy(site, applied));

@@ -85,6 +85,11 @@ public final class LostSettings {
         }
     }
 
+    /** Whether the shards may have lost history, and no site counts as unreported yet. */
+    public boolean awaitsGeneration() {
+        return recovering.test(operator.settings());
+    }
+
     public void onCatalog(SealedCatalog offer, String agent) {
         Settings settings = Seals.withFoundingKey(operator.settings(), foundingKey);
         long version = offer.getConfig().getVersion();
@@ -155,7 +160,7 @@ public final class LostSettings {
      */
     public synchronized boolean delays(FromSite offer, long nowMs) {
         Settings settings = operator.settings();
-        if (sites.containsKey(offer.getSite()) || (offer.hasClaim() && recovering.test(settings))) {
+        if (sites.containsKey(offer.getSite())) {
             return true;
         }
         long configVersion = offer.hasAdopt()
