@@ -1,5 +1,6 @@
 package tv.tiercast.core.chain;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -14,13 +15,20 @@ final class Appender {
     /** The longest that an idle owner waits to say what it has delivered. */
     static final long REPORT_MS = 200;
 
+    /** Controllers that take longer to answer are slow or busy. */
+    private static final long PROMPT_MS = 50;
+
     private static final long NEVER = Long.MAX_VALUE;
+
+    private record Sending(long version, long atMs) {}
 
     private final SiteWorld world;
     private final SiteLimits limits;
     private final Owner owner;
     private final long firstVersion;
     private final List<ChainStep> unstored = new ArrayList<>();
+    private final ArrayDeque<Sending> unanswered = new ArrayDeque<>();
+
     private long lastVersion;
     private long sentVersion;
     private long storedVersion;
@@ -32,6 +40,7 @@ final class Appender {
     private long confirmedRevision;
     private long cutVersion;
     private long versionBeforeCut;
+    private long lastTookMs;
     private long reportMs = NEVER;
     private long repeatMs = NEVER;
 
@@ -63,6 +72,20 @@ final class Appender {
         return nextVersion() - Math.max(firstVersion, Math.min(storedVersion, deliveredVersion)) <= span;
     }
 
+    /**
+     * The site time before which routine work should gather. Behind busy controllers about two appends are under way, however
+     * many requests come. Their queues would otherwise grow until no measurement outlasts them, and nobody could be raised.
+     */
+    long gathersUntilMs() {
+        if (unanswered.isEmpty()) {
+            return 0;
+        }
+        long waitedMs = unanswered.getLast().atMs - unanswered.getFirst().atMs;
+        return Math.max(waitedMs, lastTookMs) < PROMPT_MS
+                ? 0
+                : unanswered.getLast().atMs + Math.max(waitedMs, lastTookMs / 2);
+    }
+
     /** Takes the step of the {@link #nextVersion}, which voids all that follow its parent. */
     void add(ChainStep step) {
         long parent = step.getRecord().getParent();
@@ -84,7 +107,7 @@ final class Appender {
 
     void onDelivered(long version) {
         deliveredVersion = version;
-        reportMs = Math.min(reportMs, world.nowMs() + REPORT_MS);
+        reportMs = Math.min(reportMs, world.nowMs() + Math.max(REPORT_MS, unanswered.isEmpty() ? 0 : lastTookMs));
     }
 
     /** Until the controllers' base has this early cut, they show the site as carrying more than it does. */
@@ -111,6 +134,9 @@ final class Appender {
         if (receipt.getStoredVersion() > storedVersion) {
             storedVersion = receipt.getStoredVersion();
             unstored.removeIf(step -> Steps.versionOf(step) <= storedVersion);
+            while (!unanswered.isEmpty() && unanswered.getFirst().version <= storedVersion) {
+                lastTookMs = world.nowMs() - unanswered.removeFirst().atMs;
+            }
             repeatMs = world.nowMs() + patienceMs();
         }
         baseVersion = Math.max(baseVersion, receipt.getBaseVersion());
@@ -151,6 +177,9 @@ final class Appender {
         unstored.stream()
                 .filter(step -> repeats || Steps.versionOf(step) > sentVersion)
                 .forEach(append::addSteps);
+        if (lastVersion > sentVersion) {
+            unanswered.add(new Sending(lastVersion, nowMs));
+        }
         sentVersion = lastVersion;
         reportMs = NEVER;
         repeatMs = repeats || repeatMs == NEVER ? nowMs + patienceMs() : repeatMs;

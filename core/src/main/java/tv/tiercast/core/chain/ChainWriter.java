@@ -28,12 +28,18 @@ final class ChainWriter implements Tenure {
     /** After so many voids in a row for old measurements, the waiting requests are planned without any. */
     private static final int MAX_AGED_VOIDS = 2;
 
+    /** So many requests gain nothing by waiting for more. */
+    private static final int FULL_BATCH = 64;
+
     private final SiteParts parts;
     private final SiteWorld world;
     private final Appender appender;
     private final Chain chain;
     private final TailInstaller installer;
     private final SitePlanner planner = new SitePlanner();
+    /** The last turn ended with work left, which has gathered long enough. */
+    private boolean interrupted;
+
     private boolean owesRecord;
     private boolean plansBlind;
     private long plannedSeq;
@@ -94,8 +100,12 @@ final class ChainWriter implements Tenure {
         if (!mayPlan()) {
             return Long.MAX_VALUE;
         }
-        boolean waiting = owesRecord || newBudget() != null || !unplanned().isEmpty();
-        return waiting ? 0 : planner.dueAtMs(chain.end(), settings().catalog(), world.measurements());
+        int requests = unplanned().size();
+        if (owesRecord || newBudget() != null || requests >= FULL_BATCH) {
+            return 0;
+        }
+        long dueMs = requests > 0 ? 0 : planner.dueAtMs(chain.end(), settings().catalog(), world.measurements());
+        return interrupted ? dueMs : Math.max(dueMs, appender.gathersUntilMs());
     }
 
     private void voidTail(SiteLimits.@Nullable EarlyCut early) {
@@ -131,17 +141,22 @@ final class ChainWriter implements Tenure {
 
     private void planAhead() {
         Lineup catalog = settings().catalog();
-        while (dueAtMs() <= world.nowMs() && world.hasTimeToPlan()) {
+        while (dueAtMs() <= world.nowMs()) {
+            if (!world.hasTimeToPlan()) {
+                interrupted = true;
+                return;
+            }
             List<SiteRequest> requests = unplanned();
             plansBlind &= !requests.isEmpty();
             Work work = new Work(plansBlind ? unmeasured(requests) : requests, newBudget(), null);
             Measurements measurements = plansBlind ? new Measurements() : world.measurements();
             SiteRecord.Builder record = planner.plan(chain.end(), catalog, measurements, work, world.nowMs());
             if (record == null && !owesRecord) {
-                return;
+                break;
             }
             write(record == null ? SiteRecord.newBuilder() : record, chain.end().version());
         }
+        interrupted = false;
     }
 
     private boolean mayPlan() {

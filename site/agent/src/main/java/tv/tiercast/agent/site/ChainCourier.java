@@ -49,7 +49,8 @@ final class ChainCourier {
 
     /** It doubles for as long as no receipt comes. */
     long patienceMs(int bytes) {
-        long waitMs = shard.get().hedgeAfterMs() << Math.min(repeats, MOST_DOUBLINGS);
+        long firstMs = Math.max(shard.get().hedgeAfterMs(), shard.get().storingMs() * 3 / 2);
+        long waitMs = firstMs << Math.min(repeats, MOST_DOUBLINGS);
         return Math.min(LONGEST_PATIENCE_MS, waitMs) + bytes / BYTES_PER_MS;
     }
 

@@ -1,0 +1,38 @@
+package tv.tiercast.core.chain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.ledger.Priority;
+
+class GatheringTest extends ScriptedChain {
+    private static final int JOINS = 30;
+
+    @Test
+    void behindSlowControllersRequestsShareTheirRecords() {
+        site.tripMs = 100;
+
+        assertThat(recordsForJoins()).isLessThan(JOINS / 2);
+    }
+
+    @Test
+    void behindPromptOnesNoneWaitsForAnother() {
+        site.tripMs = 10;
+
+        assertThat(recordsForJoins()).isGreaterThanOrEqualTo(JOINS);
+    }
+
+    private long recordsForJoins() {
+        long before = planned().version();
+        List<ModelViewer> viewers = new ArrayList<>();
+        for (int i = 0; i < JOINS; i++) {
+            viewers.add(site.addViewer("tv", Priority.STANDARD));
+            site.ask(viewers.get(i), 1);
+            run(15);
+        }
+        await(() -> viewers.stream().allMatch(viewer -> viewer.admitted != null));
+        return planned().version() - before;
+    }
+}
