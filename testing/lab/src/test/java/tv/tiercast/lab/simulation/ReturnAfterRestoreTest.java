@@ -9,9 +9,11 @@ import tv.tiercast.testing.KnownBug;
 
 /**
  * Critical viewers queue at a site that is cut off while the controllers are recovered from an old disk. The plot is what is
- * left of a seed without the events that it does not need. It rests on timing, so a pass alone does not prove a fix.
+ * left of a seed without the events that it does not need. About two timings in five show the bug, so several are played.
  */
 class ReturnAfterRestoreTest {
+    private static final int TIMINGS = 12;
+    private static final String LOWERED = "priority .* it was lowered from .*, though it could have had .*";
     private static final String SCENARIO = """
             name: seed-77310077
             seed: 77310077
@@ -46,10 +48,11 @@ class ReturnAfterRestoreTest {
     void queuedRequestsLowerNobodyWhoCouldShareABetterGroup() {
         List<Twist> twists = List.of(
                 new Twist(Twist.Kind.EARLY_BACKUP, 0, 0, 824), new Twist(Twist.Kind.RECOVERY, 4.025, 0.226, 421));
-        Plot plot = new Plot(77310077, SCENARIO, 1, new LadderShape(0, 3, 0), twists);
+        for (int timing = 1; timing <= TIMINGS; timing++) {
+            Plot plot = new Plot(77310077 + timing, SCENARIO, 1, new LadderShape(0, 3, 0), twists);
 
-        assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
-                .noneMatch(
-                        problem -> problem.matches("priority .* it was lowered from .*, though it could have had .*"));
+            assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
+                    .noneMatch(problem -> problem.matches(LOWERED));
+        }
     }
 }
