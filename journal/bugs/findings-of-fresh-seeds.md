@@ -27,3 +27,5 @@ A refusal's room was still kept 10.23 s later, which was 9.94 s by that clock, a
 **Requests lower viewers that are not yet measured** (`restore`, 77310077). A site came back to recovered controllers, and 148 records were delivered 82 ms after its mend. One lowered eight viewers from 800 to 400 beside an open group of 4500.
 None of those records' 27 moves bears a ceiling, so the planner had no usable link state for them, and could not raise them. Moves bear ceilings again 85 ms later. So the queued requests probably overtook the digest; we did not confirm that in the leader.
 0.5.0 fails the same seed in the same way.
+
+Both tests stopped failing after unrelated changes, and neither bug had gone. A third of 32 other timings still showed the second, so its test now plays twelve. None of 169 showed the first, so `SlowLeaderTest` now plays its cause without a simulation.

@@ -1,5 +1,7 @@
 package tv.tiercast.lab.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -9,7 +11,7 @@ import tv.tiercast.testing.KnownBug;
 
 /**
  * A lower priority asks for room just over 10 s after a higher one was refused. The plot is what is left of a seed without
- * the events that it does not need. It rests on timing, so a pass alone does not prove a fix.
+ * the events that it does not need. It rests on timing; the controller's {@code SlowLeaderTest} does not.
  */
 class KeptRoomTest {
     private static final String SCENARIO = """
@@ -35,17 +37,10 @@ class KeptRoomTest {
               - {at_s: 9.077, do: degrade, node: agent-of-site-2, clock_rate_ppm: 83333, for_s: 3.545}
             """;
 
-    @Test
-    @KnownBug("a leader's slow clock prolongs the room that is kept for a refused request")
-    void keptRoomComesFreeOnTimeUnderASlowLeader() {
-        assertThat(problemsWithLeadersClock(-83_333))
-                .noneMatch(
-                        problem -> problem.matches("priority .* it was refused channel .*, though its lowest tier .*"));
-    }
-
-    @Test
-    void itDoesUnderALeaderThatKeepsTime() {
-        assertThat(problemsWithLeadersClock(-1)).isEmpty();
+    @ParameterizedTest
+    @ValueSource(ints = {-83_333, -1})
+    void keptRoomComesFreeOnTime(int leadersClockPpm) {
+        assertThat(problemsWithLeadersClock(leadersClockPpm)).isEmpty();
     }
 
     private static List<String> problemsWithLeadersClock(int ratePpm) {
