@@ -7,7 +7,7 @@ An earlier profile put 74% of the time in `ChannelAudience`, which made and clas
 
 ## The design
 
-A seat now stands for any number of viewers. A `Roster` files each slot of the ledger in a *cohort*, whose key holds all that any rule reads: tier, priority, device, options, loss, and a silent viewer's claim.
+A seat now stands for any number of viewers. A `CohortRoster` files each slot of the ledger in a *cohort*, whose key holds all that any rule reads: tier, priority, device, options, loss, and a silent viewer's claim.
 A draft moves cohorts, and gives a seat of its own only to an asker, a mended viewer, or one whose link has just changed. Members are listed when the record is written.
 So admission, offers and claims kept their rules, and only count viewers where they counted seats.
 

@@ -28,4 +28,4 @@ A refusal's room was still kept 10.23 s later, which was 9.94 s by that clock, a
 None of those records' 27 moves bears a ceiling, so the planner had no usable link state for them, and could not raise them. Moves bear ceilings again 85 ms later. So the queued requests probably overtook the digest; we did not confirm that in the leader.
 0.5.0 fails the same seed in the same way.
 
-Both tests stopped failing after unrelated changes, and neither bug had gone. A third of 32 other timings still showed the second, so its test now plays twelve. None of 169 showed the first, so `SlowLeaderTest` now plays its cause without a simulation.
+Both tests stopped failing after unrelated changes, and neither bug had gone. Half of 32 other timings still showed the second, so its test now plays twelve. None of 169 showed the first, so `SlowLeaderTest` now plays its cause without a simulation.

@@ -9,13 +9,13 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.plan.draft.CohortRoster;
 import tv.tiercast.core.plan.draft.Decision;
 import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.DraftRepairs;
 import tv.tiercast.core.plan.draft.LinkSource;
 import tv.tiercast.core.plan.draft.MoveReasons;
 import tv.tiercast.core.plan.draft.RecordWriter;
-import tv.tiercast.core.plan.draft.Roster;
 import tv.tiercast.core.plan.hold.SiteHolds;
 import tv.tiercast.core.plan.ration.AmplePlan;
 import tv.tiercast.core.plan.ration.OfferBar;
@@ -49,7 +49,7 @@ public final class SitePlanner {
             Ledger ledger,
             Lineup lineup,
             LinkSource links,
-            Roster roster,
+            CohortRoster roster,
             Work work,
             @Nullable LongList changed,
             OfferBar bar) {
@@ -82,7 +82,7 @@ public final class SitePlanner {
     private @Nullable SiteHolds holds;
     private @Nullable SiteSurvey survey;
 
-    private @Nullable Roster roster;
+    private @Nullable CohortRoster roster;
     private boolean wasFresh;
     private long leaptMs;
     private long setBackMs;
@@ -131,7 +131,7 @@ public final class SitePlanner {
         wasFresh = fresh;
         boolean marked = holds.wasScarce() || (wasTight && changed != null);
 
-        Roster roster = rosterFor(lineup);
+        CohortRoster roster = rosterFor(lineup);
         roster.noteChanges(ledger, changed);
         LinkSource links = measurements.asSource(fresh, siteNowMs);
         Occasion now = new Occasion(ledger, lineup, links, roster, work, changed, new OfferBar());
@@ -302,9 +302,9 @@ public final class SitePlanner {
         return holds;
     }
 
-    private Roster rosterFor(Lineup lineup) {
+    private CohortRoster rosterFor(Lineup lineup) {
         if (roster == null || !roster.isFor(lineup) || shortcuts != Shortcuts.ALL) {
-            roster = new Roster(lineup, shortcuts == Shortcuts.ALL);
+            roster = new CohortRoster(lineup, shortcuts == Shortcuts.ALL);
         }
         return roster;
     }

@@ -15,8 +15,8 @@ import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.draft.ChannelAudience;
+import tv.tiercast.core.plan.draft.CohortRoster;
 import tv.tiercast.core.plan.draft.Draft;
-import tv.tiercast.core.plan.draft.Roster;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.core.plan.hold.SilentViewerClaims;
 import tv.tiercast.core.plan.solve.Preference;
@@ -61,18 +61,18 @@ class CohortsTest {
     /** Few mistakes in a roster change a decision at once, so another one follows the site and is checked slot by slot. */
     private static final class RosterWatch {
         final Measurements measurements = new Measurements();
-        final Roster roster;
+        final CohortRoster roster;
         private final Lineup lineup;
 
         RosterWatch(Lineup lineup) {
             this.lineup = lineup;
-            roster = new Roster(lineup, true);
+            roster = new CohortRoster(lineup, true);
         }
 
         void check(Ledger ledger) {
             roster.noteChanges(ledger, measurements.takeChanges());
             Draft kept = new Draft(ledger, lineup, measurements.asSource(true, 0), roster);
-            Draft fresh = new Draft(ledger, lineup, measurements.asSource(true, 0), new Roster(lineup, false));
+            Draft fresh = new Draft(ledger, lineup, measurements.asSource(true, 0), new CohortRoster(lineup, false));
             int viewers = 0;
             for (Ladder ladder : lineup.ladders()) {
                 ChannelAudience audience = new ChannelAudience(kept, ladder);

@@ -7,8 +7,8 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.plan.draft.CohortRoster;
 import tv.tiercast.core.plan.draft.Draft;
-import tv.tiercast.core.plan.draft.Roster;
 import tv.tiercast.core.plan.hold.SiteHolds;
 
 class RestlessSpellTest {
@@ -36,7 +36,10 @@ class RestlessSpellTest {
         holds.observe(site.ledger, 1_000, OptionalLong.of(site.nowMs), true);
         holds.startReview(site.ledger, true);
         Draft draft = new Draft(
-                site.ledger, site.lineup, site.measurements.asSource(true, site.nowMs), new Roster(site.lineup, true));
+                site.ledger,
+                site.lineup,
+                site.measurements.asSource(true, site.nowMs),
+                new CohortRoster(site.lineup, true));
         holds.reviewed(draft, true, bindsAfterwards, false);
     }
 }

@@ -1,18 +1,20 @@
 package tv.tiercast.controller.site;
 
-import tv.tiercast.protocol.site.SiteRequest;
-import tv.tiercast.protocol.site.FromSite;
-import tv.tiercast.protocol.ledger.Priority;
-import tv.tiercast.core.lineup.Lineup;
-import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.core.plan.Measurements;
-import tv.tiercast.core.plan.Work;
-import tv.tiercast.core.plan.SitePlanner;
-import tv.tiercast.core.ledger.Ledger;
-import java.util.List;
-import tv.tiercast.testing.KnownBug;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.core.plan.SitePlanner;
+import tv.tiercast.core.plan.Work;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.testing.KnownBug;
+
 /** A new leader plans for a site with room for one group. The site's messages reach it without any delay. */
 class SlowLeaderTest {
 

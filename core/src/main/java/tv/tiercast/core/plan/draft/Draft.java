@@ -34,7 +34,7 @@ public final class Draft {
     public final List<Renewal> renewals = new ArrayList<>(0);
     final LinkSource links;
 
-    private final Roster roster;
+    private final CohortRoster roster;
     private final int[] deviceByLedgerIndex;
     private final Long2ObjectLinkedOpenHashMap<Seat> edited = new Long2ObjectLinkedOpenHashMap<>(2);
     private final Int2ObjectLinkedOpenHashMap<ChannelEdits> editsByChannel = new Int2ObjectLinkedOpenHashMap<>(2);
@@ -46,7 +46,7 @@ public final class Draft {
     private long loadKbps;
     private int size;
 
-    public Draft(Ledger ledger, Lineup lineup, LinkSource links, Roster roster) {
+    public Draft(Ledger ledger, Lineup lineup, LinkSource links, CohortRoster roster) {
         roster.undoEdits();
         this.roster = roster;
         this.ledger = ledger;
@@ -429,7 +429,7 @@ public final class Draft {
     }
 
     /** Most drafts at a site with room to spare never need it. */
-    private Roster roster() {
+    private CohortRoster roster() {
         if (!caughtUp) {
             roster.catchUp(this);
             caughtUp = true;

@@ -1,13 +1,11 @@
 package tv.tiercast.lab.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.checker.history.HistoryStore;
-import tv.tiercast.testing.KnownBug;
 
 /**
  * A lower priority asks for room just over 10 s after a higher one was refused. The plot is what is left of a seed without

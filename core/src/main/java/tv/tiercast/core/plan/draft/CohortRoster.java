@@ -20,7 +20,7 @@ import tv.tiercast.protocol.ledger.SiteRecordOrBuilder;
  * same for any audience. A channel is filed when it is first asked for. After that only <em>stale</em> slots are read again:
  * those that a record or a link state may have changed.
  */
-public final class Roster {
+public final class CohortRoster {
 
     private static final int NONE = Ledger.NONE;
     /** In a smaller audience, most cohorts are one viewer. */
@@ -49,7 +49,7 @@ public final class Roster {
     private boolean grown;
 
     /** One that never {@code merges} gives each viewer a cohort of its own. It serves tests, for one record. */
-    public Roster(Lineup lineup, boolean merges) {
+    public CohortRoster(Lineup lineup, boolean merges) {
         this.lineup = lineup;
         this.merges = merges;
     }
