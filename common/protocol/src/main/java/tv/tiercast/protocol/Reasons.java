@@ -19,7 +19,8 @@ public final class Reasons {
             case BUDGET -> "no room in the site's budget";
             case PRIORITY -> "the room goes to a higher priority";
             case HOLD_DOWN -> "a hold-down after earlier moves";
-            case CONSOLIDATION -> "sharing a group saves uplink, or keeps within max_groups";
+            case CONSOLIDATION ->
+                "this group saves uplink, keeps within max_groups, or meets its goal on less of its link";
             case RECOVERY -> "the budget has room for it again";
             case TRIAL -> "a trial, as it cannot measure spare capacity";
             case CATALOG -> "the configuration changed";

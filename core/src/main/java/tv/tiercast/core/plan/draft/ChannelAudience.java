@@ -111,6 +111,18 @@ public final class ChannelAudience {
         recount(seat, before, draft.classify(seat, ladder));
     }
 
+    /** Moves down to this tier all who are above it, and need no more for their goal. */
+    public void endRides(int tier) {
+        for (int i = 0; i < size; i++) {
+            Seat seat = seats[i];
+            if (tierOf(seat) > tier && seat.isSurelyAtGoalOn(tier)) {
+                draft.move(seat, ladder.kbps(tier));
+                seat.cause = seat.cause == Seat.Cause.GRANT ? seat.cause : Seat.Cause.GROUPS;
+                moves++;
+            }
+        }
+    }
+
     /** Gives a seat the right to a tier, and puts it there or in an open group that is as good. */
     public void grant(Seat seat, int tier) {
         Preference before = seat.preference();

@@ -146,6 +146,11 @@ public sealed class Seat permits Cohort {
         return kbps == heldKbps ? heldTier : ladder.tierOf(kbps);
     }
 
+    /** Whether it is measured, and this tier would leave it nothing to wish for. */
+    public boolean isSurelyAtGoalOn(int tier) {
+        return knowsGoal() && kbps > 0 && LinkState.lossLevel(link) == 0 && wish().penalty(tier) == 0;
+    }
+
     /** -1 if it holds no tier of the ladder. */
     public int heldTier() {
         return heldTier;

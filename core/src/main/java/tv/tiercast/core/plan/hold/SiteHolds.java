@@ -178,6 +178,11 @@ public final class SiteHolds {
         return scarce;
     }
 
+    /** Whether nobody waits for uplink, and no cut has moved viewers in the last few minutes. */
+    public boolean isCalm() {
+        return !scarce && !damper.wasCutLately();
+    }
+
     /** Someone was denied uplink. */
     public void noteShortage() {
         scarce = true;

@@ -76,6 +76,11 @@ final class UplinkDamper {
         return budgetKbps;
     }
 
+    /** Whether its last cut is not yet forgiven. */
+    boolean wasCutLately() {
+        return uncutLoadKbps > 0;
+    }
+
     /** For raising a viewer. The slate is never damped: nobody stays parked while the lowest tiers fit. */
     long capKbps(int rank) {
         return rank < FIRST_LATE_RANK ? earlyKbps : lateKbps;

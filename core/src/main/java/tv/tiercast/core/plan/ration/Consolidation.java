@@ -23,24 +23,26 @@ final class Consolidation {
 
     /** Viewers placed by a record after {@code settledVersion} are neither moved nor followed.
      * @return whether the site still wastes more than its allowance */
-    static boolean run(SurveyedDraft site, long settledVersion) {
+    static boolean run(SurveyedDraft site, RideRelief relief, long settledVersion) {
         long leastKbps = site.survey.keptKbps(Levels.LAST);
-        long excessKbps = site.draft.loadKbps() - leastKbps - (long) (leastKbps * ALLOWED_WASTE);
+        long excessKbps = site.draft.loadKbps() - leastKbps - relief.spentKbps() - (long) (leastKbps * ALLOWED_WASTE);
         if (excessKbps <= 0) {
             return false;
         }
         List<Candidate> candidates = new ArrayList<>();
         for (ChannelSurvey channel : site.survey.channels) {
-            int moves = wasteKbps(channel) > 0 ? calmMoves(site, channel, settledVersion) : 0;
+            int moves = wasteKbps(channel, relief) > 0
+                    ? calmMoves(site, channel, relief.tiersOf(channel), settledVersion)
+                    : 0;
             if (moves > 0) {
-                candidates.add(new Candidate(channel, (double) wasteKbps(channel) / moves));
+                candidates.add(new Candidate(channel, (double) wasteKbps(channel, relief) / moves));
             }
         }
         candidates.sort(Comparator.comparingDouble(Candidate::kbpsPerMove).reversed());
         for (int i = 0; i < candidates.size() && excessKbps > 0; i++) {
             ChannelSurvey channel = candidates.get(i).channel();
-            site.carry(channel, cheapestTiers(channel));
-            excessKbps -= wasteKbps(channel);
+            site.carry(channel, relief.tiersOf(channel));
+            excessKbps -= wasteKbps(channel, relief);
         }
         return excessKbps > 0;
     }
@@ -49,9 +51,8 @@ final class Consolidation {
      * The moves that regrouping takes, or 0 if it should wait: it would move someone who was just placed, or into a group
      * of only such viewers, who may be surfing.
      */
-    private static int calmMoves(SurveyedDraft site, ChannelSurvey channel, long settledVersion) {
+    private static int calmMoves(SurveyedDraft site, ChannelSurvey channel, int tiers, long settledVersion) {
         ChannelAudience audience = site.audience(channel.ladder);
-        int tiers = cheapestTiers(channel);
         int moves = 0;
         int entered = 0;
         int steady = ~channel.openTiers;
@@ -83,12 +84,8 @@ final class Consolidation {
         return slot != Ledger.NONE;
     }
 
-    private static int cheapestTiers(ChannelSurvey channel) {
-        return channel.menu.tiers(channel.position.kept(Levels.LAST));
-    }
-
-    /** The uplink that could be saved with no priority worse off. */
-    private static int wasteKbps(ChannelSurvey channel) {
-        return channel.openKbps - channel.keptKbps(Levels.LAST);
+    /** The uplink that could be saved with no priority worse off, and no ride that is worth ending. */
+    private static int wasteKbps(ChannelSurvey channel, RideRelief relief) {
+        return channel.openKbps - ChannelSurvey.costKbps(channel.ladder, relief.tiersOf(channel));
     }
 }

@@ -90,7 +90,9 @@ public final class Rationing {
         if (holds.isReviewDue(draft.ledger)) {
             holds.startReview(draft.ledger, binds());
             raiseAll();
-            boolean wasteLeft = Consolidation.run(site, holds.settledVersion());
+            long calmKbps = holds.isCalm() && !denied ? AmplePlan.maxLoadKbps(draft, budgetKbps) : 0;
+            RideRelief relief = RideRelief.give(site, calmKbps);
+            boolean wasteLeft = Consolidation.run(site, relief, holds.settledVersion());
             if (judge()) {
                 holds.reviewed(draft, denied, binds(), wasteLeft);
             }

@@ -70,6 +70,13 @@ final class SurveyedDraft {
         }
     }
 
+    /** See {@link ChannelAudience#endRides}. */
+    void endRides(ChannelSurvey channel, int tier) {
+        ChannelAudience audience = audience(channel.ladder);
+        audience.endRides(tier);
+        put(audience, channel.menu);
+    }
+
     /** Carries out {@link SiteSurvey#fit}, if there is need. */
     boolean fit(long budgetKbps, SiteSurvey.Fit fit) {
         return (draft.loadKbps() <= budgetKbps && survey.isServed()) || survey.fit(budgetKbps, fit, this::carry);
