@@ -107,6 +107,7 @@ class AcceptedChangesTest {
         send(Endpoints.TICKET_KEY_RETIRE, "", number());
         send(Endpoints.PRIORITY_SET, "{'revoked': true}", "1", number());
         send(Endpoints.PRIORITY_CLEAR, "", "1", number());
+        changeTiers();
         send(Endpoints.REVOCATION_ADD, "{'revocation': '" + text("tiercast-revocation-1 agent 1 ") + "'}");
         send(
                 Endpoints.BUDGETS,
@@ -115,6 +116,17 @@ class AcceptedChangesTest {
         send(
                 Endpoints.READINGS,
                 "{'source': '" + text("r") + "', 'readings': [{'site': 2, 'uplink_kbps': " + number() + "}]}");
+    }
+
+    private void changeTiers() {
+        JsonNode channel = read("/v1/config").at("/channels/0");
+        List<String> rates = channel.findValuesAsText("kbps");
+        send(Endpoints.TIER_ENABLE, "", channel.get("number").asText(), random.nextBoolean() ? any(rates) : number());
+        send(
+                Endpoints.TIER_DISABLE,
+                "{'expires_in_s': " + number() + "}",
+                channel.get("number").asText(),
+                any(rates));
     }
 
     private void changeMembers(int port) {
