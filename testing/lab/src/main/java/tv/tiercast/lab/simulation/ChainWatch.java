@@ -36,7 +36,7 @@ final class ChainWatch implements SimNetwork.Tap {
     public byte[] pass(Machine from, Machine to, byte[] bytes) {
         if (losses != fleet.losses()) {
             losses = fleet.losses();
-            chains.clear();
+            chains.values().forEach(WatchedChain::onLoss);
         }
         try {
             if (fleet.isController(from) && !fleet.isController(to)) {

@@ -1,5 +1,8 @@
 package tv.tiercast.lab.simulation;
 
+import java.util.stream.Stream;
+import java.util.Set;
+import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +27,7 @@ import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
-/** What {@link ChainWatch} has seen of one site since the controllers last lost history. Earlier owners are not judged. */
+/** What {@link ChainWatch} has seen of one site. */
 final class WatchedChain {
     private final int site;
     private final RunLog log;
@@ -37,7 +40,8 @@ final class WatchedChain {
     private final NavigableMap<Long, Long> storedByEpoch = new TreeMap<>();
 
     private final Map<Long, SiteGrant> grantByOwner = new HashMap<>();
-    private long storedVersion;
+    private final Set<Long> ownersBeforeLoss = new HashSet<>();
+private long storedVersion;
 
     WatchedChain(int site, RunLog log, Consumer<String> problems) {
         this.site = site;
@@ -45,12 +49,18 @@ final class WatchedChain {
         this.problems = problems;
     }
 
-    void onDeclared(DeclaredBudget declared) {
+    /** The controllers have been restored or recovered, and are no longer held to what they had said. */
+void onLoss() {
+ ownersBeforeLoss.addAll(grantByOwner.keySet());
+ Stream.of(ownerByEpoch, revisions, proposed, storedByEpoch, grantByOwner).forEach(Map::clear);
+}
+
+void onDeclared(DeclaredBudget declared) {
         requireSame(revisions, declared.getRevision(), declared, "lost write: two sets of declarations bear revision ");
     }
 
     void onGrant(SiteGrant grant) {
-        if (grant.getAsker() != grant.getOwner().getClockId()) {
+        if (grant.getAsker() != grant.getOwner().getClockId() || ownersBeforeLoss.contains(grant.getAsker())) {
             return;
         }
         long epoch = grant.getOwner().getEpoch();
@@ -80,7 +90,7 @@ final class WatchedChain {
         }
     }
 
-    void onReceipt(SiteReceipt receipt) {
+    void onReceipt(SiteReceipt receipt) {if (receipt.getStoredVersion() > storedVersion) { storedVersion = receipt.getStoredVersion(); log.write(RunEvent.newBuilder().setStored(Stored.newBuilder().setSite(site).setVersion(storedVersion))); }
         SiteGrant grant = grantByOwner.get(receipt.getAsker());
         if (grant == null) {
             return;
@@ -96,11 +106,7 @@ final class WatchedChain {
         }
         if (receipt.getStoredVersion() >= grant.getFirstVersion()) {
             storedByEpoch.merge(grant.getOwner().getEpoch(), receipt.getStoredVersion(), Math::max);
-            if (receipt.getStoredVersion() > storedVersion) {
-                storedVersion = receipt.getStoredVersion();
-                log.write(RunEvent.newBuilder()
-                        .setStored(Stored.newBuilder().setSite(site).setVersion(storedVersion)));
-            }
+            
         }
     }
 

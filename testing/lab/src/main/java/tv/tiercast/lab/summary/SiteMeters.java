@@ -67,11 +67,13 @@ final class SiteMeters {
         recovery.finish(endUs);
     }
 
-    /** One that is put back after a disk has lost it counts once. */
+    /** An owner's early cut counts as one. One that is put back after a disk has lost it counts once. */
     private void countFallback(Delivery delivery) {
-        if (delivery.getFallbackNumber() > fallbackNumber) {
-            long afterNumber = Math.max(fallbackNumber, delivery.getVersion());
-            fallbackNumber = delivery.getFallbackNumber();
+        boolean early = delivery.getDecisionsList().stream().anyMatch(decision -> decision.getRecord().getEarly());
+        long number = early ? delivery.getVersion() : delivery.getFallbackNumber();
+        if (number > fallbackNumber) {
+            long afterNumber = early ? number - 1 : Math.max(fallbackNumber, delivery.getVersion());
+            fallbackNumber = number;
             figures.fallbackSites++;
             figures.fallbackViewers += delivery.getHoldingsList().stream()
                     .filter(holding -> holding.getNumber() > afterNumber)
