@@ -113,6 +113,20 @@ class ChainRecordsTest {
     }
 
     @Test
+    void oneThatAFullDiskCanLoseIsToldOnlyOnceItIsStored() {
+        for (double storedS : new double[] {2, 2.1}) {
+            Story story = cut(stored().fault(Fault.Kind.DEGRADE, Fault.Target.FORWARDER, "disk=full", 2))
+                    .at(storedS)
+                    .stores()
+                    .restartsForwarder("kept");
+            story.shows(story.delivery().setWhole(true).setVersion(1_026));
+            assertThat(story.findings())
+                    .filteredOn(line -> line.contains("went back"))
+                    .hasSize(storedS == 2 ? 0 : 1);
+        }
+    }
+
+    @Test
     void aPendingDeclarationBindsWhatIsAskedForAfterIt() {
         Story before = chainOfTwo()
                 .asks(3, 3)

@@ -75,7 +75,7 @@ public final class ReplayedTable {
     }
 
     /** Whether nothing that the controllers must have stored has been delivered since the last early cut. */
-    boolean endsWithEarlyCut() {
+    public boolean endsWithEarlyCut() {
         return uncutVersion < version;
     }
 

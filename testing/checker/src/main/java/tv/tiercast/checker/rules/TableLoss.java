@@ -11,6 +11,7 @@ import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.checker.replay.ReplayedSite;
+import tv.tiercast.checker.replay.ReplayedTable;
 
 /**
  * A forwarder may come back with an older table only if its disk was spoiled, or was full when another fault
@@ -34,6 +35,7 @@ final class TableLoss {
                 .toList();
         // A fallback is delivered only once it is saved.
         boolean failedWhileFull = site.table().fallbackNumber() == 0
+                && !toldOfUnstoredCut()
                 && faults.stream().anyMatch(FaultSpan::fullDisk)
                 && !faults.stream().allMatch(FaultSpan::fullDisk);
         // A table that was put back on a full disk is still lost there.
@@ -46,6 +48,17 @@ final class TableLoss {
                         .any(unsavedSinceUs, atUs, span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk())) {
             report(atUs, "its forwarder went back from version " + site.table().number() + " to " + version);
         }
+    }
+
+    /** Viewers hear of an early cut only once it is saved or stored. */
+    private boolean toldOfUnstoredCut() {
+        ReplayedTable table = site.table();
+        long storedUs = site.log().storedUs(table.version());
+        return table.endsWithEarlyCut()
+                && site.log().isShown()
+                && table.viewers().stream()
+                        .flatMap(viewer -> viewer.heard().stream())
+                        .anyMatch(heard -> heard.number() == table.version() && heard.sinceUs() < storedUs);
     }
 
     void onStep(DeliveryStep step) {

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,8 +23,12 @@ import tv.tiercast.protocol.Planning;
 public final class Campaign {
     private static final int FAILURES_KEPT = 1_000;
 
+    /** Fewer seeds may miss one of their mix's aims by chance. */
+    private static final int SEEDS_FOR_EVERY_AIM = 100;
+
     private final Map<Long, List<String>> failures = new TreeMap<>();
     private final Map<Check, Long> judged = new EnumMap<>(Check.class);
+    private final Set<Check> aims = EnumSet.noneOf(Check.class);
     private long seeds;
     private long failed;
     private long faults;
@@ -37,6 +43,7 @@ public final class Campaign {
             int threads,
             BiConsumer<SeedOutcome, Long> onOutcome) {
         Campaign campaign = new Campaign();
+        campaign.aims.addAll(MixAims.of(mix, planning));
         AtomicLong taken = new AtomicLong();
         Runnable work = () -> {
             for (long next = taken.getAndIncrement(); next < count; next = taken.getAndIncrement()) {
@@ -61,7 +68,16 @@ public final class Campaign {
     }
 
     public boolean passed() {
-        return failed == 0;
+        return failed == 0 && !isTooThin();
+    }
+
+    /** The checks that the mix is there to exercise, and that judged no case. */
+    public List<String> idleChecks() {
+        return aims.stream().filter(check -> judged(check) == 0).map(Check::key).toList();
+    }
+
+    private boolean isTooThin() {
+        return seeds >= SEEDS_FOR_EVERY_AIM && !idleChecks().isEmpty();
     }
 
     /** The problems of each failed seed. */
@@ -91,6 +107,7 @@ public final class Campaign {
         Stream.of(Promise.values()).forEach(promise -> cases.put(promise.key(), judged(promise)));
         ObjectNode checks = json.putObject("checks");
         judged.forEach((check, count) -> checks.put(check.key(), count));
+        idleChecks().forEach(json.putArray("idle_checks")::add);
         ArrayNode list = json.putArray("failures");
         failures.forEach((seed, problems) ->
                 problems.forEach(list.addObject().put("seed", seed).putArray("problems")::add));
@@ -109,6 +126,11 @@ public final class Campaign {
                 .forEach(
                         promise -> text.append(String.format(Locale.ROOT, " %s %,d;", promise.key(), judged(promise))));
         text.setCharAt(text.length() - 1, '.');
+        if (isTooThin()) {
+            text.append("\nNot a pass: no case was judged by ")
+                    .append(String.join(", ", idleChecks()))
+                    .append('.');
+        }
         return text.toString();
     }
 

@@ -1,15 +1,15 @@
 package tv.tiercast.lab.simulation;
 
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tv.tiercast.checker.history.Granted;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.Stored;
@@ -41,7 +41,7 @@ final class WatchedChain {
 
     private final Map<Long, SiteGrant> grantByOwner = new HashMap<>();
     private final Set<Long> ownersBeforeLoss = new HashSet<>();
-private long storedVersion;
+    private long storedVersion;
 
     WatchedChain(int site, RunLog log, Consumer<String> problems) {
         this.site = site;
@@ -50,12 +50,13 @@ private long storedVersion;
     }
 
     /** The controllers have been restored or recovered, and are no longer held to what they had said. */
-void onLoss() {
- ownersBeforeLoss.addAll(grantByOwner.keySet());
- Stream.of(ownerByEpoch, revisions, proposed, storedByEpoch, grantByOwner).forEach(Map::clear);
-}
+    void onLoss() {
+        ownersBeforeLoss.addAll(grantByOwner.keySet());
+        Stream.of(ownerByEpoch, revisions, proposed, storedByEpoch, grantByOwner)
+                .forEach(Map::clear);
+    }
 
-void onDeclared(DeclaredBudget declared) {
+    void onDeclared(DeclaredBudget declared) {
         requireSame(revisions, declared.getRevision(), declared, "lost write: two sets of declarations bear revision ");
     }
 
@@ -90,7 +91,12 @@ void onDeclared(DeclaredBudget declared) {
         }
     }
 
-    void onReceipt(SiteReceipt receipt) {if (receipt.getStoredVersion() > storedVersion) { storedVersion = receipt.getStoredVersion(); log.write(RunEvent.newBuilder().setStored(Stored.newBuilder().setSite(site).setVersion(storedVersion))); }
+    void onReceipt(SiteReceipt receipt) {
+        if (receipt.getStoredVersion() > storedVersion) {
+            storedVersion = receipt.getStoredVersion();
+            log.write(RunEvent.newBuilder()
+                    .setStored(Stored.newBuilder().setSite(site).setVersion(storedVersion)));
+        }
         SiteGrant grant = grantByOwner.get(receipt.getAsker());
         if (grant == null) {
             return;
@@ -99,14 +105,18 @@ void onDeclared(DeclaredBudget declared) {
             onDeclared(receipt.getDeclared());
         }
         switch (receipt.getBroken()) {
-            case HISTORY_LOST -> problems.accept("lost write: the controllers lack what they had acknowledged");
+            case HISTORY_LOST -> {
+                // After a loss this also asks a site to report. The next grant shows whether more has been lost.
+                if (ownersBeforeLoss.isEmpty()) {
+                    problems.accept("lost write: the controllers lack what they had acknowledged");
+                }
+            }
             case TOO_FAR_AHEAD, UNFIT_STEP ->
                 problems.accept("its owner wrote a step that cannot be stored: " + receipt.getDetail());
             default -> {}
         }
         if (receipt.getStoredVersion() >= grant.getFirstVersion()) {
             storedByEpoch.merge(grant.getOwner().getEpoch(), receipt.getStoredVersion(), Math::max);
-            
         }
     }
 

@@ -69,7 +69,8 @@ final class SiteMeters {
 
     /** An owner's early cut counts as one. One that is put back after a disk has lost it counts once. */
     private void countFallback(Delivery delivery) {
-        boolean early = delivery.getDecisionsList().stream().anyMatch(decision -> decision.getRecord().getEarly());
+        boolean early = delivery.getDecisionsList().stream()
+                .anyMatch(decision -> decision.getRecord().getEarly());
         long number = early ? delivery.getVersion() : delivery.getFallbackNumber();
         if (number > fallbackNumber) {
             long afterNumber = early ? number - 1 : Math.max(fallbackNumber, delivery.getVersion());

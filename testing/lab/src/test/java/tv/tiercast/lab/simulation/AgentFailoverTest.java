@@ -12,10 +12,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
+import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.lab.summary.Summary;
+import tv.tiercast.protocol.Planning;
 
 /** Whole clusters in simulated time, which counts waits and round trips but no CPU. Every viewer is behind a NAT. */
-class AgentFailoverTest {
+class AgentFailoverTest extends OnBothPaths {
     private static final String FLEET = """
             duration_s: 25
             round_trip_ms: 10
@@ -60,7 +62,7 @@ class AgentFailoverTest {
 
     @Test
     void faultsOfAnythingButTheActiveAgentChangeNoOwner() {
-        JsonNode summary = play(FLEET + """
+        SimulatedRun run = played(1, FLEET + """
                 events:
                   - {at_s: 4, do: cut_off, for_s: 3.5}
                   - {at_s: 11, do: pause, node: all-controllers, for_s: 3.5}
@@ -69,7 +71,12 @@ class AgentFailoverTest {
                   - {at_s: 20, do: pause, node: standby-of-site-1, for_s: 2}
                 """);
 
-        assertThat(summary.at("/failovers/agent_takeovers").asInt()).isZero();
+        // An owner that plans opens its site again after the forwarder's restart, which takes an epoch.
+        assertThat(run.figure("/failovers/agent_takeovers")).isEqualTo(planning == Planning.AT_SITES ? 1 : 0);
+        assertThat(run.history().runEvents())
+                .filteredOn(RunEvent::hasLedger)
+                .extracting(event -> event.getLedger().getOwner().getCertificate())
+                .containsExactlyInAnyOrder("agent agent-0", "agent agent-1");
     }
 
     @Test
@@ -81,7 +88,7 @@ class AgentFailoverTest {
                 events:
                   - {at_s: 0, do: budget, to_share_of_need: 0.5}
                 """;
-        SimulatedRun run = SimulatedRun.of(1, settled + "  - {at_s: 12, do: kill, node: agent-of-site-0}");
+        SimulatedRun run = played(1, settled + "  - {at_s: 12, do: kill, node: agent-of-site-0}");
         History history = run.history();
         long killedUs = history.window().getStartUs() + 12_000_000;
         Map<Long, Integer> heldKbps = new HashMap<>();
@@ -103,9 +110,9 @@ class AgentFailoverTest {
         assertThat(moved).isEmpty();
     }
 
-    private static JsonNode play(String scenario) {
+    private JsonNode play(String scenario) {
         HistoryStore store = HistoryStore.inMemory();
-        assertThat(new Simulation(Plot.of(1, scenario), store).run().problems()).isEmpty();
+        assertThat(simulation(Plot.of(1, scenario), store).run().problems()).isEmpty();
         return Summary.of(History.open(store), Map.of()).toJson();
     }
 }

@@ -19,7 +19,7 @@ import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.FromSite;
 
 /** Site 0 is cut off from second 4 to second 14, and its budget changes meanwhile. */
-class EndedCutTest {
+class EndedCutTest extends OnBothPaths {
     private static final String SCENARIO = """
             duration_s: 30
             round_trip_ms: 10
@@ -106,7 +106,7 @@ class EndedCutTest {
                   - {at_s: 6, do: budget, sites: 0, to_share_of_need: 0.05, for_s: 1}
                   - {at_s: 23, do: budget, sites: 0, to_share_of_need: 0.2, for_s: 0.5}
                 """;
-        SimulatedRun run = SimulatedRun.of(1, SCENARIO.replace("duration_s: 30", "duration_s: 40") + events);
+        SimulatedRun run = played(1, SCENARIO.replace("duration_s: 30", "duration_s: 40") + events);
 
         History history = run.history();
         List<Long> raisedUs = new ArrayList<>();
@@ -127,13 +127,13 @@ class EndedCutTest {
         assertThat(lowerings(CUT.formatted("at_s: 7"))).isGreaterThan(30);
     }
 
-    private static int lowerings(String events) {
+    private int lowerings(String events) {
         return lowerings(events, tampering -> {});
     }
 
-    private static int lowerings(String events, Consumer<Tampering> setUp) {
+    private int lowerings(String events, Consumer<Tampering> setUp) {
         HistoryStore store = HistoryStore.inMemory();
-        Simulation simulation = new Simulation(Plot.of(1, SCENARIO + events), store);
+        Simulation simulation = simulation(Plot.of(1, SCENARIO + events), store);
         setUp.accept(new Tampering(simulation, SCENARIO + events));
         assertThat(simulation.run().problems()).isEmpty();
         History history = History.open(store);
@@ -155,7 +155,7 @@ class EndedCutTest {
     @Test
     void aCutOffOfPartOfAHostIsRefusedRatherThanWidened() {
         Plot plot = Plot.of(1, SCENARIO.replace("count: 2", "count: 4"));
-        assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
+        assertThat(simulation(plot, HistoryStore.inMemory()).run().problems())
                 .singleElement()
                 .asString()
                 .contains("sites 0,2 share their agents");

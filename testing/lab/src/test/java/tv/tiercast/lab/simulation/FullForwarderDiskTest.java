@@ -8,7 +8,7 @@ import tv.tiercast.checker.history.DeclarationAnswered.Outcome;
 import tv.tiercast.checker.history.RunEvent;
 
 /** A site is cut while its forwarder's disk is full. It then restarts, cut off, from what that disk holds. */
-class FullForwarderDiskTest {
+class FullForwarderDiskTest extends OnBothPaths {
     private static final String SCENARIO = """
             duration_s: 45
             sites: {count: 2, viewers: 300, spread: 0}
@@ -32,8 +32,8 @@ class FullForwarderDiskTest {
         assertThat(answersAt(3_000)).containsExactly(Outcome.PENDING);
     }
 
-    private static List<Outcome> answersAt(int zapsPerHour) {
-        return SimulatedRun.of(1, SCENARIO.formatted(zapsPerHour)).history().runEvents().stream()
+    private List<Outcome> answersAt(int zapsPerHour) {
+        return played(1, SCENARIO.formatted(zapsPerHour)).history().runEvents().stream()
                 .filter(RunEvent::hasDeclarationAnswered)
                 .map(event -> event.getDeclarationAnswered().getOutcome())
                 .toList();

@@ -18,7 +18,10 @@ import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.World;
 
 /** What lets a site fall back: a controller's echo of the agent's own recent time, by link or by datagram. */
-class LeaseTest {
+class LeaseTest extends OnBothPaths {
+    /** A site that plans makes no progress until it has a true echo again. */
+    private static final long AFTER_THE_CUTS_MS = 25_000;
+
     private static final String FLEET = """
             duration_s: 20
             round_trip_ms: 10
@@ -68,7 +71,8 @@ class LeaseTest {
         Map<Long, byte[]> firstEchoes = new HashMap<>();
         JsonNode summary = play(CUTS, world -> {
             world.network()
-                    .tapFrames((from, to, frame) -> isController(from)
+                    .tapFrames((from, to, frame) -> world.nowMs() < AFTER_THE_CUTS_MS
+                                    && isController(from)
                                     && to.name().startsWith("agent")
                             ? parse(frame).toBuilder().clearEcho().build().toByteArray()
                             : frame);
@@ -123,9 +127,9 @@ class LeaseTest {
         return machine.name().matches("(agent|standby).*");
     }
 
-    private static JsonNode play(String scenario, Consumer<World> setUp) {
+    private JsonNode play(String scenario, Consumer<World> setUp) {
         HistoryStore store = HistoryStore.inMemory();
-        Simulation simulation = new Simulation(Plot.of(1, scenario), store);
+        Simulation simulation = simulation(Plot.of(1, scenario), store);
         setUp.accept(simulation.world());
         assertThat(simulation.run().problems()).isEmpty();
         return Summary.of(History.open(store), Map.of()).toJson();

@@ -10,7 +10,7 @@ import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.testing.KnownBug;
 
 /** The owner and the forwarder restart just after a raise was delivered, and reports then come too late to be used. */
-class LostRaiseTest {
+class LostRaiseTest extends OnBothPaths {
     private static final String SCENARIO = """
             duration_s: 20
             round_trip_ms: 10
@@ -28,10 +28,8 @@ class LostRaiseTest {
               - {at_s: %1$s, do: delay_reports, by_s: 9, for_s: 2}
             """;
 
-    private final long raisedMs = firstRaiseMs();
-
     @Test
-    @KnownBug("a raise that the standby had not yet been told of is taken back by the mend")
+    @KnownBug("a raise that the standby had not yet been told of is taken back by the mend or the opening")
     void aRaiseOutlivesAnOldDisk() {
         restartAfter(2, "old");
     }
@@ -48,12 +46,12 @@ class LostRaiseTest {
 
     /** The run fails if it breaks a promise. */
     private void restartAfter(long ms, String disk) {
-        SimulatedRun.of(1, SCENARIO + FAULTS.formatted((raisedMs + ms) / 1e3, disk));
+        played(1, SCENARIO + FAULTS.formatted((firstRaiseMs() + ms) / 1e3, disk));
     }
 
     /** It is read from a run without the faults, so that they follow it wherever it falls. */
-    private static long firstRaiseMs() {
-        History history = SimulatedRun.of(1, SCENARIO).history();
+    private long firstRaiseMs() {
+        History history = played(1, SCENARIO).history();
         Map<Long, Integer> rates = new HashMap<>();
         List<Long> raisesMs = new ArrayList<>();
         history.parts()

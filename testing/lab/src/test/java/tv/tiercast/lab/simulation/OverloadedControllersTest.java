@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 /** Overload may cost time. Each run must keep every promise, and settle every request once it is over. */
-class OverloadedControllersTest {
+class OverloadedControllersTest extends OnBothPaths {
     private static final String CUT_AND_RUSH = """
             duration_s: 24
             round_trip_ms: 10
@@ -18,7 +18,7 @@ class OverloadedControllersTest {
 
     @Test
     void controllersThatRunForATenthOfTheTimeKeepTheirShards() {
-        SimulatedRun run = SimulatedRun.of(1, CUT_AND_RUSH + """
+        SimulatedRun run = played(1, CUT_AND_RUSH + """
                   - {at_s: 1, do: degrade, node: all-controllers, cpu_share: 0.1, for_s: 18}
                   - {at_s: 1.1, do: pause, node: all-controllers, for_s: 0.4, every_s: 0.44, times: 40}
                 """);
@@ -29,7 +29,7 @@ class OverloadedControllersTest {
 
     @Test
     void controllersWithATwentiethOfACoreAnswerARushInTime() {
-        SimulatedRun run = SimulatedRun.of(1, CUT_AND_RUSH + """
+        SimulatedRun run = played(1, CUT_AND_RUSH + """
                   - {at_s: 1, do: degrade, node: all-controllers, cpu_share: 0.05, for_s: 18}
                 """);
 
@@ -39,7 +39,7 @@ class OverloadedControllersTest {
 
     @Test
     void restartsOfSuchControllersDelayRequestsOnlyBriefly() {
-        SimulatedRun run = SimulatedRun.of(1, CUT_AND_RUSH + """
+        SimulatedRun run = played(1, CUT_AND_RUSH + """
                   - {at_s: 1, do: degrade, node: all-controllers, cpu_share: 0.05, for_s: 22}
                   - {at_s: 4.005, do: kill, node: leader-of-site-0, for_s: 1, every_s: 7, times: 3}
                 """);

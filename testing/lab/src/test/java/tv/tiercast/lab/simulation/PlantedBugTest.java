@@ -1,34 +1,18 @@
 package tv.tiercast.lab.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.time.Duration;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.ToForwarder;
-import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.site.AgentFrame;
-import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
 import tv.tiercast.simulator.World;
 
 /** The checker can fail: each scenario passes as it is, and breaks one promise once a node is given a bug. */
-class PlantedBugTest {
-    private static final String FLEET = """
-            duration_s: 16
-            round_trip_ms: 10
-            sites: {count: 2, viewers: 40, spread: 0}
-            channels: {count: 60}
-            priorities: {critical: 1, premium: 1, standard: 1, basic: 1}
-            links: {phone: fiber, tablet: fiber, tv: fiber}
-            reports: {lost: 0, late: 0}
-            """;
+class PlantedBugTest extends WithPlantedBugs {
     private static final String ZAPPING = "zaps_per_hour: 400\n";
     private static final String DIP = "events: [{at_s: 2, do: budget, to_share_of_need: 0.7, for_s: 4}]\n";
 
@@ -67,19 +51,14 @@ class PlantedBugTest {
     }
 
     @Test
-    void aControllerThatLeavesDeclarationsOutOfItsRecordsBreaksBudget() {
+    void anAgentThatLeavesDeclarationsOutOfItsInstallsBreaksBudget() {
         assertCaught(
                 Promise.BUDGET,
                 "answered in_force",
-                DIP,
-                bug -> bug.frames(
-                        "controller",
-                        "agent",
-                        ControllerFrame::newBuilder,
-                        frame -> frame.getMessagesBuilderList().stream()
-                                .flatMap(message -> message.getRecordsBuilderList().stream())
-                                .filter(record -> record.hasBudget())
-                                .forEach(record -> record.getBudgetBuilder().clearDeclarations())));
+                "events: [{at_s: 2, do: budget, to_share_of_need: 1.1}]\n",
+                bug -> bug.installs(install -> install.getRecordsBuilderList().stream()
+                        .filter(record -> record.hasBudget())
+                        .forEach(record -> record.getBudgetBuilder().clearDeclarations())));
     }
 
     @Test
@@ -104,7 +83,7 @@ class PlantedBugTest {
         assertCaught(
                 Promise.NEVER_DROPPED,
                 "lost its group",
-                "zaps_per_hour: 0\nevents: [{at_s: 2, do: budget, to_share_of_need: 0.7}]\n",
+                "zaps_per_hour: 0\nevents: [{at_s: 2, do: last_mile, scale: 0.002}]\n",
                 bug -> bug.frames(
                         "agent",
                         "forwarder",
@@ -113,14 +92,13 @@ class PlantedBugTest {
                                 .filter(call -> call.hasInstall())
                                 .flatMap(call -> call.getInstallBuilder().getRecordsBuilderList().stream())
                                 .flatMap(record -> record.getChangesBuilderList().stream())
-                                .filter(change ->
-                                        change.getReason() == Reason.BUDGET || change.getReason() == Reason.PRIORITY)
+                                .filter(change -> change.getReason() == Reason.OWN_LINK)
                                 .forEach(change -> change.setGone(true))));
     }
 
     @Test
     void anAgentThatTurnsPrioritiesRoundBreaksPriority() {
-        assertCaught(Promise.PRIORITY, "was lowered", DIP, PlantedBugTest::turnPrioritiesRound);
+        assertCaught(Promise.PRIORITY, "was lowered", DIP, Tampering::turnPrioritiesRound);
     }
 
     @Test
@@ -130,7 +108,7 @@ class PlantedBugTest {
                   - {at_s: 1, do: budget, to_share_of_need: 0.5}
                   - {at_s: 3, do: arrive, share: 0.5, priority: critical, over_s: 10}
                 """;
-        assertCaught(Promise.PRIORITY, "was refused", events, PlantedBugTest::turnPrioritiesRound);
+        assertCaught(Promise.PRIORITY, "was refused", events, Tampering::turnPrioritiesRound);
     }
 
     @Test
@@ -172,37 +150,11 @@ class PlantedBugTest {
                 }));
     }
 
-    static void turnPrioritiesRound(Tampering bug) {
-        bug.frames(
-                "agent",
-                "controller",
-                AgentFrame::newBuilder,
-                frame -> frame.getMessagesBuilderList().stream()
-                        .flatMap(message -> message.getRequestsBuilderList().stream())
-                        .filter(request -> request.getPriority() != Priority.PRIORITY_UNSPECIFIED)
-                        .forEach(request -> request.setPriorityValue(5 - request.getPriorityValue())));
-    }
-
     private static void restoreOnceDown(World world, Machine machine, SimDisk.Copy copy) {
         if (machine.isRunning()) {
             world.after(Duration.ofMillis(100), () -> restoreOnceDown(world, machine, copy));
         } else {
             machine.disk().restore(copy);
         }
-    }
-
-    static void assertCaught(Promise promise, String words, String events, Consumer<Tampering> bug) {
-        Plot plot = Plot.of(1, FLEET + events);
-        assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
-                .isEmpty();
-
-        Simulation buggy = new Simulation(plot, HistoryStore.inMemory());
-        bug.accept(new Tampering(buggy, plot.scenario()));
-        SeedOutcome outcome = buggy.run();
-        assertThat(outcome.crash()).isNull();
-        assertThat(outcome.verdict().passed()).isFalse();
-        assertThat(outcome.verdict().violations())
-                .anyMatch(violation ->
-                        violation.promise() == promise && violation.what().contains(words));
     }
 }

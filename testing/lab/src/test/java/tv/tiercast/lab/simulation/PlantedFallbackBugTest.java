@@ -1,22 +1,19 @@
 package tv.tiercast.lab.simulation;
 
-import static tv.tiercast.lab.simulation.PlantedBugTest.assertCaught;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.replay.Promise;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.Installed;
-import tv.tiercast.protocol.forwarder.ToForwarder;
-import tv.tiercast.protocol.ledger.Fallback;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.AgentFrame;
-import tv.tiercast.protocol.site.FromSite;
 
 /** The checker catches a breach of each of the fallback's rules, once a node is given that bug. */
-class PlantedFallbackBugTest {
+class PlantedFallbackBugTest extends WithPlantedBugs {
     private static final String LINK_CUT = """
             agents_per_site: 1
             zaps_per_hour: 0
@@ -32,7 +29,23 @@ class PlantedFallbackBugTest {
 
     @Test
     void oneThatPassesAViewerOver() {
-        assertCaught(Promise.PRIORITY, "a fallback lowered it", LINK_CUT, PlantedBugTest::turnPrioritiesRound);
+        assertCaught(
+                Promise.PRIORITY,
+                planning == Planning.AT_SITES ? "it was lowered" : "a fallback lowered it",
+                LINK_CUT,
+                Tampering::turnPrioritiesRound);
+    }
+
+    @Test
+    void aStandbysThatDoes() {
+        String events = """
+                zaps_per_hour: 0
+                events:
+                  - {at_s: 3.9, do: pause, node: agent-of-site-0, for_s: 2}
+                  - {at_s: 3.9, do: cut_off, sites: 0, for_s: 2}
+                  - {at_s: 4, do: budget, sites: 0, by: link, to_share_of_need: 0.5}
+                """;
+        assertCaught(Promise.PRIORITY, "a fallback lowered it", events, Tampering::turnPrioritiesRound);
     }
 
     @Test
@@ -62,7 +75,9 @@ class PlantedFallbackBugTest {
                         "audience",
                         FromForwarder::newBuilder,
                         frame -> frame.getEventsBuilderList().stream()
-                                .filter(event -> event.getDelivery().getFallbackNumber() != 0
+                                .filter(event -> event.getDelivery().getDecisionsList().stream()
+                                                .anyMatch(decision -> decision.hasFallback()
+                                                        || decision.getRecord().getEarly())
                                         && event.getDelivery().getHoldingsCount() > 0)
                                 .forEach(event -> event.getDeliveryBuilder()
                                         .getHoldingsBuilder(0)
@@ -79,38 +94,49 @@ class PlantedFallbackBugTest {
                         "agent",
                         "controller",
                         AgentFrame::newBuilder,
-                        frame -> frame.getMessagesBuilderList().forEach(FromSite.Builder::clearMend)));
+                        frame -> frame.getMessagesBuilderList().forEach(message -> {
+                            message.clearMend();
+                            if (message.getAppend().getStepsList().stream()
+                                    .anyMatch(step -> step.getRecord().getEarly())) {
+                                message.getAppendBuilder().clearSteps();
+                            }
+                        })));
     }
 
     @Test
     void oneThatIsMadeAfterTheLease() {
         assertCaught(
-                Promise.CUT_OFF, "after it was cut off", SLOW_AND_CUT_OFF, bug -> liftDeadlines(bug, fallback -> {}));
+                Promise.CUT_OFF, "after it was cut off", SLOW_AND_CUT_OFF, bug -> liftDeadlines(bug, answer -> {}));
     }
 
     @Test
     void oneThatIsToldBeforeItIsSaved() {
         assertCaught(Promise.DURABLE, "before that fallback was saved", SLOW_AND_CUT_OFF, bug -> {
-            List<Fallback> underWay = new ArrayList<>();
+            List<Installed> underWay = new ArrayList<>();
             liftDeadlines(bug, underWay::add);
             bug.frames("forwarder-0", "agent", FromForwarder::newBuilder, frame -> {
-                underWay.forEach(fallback -> frame.addEvents(ForwarderEvent.newBuilder()
-                        .setInstalled(Installed.newBuilder()
-                                .setVersion(fallback.getTableVersion())
-                                .setFallbackNumber(fallback.getTableVersion() + 1))));
+                underWay.forEach(
+                        answer -> frame.addEvents(ForwarderEvent.newBuilder().setInstalled(answer)));
                 underWay.clear();
             });
         });
     }
 
-    private static void liftDeadlines(Tampering bug, Consumer<Fallback> onSent) {
-        bug.frames(
-                "agent",
-                "forwarder-0",
-                ToForwarder::newBuilder,
-                frame -> frame.getCallsBuilderList().stream()
-                        .filter(call -> call.getInstall().hasFallback())
-                        .forEach(call -> onSent.accept(
-                                call.getInstallBuilder().clearDeadlineUs().getFallback())));
+    /** @param onSent gets what the forwarder will answer */
+    private static void liftDeadlines(Tampering bug, Consumer<Installed> onSent) {
+        bug.installs(install -> {
+            if (install.hasFallback()) {
+                long version = install.clearDeadlineUs().getFallback().getTableVersion();
+                onSent.accept(Installed.newBuilder()
+                        .setVersion(version)
+                        .setFallbackNumber(version + 1)
+                        .build());
+            }
+            install.getRecordsList().stream().filter(SiteRecord::getEarly).forEach(cut -> {
+                install.clearDeadlineUs();
+                onSent.accept(
+                        Installed.newBuilder().setVersion(cut.getVersion()).build());
+            });
+        });
     }
 }

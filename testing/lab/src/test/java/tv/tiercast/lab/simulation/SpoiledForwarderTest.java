@@ -14,7 +14,7 @@ import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.Holding;
 
 /** Viewers are lowered for their links, their reports stop being of use, and then the forwarder loses its table. */
-class SpoiledForwarderTest {
+class SpoiledForwarderTest extends OnBothPaths {
     private static final long RETURN_US = 15_000_000;
     private static final String SCENARIO = """
             name: spoiled-forwarder
@@ -40,8 +40,7 @@ class SpoiledForwarderTest {
     @CsvSource({"old, false", "empty, false", "old, true", "empty, true"})
     void theTableIsMendedWithinASecondAndNobodyGoesAboveItsCommittedTier(String disk, boolean agentToo) {
         String agentFault = agentToo ? "  - {at_s: 14, do: kill, node: agent-of-site-0, for_s: 1}\n" : "";
-        History history =
-                SimulatedRun.of(1, SCENARIO.formatted(disk) + agentFault).history();
+        History history = played(1, SCENARIO.formatted(disk) + agentFault).history();
         long startUs = history.window().getStartUs();
         history.parts().forEach(part -> history.readPart(part, event -> note(event, event.getAtUs() - startUs)));
 

@@ -14,7 +14,7 @@ import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.World;
 
 /** What a site sends to one controller is held up for 9 s, while its viewers' links shrink. One of the three leads. */
-class StalledDigestsTest {
+class StalledDigestsTest extends OnBothPaths {
     private static final String SCENARIO = """
             duration_s: 14
             round_trip_ms: 10
@@ -31,7 +31,7 @@ class StalledDigestsTest {
     @ValueSource(strings = {"controller-0", "controller-1", "controller-2"})
     void theLeaderStillFollowsTheirLinks(String unreached) {
         HistoryStore store = HistoryStore.inMemory();
-        Simulation simulation = new Simulation(Plot.of(1, SCENARIO), store);
+        Simulation simulation = simulation(Plot.of(1, SCENARIO), store);
         World world = simulation.world();
         world.after(Duration.ofSeconds(4), () -> {
             var stall = world.network().blockOneWay(named(world, "agent-0"), named(world, unreached));

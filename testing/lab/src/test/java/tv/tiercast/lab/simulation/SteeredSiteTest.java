@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.client.Measurement;
 import tv.tiercast.client.Viewer;
@@ -22,7 +23,6 @@ import tv.tiercast.forwarder.plane.Holdings;
 import tv.tiercast.lab.conduct.Node;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Scenario;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
@@ -34,16 +34,22 @@ import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.World;
 
 /** What a forwarder does must reach the leader through the agent, and the leader's answer must reach the viewer. */
-class SteeredSiteTest {
+class SteeredSiteTest extends OnBothPaths {
     private final World world = new World(1);
     private final Scenario scenario = Scenario.parse("""
             duration_s: 10
             agents_per_site: 1
             sites: {count: 2, viewers: 10}
             """);
-    private final SimFleet fleet = new SimFleet(world, scenario, 1, Planning.usual());
+
     private final TicketKey masterKey = MasterKeys.generate(1, world.random()::nextLong);
     private final Map<Long, Integer> toldKbps = new HashMap<>();
+    private SimFleet fleet;
+
+    @BeforeEach
+    void makeFleet() {
+        fleet = new SimFleet(world, scenario, 1, planning);
+    }
 
     /** Channel 1 has an address only for its lowest tier, and channel 2 has none. */
     @Test

@@ -7,13 +7,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.population.ViewerProfile;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.datagram.Probes;
+import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.forwarder.ToForwarder;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.simulator.SimNetwork;
@@ -47,7 +52,32 @@ record Tampering(Simulation simulation, Population population, List<SimNetwork.T
         });
     }
 
+    void installs(Consumer<Install.Builder> edit) {
+        frames(
+                "agent",
+                "forwarder",
+                ToForwarder::newBuilder,
+                frame -> frame.getCallsBuilderList().stream()
+                        .filter(call -> call.hasInstall())
+                        .forEach(call -> edit.accept(call.getInstallBuilder())));
+    }
+
+    /** Agents take critical viewers for basic ones, and so on. */
+    void turnPrioritiesRound() {
+        datagrams(priority -> Priority.forNumber(5 - priority.getNumber()), toAgent -> {}, toViewer -> {});
+    }
+
     void datagrams(Consumer<FromViewer.Builder> toAgent, Consumer<ToViewer.Builder> toViewer) {
+        datagrams(UnaryOperator.identity(), toAgent, toViewer);
+    }
+
+    private Ticket ticket(int site, long viewer, Priority priority) {
+        return SiteKey.derive(simulation.masterKey(), site).issue(viewer, priority, ViewerProfile.FIRST_TICKET, "");
+    }
+
+    /** @param shown gives the priority of the ticket that the agent sees in place of the viewer's own */
+    private void datagrams(
+            UnaryOperator<Priority> shown, Consumer<FromViewer.Builder> toAgent, Consumer<ToViewer.Builder> toViewer) {
         simulation.world().network().tapDatagrams((from, to, bytes) -> {
             if (bytes[0] == Probes.PROBE || bytes[0] == Probes.ECHO) {
                 return bytes;
@@ -55,17 +85,23 @@ record Tampering(Simulation simulation, Population population, List<SimNetwork.T
             int site = Datagrams.site(bytes);
             long viewer = Datagrams.viewer(bytes);
             ViewerProfile profile = population.viewer(site, ViewerProfile.indexOf(viewer));
-            DatagramKey key = SiteKey.derive(simulation.masterKey(), site)
-                    .issue(viewer, profile.priority(), ViewerProfile.FIRST_TICKET, "")
-                    .key();
-            if (!Datagrams.verify(key, bytes, bytes.length)) {
+            DatagramKey key = ticket(site, viewer, profile.priority()).key();
+            Ticket agents = ticket(site, viewer, shown.apply(profile.priority()));
+            boolean fromViewer = Datagrams.is(Datagrams.FROM_VIEWER, bytes, bytes.length);
+            if (!Datagrams.verify(fromViewer ? key : agents.key(), bytes, bytes.length)) {
                 return bytes;
             }
             byte[] out = new byte[Datagrams.MAX_BYTES];
-            if (Datagrams.is(Datagrams.FROM_VIEWER, bytes, bytes.length)) {
+            if (fromViewer) {
                 FromViewer.Builder body = Datagrams.readFromViewer(bytes, bytes.length).toBuilder();
+                if (body.hasHello()) {
+                    body.getHelloBuilder().setClaims(agents.claimBytes());
+                }
+                if (body.hasCheckIn()) {
+                    body.getCheckInBuilder().setClaims(agents.claimBytes());
+                }
                 toAgent.accept(body);
-                return Arrays.copyOf(out, Datagrams.write(out, site, viewer, body.build(), key));
+                return Arrays.copyOf(out, Datagrams.write(out, site, viewer, body.build(), agents.key()));
             }
             ToViewer.Builder body = Datagrams.readToViewer(bytes, bytes.length).toBuilder();
             toViewer.accept(body);

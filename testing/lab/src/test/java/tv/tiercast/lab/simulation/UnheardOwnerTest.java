@@ -11,7 +11,7 @@ import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.World;
 
 /** The controllers stop hearing a site's owner, which still hears them. Then their leader is paused. */
-class UnheardOwnerTest {
+class UnheardOwnerTest extends OnBothPaths {
     private static final String SCENARIO = """
             duration_s: 25
             sites: {count: 2, viewers: 5, spread: 0}
@@ -24,7 +24,7 @@ class UnheardOwnerTest {
     @ParameterizedTest
     @ValueSource(longs = {3_000, 4_980})
     void theNewLeaderDoesNotStartTheWaitAgain(long pauseAfterMs) {
-        Simulation simulation = new Simulation(Plot.of(1, SCENARIO), HistoryStore.inMemory());
+        Simulation simulation = simulation(Plot.of(1, SCENARIO), HistoryStore.inMemory());
         World world = simulation.world();
         world.network().tapFrames((from, to, frame) -> {
             long sinceMs = world.nowMs() - UNHEARD_FROM_MS;
@@ -55,8 +55,9 @@ class UnheardOwnerTest {
             leader = controller;
         }
         if (frame.getMessagesList().stream()
-                .flatMap(message -> message.getRecordsList().stream())
-                .anyMatch(record -> record.getOwner().getEpoch() == 2)) {
+                .anyMatch(message -> message.getGrant().getOwner().getEpoch() == 2
+                        || message.getRecordsList().stream()
+                                .anyMatch(record -> record.getOwner().getEpoch() == 2))) {
             takenOverMs = Math.min(takenOverMs, sinceMs);
         }
     }

@@ -11,7 +11,7 @@ import tv.tiercast.checker.history.History;
 import tv.tiercast.protocol.ledger.Reason;
 
 /** The viewers of a whole cluster send the same reports whether their feed loses 3%, or each of their lines. */
-class UpstreamLossRunTest {
+class UpstreamLossRunTest extends OnBothPaths {
     private static final String SCENARIO = """
             duration_s: 25
             sites: {count: 2, viewers: 10, spread: 0}
@@ -42,8 +42,8 @@ class UpstreamLossRunTest {
         assertThat(movedForTheirLinks(SCENARIO.formatted("last_mile", ""))).hasSize(20);
     }
 
-    private static Set<Long> movedForTheirLinks(String scenario) {
-        History history = SimulatedRun.of(1, scenario).history();
+    private Set<Long> movedForTheirLinks(String scenario) {
+        History history = played(1, scenario).history();
         Set<Long> viewers = new HashSet<>();
         for (String part : history.parts()) {
             history.readPart(

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class WokenAgentTest {
+class WokenAgentTest extends OnBothPaths {
     @Test
     void anAgentThatSleptIntoACutOffRefusesRequestsInsteadOfSendingThemOn() {
-        SimulatedRun run = SimulatedRun.of(1, """
+        SimulatedRun run = played(1, """
                 duration_s: 20
                 round_trip_ms: 10
                 agents_per_site: 1
