@@ -30,13 +30,15 @@ final class MixAims {
                     case RESTORE, LONG, RENEWALS -> Set.of(Check.TELLING, Check.OPENING, Check.RENUMBERING);
                     case FALLBACK -> Sets.union(OF_FAULTS_IN_A_CUT, Set.of(Check.LEASE, Check.EARLY_CUT, Check.VOID));
                     case UNHEARD -> Set.of(Check.ENDED_CUT);
-                    case LINES, STALLS, SLOW -> Set.of(Check.LOWERING, Check.WAIT, Check.DELIVERED_MOVE);
+                    case LINES -> Set.of(Check.RAISE_ON_A_LINE);
+                    case STALLS, SLOW -> Set.of(Check.LOWERING, Check.WAIT, Check.DELIVERED_MOVE);
                     case TIERS -> Set.of(Check.UNAVAILABLE_TIER, Check.ENCODERS);
-case STEADY -> Set.of(Check.STEADY_STATE);
+                    case STEADY -> Set.of(Check.STEADY_STATE);
                 });
         if (mix == Mix.DEFAULT) {
-            Stream.of(GUARDS, OF_FAULTS_IN_A_CUT, of(Mix.UNHEARD, planning), of(Mix.STEADY, planning), of(Mix.TIERS, planning))
-                    .forEach(aims::removeAll);
+            aims.removeAll(Sets.union(GUARDS, OF_FAULTS_IN_A_CUT));
+            Stream.of(Mix.UNHEARD, Mix.STEADY, Mix.TIERS, Mix.LINES)
+                    .forEach(other -> aims.removeAll(of(other, planning)));
         }
         if (planning == Planning.AT_CONTROLLERS) {
             aims.removeAll(Check.ofChains());
