@@ -92,6 +92,18 @@ class ChainRecordsTest {
     }
 
     @Test
+    void aControllerThatWasAddedMayRenewItWhileTheFoundersAreDown() {
+        for (String change : new String[] {"MEMBER_GONE", ""}) {
+            Story story = chainOfTwo()
+                    .fault(Fault.Kind.DEGRADE, Fault.Target.CONTROLLER, change, 1)
+                    .at(4)
+                    .fault(Fault.Kind.KILL, Fault.Target.CONTROLLER, "", 30)
+                    .at(9);
+            assertThat(cut(story).broken()).isEqualTo(change.isEmpty() ? List.of("cut_off") : List.of());
+        }
+    }
+
+    @Test
     void itAnswersARealCutKeepsPriorityAndIsSavedFirst() {
         assertThat(cut(chainOfTwo()).findings()).isEmpty();
         assertThat(chainOfTwo()
