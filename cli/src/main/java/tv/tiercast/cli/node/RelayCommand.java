@@ -11,13 +11,11 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tv.tiercast.cli.HeapHeadroom;
-import tv.tiercast.cli.WarmStart;
 import tv.tiercast.client.receive.Slate;
 import tv.tiercast.config.network.BoxAddresses;
 import tv.tiercast.relay.RelayNode;
 import tv.tiercast.relay.RelaySettings;
 import tv.tiercast.relay.linux.BridgeLines;
-import tv.tiercast.relay.play.PlayDrill;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
@@ -106,7 +104,6 @@ public final class RelayCommand implements Runnable {
             RelayNode relay =
                     new RelayNode(platform, settings, new BridgeLines(bridge, uplink, platform.newLoop("survey")));
             relay.ready.thenRun(() -> spec.commandLine().getOut().println("relay ready: on " + bridge));
-            WarmStart.beside(PlayDrill::rehearse);
             platform.awaitFailure();
         }
     }
