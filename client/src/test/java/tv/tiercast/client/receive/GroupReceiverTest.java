@@ -1,5 +1,6 @@
 package tv.tiercast.client.receive;
 
+import tv.tiercast.protocol.viewer.Answer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.client.receive.LoopbackHeadEnd.VIDEO;
@@ -53,6 +54,23 @@ class GroupReceiverTest {
         }
 
         assertThat(LoopbackHeadEnd.lettersOn(VIDEO.pid(), played.toByteArray())).isEqualTo("aaaaa");
+    }
+
+    @Test
+    void aRefusedJoinShowsTheSlateUntilTheSessionEnds() throws Exception {
+        ByteArrayOutputStream played = new ByteArrayOutputStream();
+        NetworkInterface loopback = NetworkInterface.getByInetAddress(InetAddress.getLoopbackAddress());
+        try (GroupReceiver receiver = new GroupReceiver(loopback, played::writeBytes, this::readClock)) {
+            receiver.onRefusal(Answer.getDefaultInstance());
+            awaitTurns();
+            nowMs = 1_000;
+            awaitTurns();
+            receiver.onAssignment(Assignment.getDefaultInstance());
+            nowMs = 2_000;
+            awaitTurns();
+        }
+
+        assertThat(LoopbackHeadEnd.lettersOn(VIDEO.pid(), played.toByteArray())).hasSizeBetween(23, 26);
     }
 
     private long readClock() {

@@ -241,6 +241,18 @@ class BoxesTest {
     }
 
     @Test
+    void aBoxThatLeftWhileNoRelayRanSoonLosesItsPlace() {
+        rig.run(1_000);
+        first.kill();
+        rig.leave("one", BOX, 1);
+        rig.serving = "second";
+        rig.startRelay("second");
+        rig.run(6_000);
+
+        assertThat(agent.requests).containsExactly("1:1", "1:0");
+    }
+
+    @Test
     void aRelayThatWasPausedSendsNothingBesideItsSuccessorAndEndsNoSession() {
         rig.startRelay("second");
         first.pause();

@@ -100,9 +100,7 @@ final class BoxLine {
             if (note.hasPosition()) {
                 resumed.showing.resume(note.getPosition());
             }
-            if (resumed.hosts.isEmpty()) {
-                resumed.doubt(nowMs);
-            }
+            resumed.awaitRollCall(nowMs);
         });
     }
 

@@ -10,6 +10,7 @@ final class LineMembership {
     /** Three general queries, and the time to answer the last. */
     private static final long EXPIRY_MS = 3 * BoxLine.QUERY_EVERY_MS + 5_000;
 
+    private static final long ROLL_CALL_MS = 5_000;
     private static final int DOUBT_QUERIES = 3;
     private static final int DOUBT_QUERY_MS = 300;
     private static final int MOST_HOSTS = 16;
@@ -40,6 +41,11 @@ final class LineMembership {
     void believe(long nowMs) {
         doubted = false;
         endsMs = nowMs + EXPIRY_MS;
+    }
+
+    /** It is from notes that may be old, and ends unless a host answers the first general queries. */
+    void awaitRollCall(long nowMs) {
+        endsMs = nowMs + ROLL_CALL_MS;
     }
 
     /** It ends in about a second, unless a host answers a query. */
