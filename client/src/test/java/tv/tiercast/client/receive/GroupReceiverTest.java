@@ -1,6 +1,5 @@
 package tv.tiercast.client.receive;
 
-import tv.tiercast.protocol.viewer.Answer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.client.receive.LoopbackHeadEnd.VIDEO;
@@ -18,6 +17,7 @@ import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
 
 @EnabledOnOs(OS.LINUX)
