@@ -45,7 +45,7 @@ A player also takes a key frame that was arriving as it heard its assignment. Th
 | Way | Result |
 |---|---|
 | The kernel forwards the raw tier, behind a lease | In the prototype, stills of 1.2 s for 0.45 cores all the time. It has no slate, and jumps by the box's whole delay. Not built. |
-| A restart alone | See the manual: it waits for the JVM and then for a key frame. |
+| A restart alone | Stills of 2.8 to 4.6 s, since it waits for the JVM and then for a key frame. |
 | A standby goes on from the frame that was being sent (`f18f1981`) | VLC stood still for 1.96 s, and ffmpeg decoded 48 pictures wrongly. A few lost frames spoil the rest of their group. |
 | **A standby goes on from a cached key frame, under the same clock** (`eee80db4`) | 0.13 s and one wrong picture, with less code. The programme jumps by up to 2 s. |
 

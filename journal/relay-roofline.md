@@ -1,0 +1,45 @@
+# What the relay costs
+
+## The problem
+
+A site of 667 boxes at 6 Mbit/s should take at most 1.5 cores. With 240 groups that is 180 MB/s in, and 480 MB/s or 360,000 datagrams a second out, once null packets are dropped.
+A prototype that sent each datagram by `sendmmsg` took about 1 core without a standby, and its standby in the kernel added 0.45.
+
+## The roofline
+
+Measured on one core of a busy virtual AMD EPYC, with one socket on one veth pair:
+
+| Work | Each | Cores |
+|---|---|---|
+| 41,700 sends a second of nine datagrams as one packet | 4.2 µs | 0.18 |
+| The same, cut up in software | 10.1 µs | 0.42 |
+| Three copies of each byte in, and three out | 18 GB/s | 0.11 |
+
+So the floor is 0.3 cores where ports can cut up UDP themselves, and 0.5 where they cannot.
+
+## What it takes
+
+`tools/boxes/measure.py load`, three spells of 15 s in each run. The relay's figure includes the boxes' own receiving, which veth runs on the sender's thread.
+
+| | Serving | Standby | Both |
+|---|---|---|---|
+| A send every 10 ms (`f18f1981`), one run | 1.09 to 1.16 | 0.29 to 0.32 | 1.41 to 1.46 |
+| **Every 16 ms**, three runs | 0.97 to 1.06 | 0.30 to 0.34 | 1.28 to 1.38 |
+| The same with `--no-offload`, one run | 1.24 to 1.27 | 0.30 to 0.31 | 1.54 to 1.58 |
+
+The forwarder takes another 0.27, since it reads the uplink for loss. The test's head-end, with both bridges' forwarding and the copies into the three readers' rings, takes 0.92, and I did not separate those.
+It was at its limit, and in some spells sent up to 7% less than it should.
+
+That is over three times the floor. In a profile at 10 ms, the kernel's sending was 38% of the serving relay, Java's playing 29%, taking tiers apart 18%, and the collector 8%.
+No kernel function had over 3%, and look-ups of routes and devices were among the first. I read that as cold caches: each of 667 sockets, ports and players is touched once in a tick. So the tick's length was the lever, and DVB's 40 ms between clock readings bounds it.
+
+## Choices
+
+- **A connected UDP socket for each stream, with `UDP_SEGMENT`.** A packet socket would need its own headers, and one blocked line would fill the buffer that all share. Send errors are also the only measure of a box's loss.
+- **ZGC.** Every frame lives for 2.6 s, so a young collection would copy 500 MB. That is reasoning, and no other collector was run. Huge pages were not tried, since the test machine gave ZGC's heap none.
+- **One thread sends.** At 10 ms it was 88% busy. Without offload it is about full at this load, and ticks then lengthen by themselves. The alarm `relay` rises at half the ticks. Sharing streams among threads is the next step.
+
+## Time to fit
+
+The first 11 s of the video demo on four busy cores, p99 in ms, run in turn: 59, 87 and 86 for 0.5.0; 60, 66 and 103 now without a box; 75, 58 and 78 with one. The noise hides any difference.
+The newer runs had no standby agent, which a scenario with boxes cannot have.
