@@ -221,7 +221,7 @@ final class PlanningTestAgent extends TestAgent implements SiteWorld {
 
     @Override
     public Surroundings surroundings() {
-        return new Surroundings(0, 0, false, false, false, false);
+        return new Surroundings(0, 0, false, false, false, false, false);
     }
 
     @Override

@@ -8,7 +8,6 @@ import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.ledger.Owner;
-import tv.tiercast.protocol.ledger.SiteRecord;
 
 /** Numbers one owner's steps, and sends them to the controllers until they are stored or voided. */
 final class Appender {
@@ -110,10 +109,10 @@ final class Appender {
         reportMs = Math.min(reportMs, world.nowMs() + Math.max(REPORT_MS, unanswered.isEmpty() ? 0 : lastTookMs));
     }
 
-    /** Until the controllers' base has this early cut, they show the site as carrying more than it does. */
-    void onCutDelivered(SiteRecord cut) {
-        versionBeforeCut = versionBeforeUnreportedCut().orElse(cut.getParent());
-        cutVersion = cut.getVersion();
+    /** Until the controllers' base has this version, they show the site as carrying more than it does. */
+    void onCutDelivered(long beneath, long version) {
+        versionBeforeCut = versionBeforeUnreportedCut().orElse(beneath);
+        cutVersion = version;
         reportMs = world.nowMs();
     }
 

@@ -90,6 +90,12 @@ final class SiteLimits {
                 && (limitKbps >= uncutLoadKbps || limitKbps - cutKbps > limitKbps / WOBBLE_DIVISOR);
     }
 
+    /** Whether a stored step may be installed now. A cut whose receipt has waited may have the news of its end behind it. */
+    boolean mayDeliver(boolean cut) {
+        SiteWorld.Surroundings now = world.surroundings();
+        return !now.cutOff() && !(cut && now.catchingUp());
+    }
+
     /** Null if the table fits all that is surely current, or if it must wait for the controllers. */
     @Nullable
     EarlyCut earlyCutOf(Ledger delivered) {

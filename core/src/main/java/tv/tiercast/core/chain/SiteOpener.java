@@ -1,6 +1,7 @@
 package tv.tiercast.core.chain;
 
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.chain.Tenure.Outcome;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.chain.SiteGrant;
@@ -65,7 +66,7 @@ final class SiteOpener implements Tenure {
                 propose(new Opening(copy.table(), copy.delivered(), log, alone));
             }
         } else if (appender.storedVersion() >= proposal.ledger.version()
-                && !parts.world().surroundings().cutOff()) {
+                && parts.limits().mayDeliver(proposal.uncutLoadKbps > proposal.ledger.budgetKbps())) {
             install(proposal);
         }
         return outcome;

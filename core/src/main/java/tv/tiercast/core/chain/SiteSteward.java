@@ -50,6 +50,8 @@ public final class SiteSteward {
     private long knownVersion;
 
     private long plannedSeq;
+    /** The version beneath cuts that an earlier tenure could not store, while this agent opens the site again. */
+    private OptionalLong beforeEarlierCut = OptionalLong.empty();
 
     public SiteSteward(int site, SiteWorld world) {
         this.parts = SiteParts.of(site, world);
@@ -100,8 +102,8 @@ public final class SiteSteward {
         if (tenure instanceof ChainWriter writer) {
             return writer.appender().versionBeforeUnreportedCut();
         }
-        return copy.fallback() == null
-                ? OptionalLong.empty()
+        return beforeEarlierCut.isPresent() || copy.fallback() == null
+                ? beforeEarlierCut
                 : OptionalLong.of(copy.table().version());
     }
 
@@ -161,11 +163,16 @@ public final class SiteSteward {
     /** Has an agent that stands by claim the site, unless an epoch later than this one has been granted. */
     public void claim(long failedEpoch) {
         if (role() == Role.STANDING_BY) {
-            claimant = world.newOwner();
-            replacesEpoch = failedEpoch;
-            claimedMs = LONG_AGO;
-            grantOwed = false;
+            beforeEarlierCut = OptionalLong.empty();
+            beginClaim(failedEpoch);
         }
+    }
+
+    private void beginClaim(long failedEpoch) {
+        claimant = world.newOwner();
+        replacesEpoch = failedEpoch;
+        claimedMs = LONG_AGO;
+        grantOwed = false;
     }
 
     /** Takes news of an owner from any source. A forwarder's news has only the epoch. */
@@ -248,6 +255,9 @@ public final class SiteSteward {
         parts.calls().onEvent(event);
         ChainWriter opened = tenure instanceof SiteOpener opener ? opener.writer() : null;
         if (opened != null) {
+            versionBeforeUnstoredCut()
+                    .ifPresent(beneath -> opened.appender()
+                            .onCutDelivered(beneath, opened.chain().base().version()));
             tenure = opened;
             world.onOpened(opened.chain().base());
         } else if (event.hasApplied()) {
@@ -296,13 +306,14 @@ public final class SiteSteward {
         }
         if (ended instanceof ChainWriter writer) {
             plannedSeq = plannedSeq();
+            beforeEarlierCut = versionBeforeUnstoredCut();
             copy.resume(writer.chain().base(), writer.sentVersion());
         }
         knownVersion = ended.appender().nextVersion();
         tenure = null;
         copy.restart();
         if (outcome == Outcome.OPEN_AGAIN) {
-            claim(ended.appender().owner().getEpoch());
+            beginClaim(ended.appender().owner().getEpoch());
         }
     }
 

@@ -71,6 +71,11 @@ public interface SiteWorld {
     /** A moment of site time on the forwarder's clock. */
     long forwarderUs(long siteMs);
 
+    /** The same for the end of a measurement's life. That has come if site time has stood still since it was taken. */
+    default long expiryUs(long siteMs) {
+        return forwarderUs(siteMs);
+    }
+
     void send(SiteClaim claim);
 
     /** It is a repeat if an earlier one has gone unanswered. */
@@ -103,6 +108,7 @@ public interface SiteWorld {
      * @param silentMs since any controller was last heard
      * @param leaseAgeMs the age, by its echo, of the newest frame from any controller, with or without a quorum
      * @param cutOff the site refuses requests, and its table must stand still
+     * @param catchingUp what the controllers say may have waited through a silence, with newer news behind it
      * @param slowDisk the forwarder has lately been too slow to save, or has refused a cut
      * @param ownerAbsent another agent owns the table, and its link has closed or its pulse is late
      * @param standbyPossible another agent may have fallen back since this one last heard the forwarder
@@ -111,6 +117,7 @@ public interface SiteWorld {
             long silentMs,
             long leaseAgeMs,
             boolean cutOff,
+            boolean catchingUp,
             boolean slowDisk,
             boolean ownerAbsent,
             boolean standbyPossible) {}

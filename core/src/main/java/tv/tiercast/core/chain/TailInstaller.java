@@ -3,6 +3,7 @@ package tv.tiercast.core.chain;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.Tenure.Outcome;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
@@ -100,7 +101,7 @@ final class TailInstaller {
         while (first < tail.size() && tail.get(first).version() <= sentVersion) {
             first++;
         }
-        if (first == tail.size() || broken || parts.world().surroundings().cutOff() || holdsEndedCut()) {
+        if (first == tail.size() || broken || holdsEndedCut() || !parts.limits().mayDeliver(holdsCut())) {
             return;
         }
         int end = first;
@@ -124,6 +125,12 @@ final class TailInstaller {
         }
     }
 
+    private boolean holdsCut() {
+        return lastVoid != null
+                && lastVoid.version() > sentVersion
+                && uncutLoadKbps > Budgets.effectiveKbps(lastVoid.budget());
+    }
+
     private boolean holdsEndedCut() {
         return lastVoid != null
                 && lastVoid.version() > sentVersion
@@ -145,7 +152,7 @@ final class TailInstaller {
             expiryMs = Math.min(expiryMs, expiryMs(record));
         }
         if (expiryMs != Long.MAX_VALUE) {
-            install.setDeadlineUs(parts.world().forwarderUs(expiryMs));
+            install.setDeadlineUs(parts.world().expiryUs(expiryMs));
         }
         call(install, false);
     }
@@ -172,7 +179,7 @@ final class TailInstaller {
             agedVoids = records.stream().anyMatch(SiteRecord::hasOldestMeasurementMs) ? 0 : agedVoids;
             appender.onDelivered(version);
             if (early) {
-                appender.onCutDelivered(records.get(0));
+                appender.onCutDelivered(records.get(0).getParent(), version);
             }
             parts.world().onDelivered(records);
             return;

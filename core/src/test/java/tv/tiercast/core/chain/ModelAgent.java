@@ -250,6 +250,7 @@ final class ModelAgent implements SiteWorld {
                 nowMs() - heardMs,
                 site.plantedFault == ModelSite.PlantedFault.NEVER_ENDS_ITS_LEASE ? 0 : leaseAgeMs,
                 leaseAgeMs > CUT_OFF_MS,
+                false,
                 site.forwarder.syncMs > 400,
                 ownerAbsent,
                 site.hasHadStandby);

@@ -5,6 +5,7 @@ import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 import static tv.tiercast.agent.ScriptedControllers.SITE;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,7 @@ import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.SimNetwork;
+import tv.tiercast.testing.KnownBug;
 
 /** What a site makes of the ledger and the records that its controllers write. */
 class FollowedLedgerTest {
@@ -85,6 +87,30 @@ class FollowedLedgerTest {
         rig.controllers.toOwner(ToSite.newBuilder().setWantSnapshot(true));
         rig.run(50);
         assertThat(rig.controllers.adopted).isEqualTo(rig.controllers.ledger.snapshot());
+    }
+
+    @Test
+    @KnownBug("a lead that grows behind a steady delay of under 1 s looks like a path that has got quicker")
+    void aSlewHidesNoAgeBehindAShortDelay() {
+        viewer.reportDelayMs = 900;
+        rig.homes.setClockRatePpm(83_333);
+        rig.run(9_000);
+        viewer.reporting = false;
+        rig.run(1_000);
+        long lastMeasuredMs = rig.controllers.siteNowMs();
+        viewer.session.measured(rig.homeLoop.nowNanos() / 1_000, 50_000, -1, 0, 0);
+        byte[] report = Arrays.copyOf(viewer.buffer(), viewer.session.writeReport(viewer.buffer()));
+        rig.run(900);
+        viewer.sendRaw(report);
+
+        for (int i = 0; i < 60; i++) {
+            rig.run(100);
+            assertThat(
+                            LinkState.isFresh(rig.controllers.measurements.link(1))
+                                    ? rig.controllers.measurements.oldestMs()
+                                    : 0)
+                    .isLessThanOrEqualTo(lastMeasuredMs + 50);
+        }
     }
 
     @Test

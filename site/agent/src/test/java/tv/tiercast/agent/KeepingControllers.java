@@ -1,14 +1,18 @@
 package tv.tiercast.agent;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.Planning;
+import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.chain.SiteGrant;
@@ -36,6 +40,9 @@ final class KeepingControllers extends ScriptedControllers {
 
     final List<SiteAppend> appends = new ArrayList<>();
     long uplinkKbps = BUDGET_KBPS;
+    long commitMs;
+    /** So many grants are committed, and lost on their way. */
+    int lostGrants;
 
     private final List<SiteRecord> delivered = new ArrayList<>();
     private long questions;
@@ -101,6 +108,13 @@ final class KeepingControllers extends ScriptedControllers {
     }
 
     @Override
+    long oldestMeasurementMs() {
+        SiteRecord newest = log.get(log.size() - 1);
+        assertThat(newest.hasOldestMeasurementMs()).isTrue();
+        return newest.getOldestMeasurementMs();
+    }
+
+    @Override
     boolean hasSurveyOfOwner() {
         return summary.getOpen() && hasFreshStates();
     }
@@ -133,9 +147,27 @@ final class KeepingControllers extends ScriptedControllers {
         if (message.hasAppend()) {
             appends.add(message.getAppend());
             if (settlesRequests && (owner || !deafToStrangers)) {
-                store(link, message.getAppend());
+                afterACommit(() -> store(link, message.getAppend()));
             }
         }
+    }
+
+    private void afterACommit(Runnable apply) {
+        if (commitMs == 0) {
+            apply.run();
+        } else {
+            loop.schedule(commitMs, TimeUnit.MILLISECONDS, apply);
+        }
+    }
+
+    /** Each record that an owner has sent, whether or not it was stored or voided. */
+    List<SiteRecord> proposed() {
+        return appends.stream()
+                .flatMap(append -> append.getStepsList().stream())
+                .filter(ChainStep::hasRecord)
+                .map(ChainStep::getRecord)
+                .distinct()
+                .toList();
     }
 
     private void store(Link link, SiteAppend append) {
@@ -236,7 +268,9 @@ final class KeepingControllers extends ScriptedControllers {
                 .build();
         SiteGrant grant = keeper.claim(claim, wallMs.getAsLong());
         ownerHeardMs = loop.nowMs();
-        sendWithKeys(link, standing().setGrant(grant), grant.getOwner());
+        if (lostGrants-- <= 0) {
+            sendWithKeys(link, standing().setGrant(grant), grant.getOwner());
+        }
         if (!deafToStrangers) {
             replicaOf.keySet().forEach(each -> send(each, ToSite.newBuilder().setGranted(grant.getOwner())));
         }

@@ -105,12 +105,7 @@ final class Player implements SessionHost {
 
     void ask(int channel) {
         settled = null;
-        loop.execute(() -> {
-            if (reporting && sent.isEmpty()) {
-                session.measured(nowUs(), bandwidthKbps, receivedKbps, lossPpm, 0); // so that it joins at its goal
-            }
-            session.request(channel, nowUs());
-        });
+        loop.execute(() -> session.request(channel, nowUs()));
     }
 
     Answer tune(int channel) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.datagram.Datagrams;
@@ -117,6 +119,18 @@ class RestartsTest {
         rig.run(1_000);
         assertThat(rig.holdings.get(1L).getChannel()).isEqualTo(6);
         assertThat(viewer.tune(7).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void viewersThatHaveMissedNothingAreAskedForAHelloAtAPace() {
+        List<Player> crowd = LongStream.range(2, 1_002).mapToObj(rig::player).toList();
+        crowd.forEach(player -> player.ask(5));
+        rig.run(2_100);
+        rig.agent.restart();
+        rig.run(1_000); // in which they all report at the same moment
+
+        assertThat(crowd.stream().filter(player -> !player.hints.isEmpty()).count())
+                .isBetween(100L, 400L);
     }
 
     @Test

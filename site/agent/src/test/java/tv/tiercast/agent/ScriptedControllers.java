@@ -101,6 +101,7 @@ class ScriptedControllers {
     long echoedMs;
 
     long echoLagMs;
+    long announcedCommitMs;
     boolean served = true;
     boolean grantsClaims = true;
     boolean answersMends = true;
@@ -205,12 +206,8 @@ class ScriptedControllers {
         declare((long) groups * JOIN_KBPS);
     }
 
-    void restoreLowTiers() {
-        publish(network(120).toBuilder().setVersion(network.getVersion() + 1).build());
-    }
-
     /** Makes {@link #JOIN_KBPS} the lowest tier. */
-    void withdrawLowTiers() {
+    private void withdrawLowTiers() {
         NetworkConfig.Builder next = network.toBuilder().setVersion(network.getVersion() + 1);
         for (ChannelConfig.Builder channel : next.getChannelsBuilderList()) {
             while (channel.getTiers(0).getKbps() < JOIN_KBPS) {
@@ -250,6 +247,11 @@ class ScriptedControllers {
 
     boolean hasFreshStates() {
         return measurements.isFresh(owner().getClockId(), siteNowMs());
+    }
+
+    /** Behind the link states that the site has last shown, which a site that plans does only in a record. */
+    long oldestMeasurementMs() {
+        return lastDigest.getOldestMeasurementMs();
     }
 
     boolean hasSurveyOfOwner() {
@@ -549,6 +551,7 @@ class ScriptedControllers {
                         .addShards(ShardPresence.newBuilder()
                                 .setTerm(term)
                                 .setLeader(leader)
+                                .setCommitMs(announcedCommitMs)
                                 .setServed(served)));
         if (echoes) {
             frame.getEchoBuilder().setAgentMs(echoedMs == 0 ? Math.max(0, timeToEcho(link) - echoLagMs) : echoedMs);

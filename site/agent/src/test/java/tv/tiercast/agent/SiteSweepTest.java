@@ -3,18 +3,14 @@ package tv.tiercast.agent;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import tv.tiercast.runtime.Loop;
 
-class SiteSweepTest implements Loop {
-    private final Queue<Runnable> timers = new ArrayDeque<>();
+class SiteSweepTest extends HandLoop {
+
     private final List<String> done = new ArrayList<>();
-    private long nowNanos;
+
     private boolean cut;
     private final SiteSweep sweep = new SiteSweep(
             this, List.of(chore("idle", 0), chore("survey", 1), chore("another", 1), chore("flush", 0)), () -> cut);
@@ -62,26 +58,5 @@ class SiteSweepTest implements Loop {
             done.add(name);
             nowNanos += MILLISECONDS.toNanos(ms);
         };
-    }
-
-    @Override
-    public long nowNanos() {
-        return nowNanos;
-    }
-
-    @Override
-    public void execute(Runnable task) {
-        throw new AssertionError("a task would run before the sockets are read");
-    }
-
-    @Override
-    public Timer schedule(long delay, TimeUnit unit, Runnable task) {
-        timers.add(task);
-        return () -> timers.remove(task);
-    }
-
-    @Override
-    public Timer every(long period, TimeUnit unit, Runnable task) {
-        throw new UnsupportedOperationException();
     }
 }

@@ -83,7 +83,6 @@ class WebPlayersTest {
 
         CompletableFuture<Reply> poll = send("/v1/assignment?after=" + joined.get("number"), null);
         assertThat(call("/v1/report", "{'bandwidth_kbps': 900}").status).isEqualTo(200);
-        site.script(ScriptedControllers::restoreLowTiers);
         site.script(cluster -> cluster.declare(800));
         assertThat(poll.join().body.at("/assignment/kbps").asInt()).isEqualTo(800);
 
@@ -425,7 +424,6 @@ class WebPlayersTest {
         assertThat(ceilingAfter(() -> "{'bandwidth_kbps': 50000}")).isEqualTo(JOIN_KBPS);
         ticket = site.ticket(2);
         settled("/v1/tune", TUNE);
-        site.script(ScriptedControllers::restoreLowTiers);
         assertThat(ceilingAfter(() -> "{'bandwidth_kbps': 900}")).isLessThan(JOIN_KBPS);
     }
 
@@ -622,7 +620,7 @@ class WebPlayersTest {
         }
         ticket = site.ticket(2);
         settled("/v1/tune", "{'channel': 6, 'device': 'tv'}");
-        site.script(cluster -> cluster.declare(JOIN_KBPS));
+        site.script(cluster -> cluster.leaveRoomForGroups(1));
 
         site.await(cluster -> {
             assertThat(cluster.summary.getUntoldList()).doesNotContain(1L);

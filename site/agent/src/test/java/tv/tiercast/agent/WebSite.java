@@ -56,7 +56,6 @@ final class WebSite implements AutoCloseable {
         cluster = platform(Role.CONTROLLER);
         forwarding = platform(Role.FORWARDER);
         controllers = ScriptedControllers.of(planning, cluster, master, Collections.nCopies(3, ANY));
-        script(ScriptedControllers::withdrawLowTiers); // so that a player needs no measurement to join at its goal
         forwarder = new ForwarderNode(forwarding, new ForwarderSettings(ANY, folder.resolve("f"), AgentRig.SITES))
                 .address();
     }

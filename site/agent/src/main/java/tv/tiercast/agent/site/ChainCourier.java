@@ -21,7 +21,7 @@ final class ChainCourier {
 
     private final Supplier<ShardRoute> shard;
 
-    /** When each link last carried a repeat. */
+    /** When each link last carried a repeat, or the oldest append that is unanswered. */
     private final Map<ControllerLink, Long> copiedMs = new LinkedHashMap<>(4);
 
     private ShardRoute.@Nullable Route route;
@@ -87,6 +87,9 @@ final class ChainCourier {
         repeats += late ? 1 : 0;
         if (way == null) {
             return;
+        }
+        if (!timing && !repeat) {
+            copiedMs.put(way.link(), nowMs);
         }
         timedMs = timing ? timedMs : nowMs;
         timing = true;

@@ -42,6 +42,7 @@ final class PlannerInputs {
 
     void onExpired(long nowMs) {
         slowUntilMs = nowMs + SLOW_FOR_MS;
+        beginTurn();
     }
 
     /** @param version of the ledger that the sessions have followed */

@@ -254,6 +254,13 @@ final class PlanningSite extends AgentSite {
         cuts.onSent(cut);
     }
 
+    /** The voided work is planned again at once, and the last survey would only expire with it again. */
+    void onExpired() {
+        long nowMs = lane.clock().nowMs();
+        inputs.onExpired(nowMs);
+        inputs.survey(told.version(), nowMs);
+    }
+
     void onOpened(Ledger opened) {
         long nowMs = lane.clock().nowMs();
         told.follow(opened, false, nowMs);

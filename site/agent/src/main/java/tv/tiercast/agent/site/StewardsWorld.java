@@ -49,6 +49,7 @@ final class StewardsWorld implements SiteWorld {
                 shard.takesRequests(nowMs) ? 0 : Long.MAX_VALUE,
                 nowMs - shard.leaseRenewedMs(),
                 shard.cutOff(nowMs),
+                shard.mayBeReadingBacklog(nowMs),
                 site.fitness.obstacle(nowMs) != FallbackObstacle.NO_OBSTACLE,
                 site.actsForOwner(),
                 site.hasHadStandby());
@@ -121,6 +122,11 @@ final class StewardsWorld implements SiteWorld {
 
     @Override
     public long forwarderUs(long siteMs) {
+        return lane.forwarder().timeUs(siteMs);
+    }
+
+    @Override
+    public long expiryUs(long siteMs) {
         return lane.forwarder().deadlineUs(siteMs);
     }
 
@@ -171,7 +177,7 @@ final class StewardsWorld implements SiteWorld {
 
     @Override
     public void onExpired() {
-        site.inputs.onExpired(nowMs());
+        site.onExpired();
     }
 
     @Override

@@ -280,9 +280,15 @@ public final class ViewerMessageHandler {
         }
     }
 
-    /** Whether the viewer has been moved since this agent first read the site's table, and does not know it. */
-    boolean hasNewsFor(@Nullable SessionRow session) {
-        return session != null && session.number() > Math.max(firstVersion, session.heldNumber());
+    /** Whether the viewer has had a new number since this agent first read the site's table, and does not know it. */
+    boolean hasNewsFor(SessionRow session) {
+        return session.number() > Math.max(firstVersion, session.heldNumber());
+    }
+
+    /** Whether a viewer that says it holds this number has missed a move. A new number alone, as after an opening, is none. */
+    boolean hasMissedAMove(@Nullable Session session, long heldNumber) {
+        return session != null
+                && session.movedNumber > Math.max(heldNumber == 0 ? firstVersion : heldNumber, session.heldNumber());
     }
 
     /** False while the agent is about to gain the site, when a Hello would soon have to be said again. */

@@ -162,10 +162,11 @@ public final class ViewerUdpPort implements ViewerLane.Door {
                     : null;
         }
         boolean isReport = flat || message.hasReport();
+        boolean missedAMove = reception.hasMissedAMove(session, flat ? report.heldNumber : message.getHeldNumber());
         if (session != null
                 && isReport
                 && !shedder.wantsReport(session.rank(), nowMs - session.newestReportMs(), nowMs)
-                && !reception.hasNewsFor(session)) {
+                && !missedAMove) {
             return null;
         }
         Credential ticket = session == null ? null : session.sealerOf(data, length);
@@ -187,9 +188,7 @@ public final class ViewerUdpPort implements ViewerLane.Door {
                         : null;
             }
         }
-        boolean recall = !isReport
-                || reception.hasNewsFor(session)
-                || (reception.hasLastingClock(nowMs) && shedder.mayRecall(nowMs));
+        boolean recall = !isReport || missedAMove || (reception.hasLastingClock(nowMs) && shedder.mayRecall(nowMs));
         return !recall ? null : ticket == null ? Cause.UNKNOWN_VIEWER : Cause.WRONG_CLOCK;
     }
 

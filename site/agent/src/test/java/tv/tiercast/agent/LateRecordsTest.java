@@ -1,0 +1,197 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
+import static tv.tiercast.agent.ScriptedControllers.RAISED_KBPS;
+import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.KnownBug;
+
+/** A stored record is delivered only while its measurements are fresh and its load fits. */
+class LateRecordsTest extends SiteThatPlans {
+    @Test
+    void aFreshMoveIsInstalledAndToldUntilConfirmed() {
+        viewer.deaf = true;
+        viewer.reporting = false;
+        storeARaise();
+        rig.run(1_000);
+        viewer.deaf = false;
+
+        awaitTold(RAISED_KBPS, 2_000);
+        assertThat(raises()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+    void aRaiseThatExpiresWhileEitherMachineStandsStillIsNeverDelivered(boolean agent, boolean sleeps) {
+        Machine machine = agent ? rig.agent : rig.forwarder;
+        viewer.reporting = false;
+        storeARaise();
+        long leftMs = controllers.log.get(controllers.log.size() - 1).getOldestMeasurementMs()
+                + 5_000
+                - controllers.siteNowMs();
+        long number = controllers.ledger.version();
+
+        standStill(machine, sleeps, leftMs + 10);
+        rig.run(2_000);
+
+        assertThat(controllers.log).extracting(SiteRecord::getVersion).doesNotContain(number);
+        assertThat(viewer.firstToldFromPort).doesNotContainKey(number);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAgentThatHasStoodStillPlansNothingFromItsOldSurvey(boolean sleeps) {
+        viewer.reporting = false;
+        controllers.raiseGoals();
+        standStill(rig.agent, sleeps, 2_900);
+        rig.run(2_000);
+
+        assertThat(raises()).isZero();
+        assertHeld(JOIN_KBPS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPredecessorsRaiseIsNotDelivered(boolean forwarderRestarts) {
+        viewer.reporting = false;
+        storeARaise();
+        rig.agent.restart();
+        if (forwarderRestarts) {
+            rig.forwarder.restart();
+        }
+        rig.run(5_000);
+
+        assertThat(controllers.ledger.owner().getEpoch()).isEqualTo(2);
+        assertThat(controllers.kbpsOf(1)).isEqualTo(JOIN_KBPS);
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS);
+    }
+
+    @Test
+    void aMoveDownThatWentWithItsOwnerIsMadeAgainOnceTheViewerIsMeasured() {
+        startStandby();
+        rig.narrowLine(viewer, 800);
+        viewer.bandwidthKbps = 1_000;
+        rig.agent.kill();
+
+        awaitTold(800, 4_000);
+    }
+
+    @Test
+    void aRaiseIsNotDeliveredOnceTheLinkHasShrunk() {
+        storeARaise();
+        rig.setCapacity(3_000);
+        rig.run(1_000);
+
+        assertHeld(JOIN_KBPS);
+    }
+
+    @Test
+    void aRaiseIsNotDeliveredWhileTheSiteIsCutOff() {
+        controllers.commitMs = 1_700;
+        controllers.announcedCommitMs = 1_700;
+        rig.run(1_000);
+        controllers.raiseGoals();
+        rig.run(20);
+        controllers.served = false;
+        rig.run(10_000);
+        assertThat(controllers.kbpsOf(1)).isEqualTo(RAISED_KBPS);
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS);
+
+        controllers.commitMs = 0;
+        controllers.served = true;
+        awaitTold(RAISED_KBPS, 1_000);
+    }
+
+    @Test
+    void behindCommitsThatAreKnownToBeSlowARaiseRestsOnYoungerReports() {
+        controllers.commitMs = 2_100;
+        controllers.announcedCommitMs = 2_100;
+        rig.run(1_000);
+        controllers.raiseGoals();
+
+        awaitTold(RAISED_KBPS, 2_700);
+        assertThat(raises()).isOne();
+    }
+
+    @Test
+    void soItDoesOnceARecordHasExpiredUnexpectedly() {
+        controllers.commitMs = 2_100;
+        controllers.raiseGoals();
+
+        awaitTold(RAISED_KBPS, 7_000);
+        assertThat(raises()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5500, 5600", "0, 17000"})
+    void whereNoReportLastsLongEnoughARequestIsPlannedWithoutAny(long announcedMs, long limitMs) {
+        controllers.commitMs = 5_500;
+        controllers.announcedCommitMs = announcedMs;
+        rig.run(1_000);
+        Player newcomer = rig.player(2);
+        newcomer.ask(6);
+
+        assertThat(newcomer.outcome(limitMs).getOutcome()).isEqualTo(ADMITTED);
+        assertThat(controllers.log)
+                .filteredOn(record -> record.getVersion() == newcomer.assignment.getNumber())
+                .singleElement()
+                .matches(record -> !record.hasOldestMeasurementMs());
+    }
+
+    @Test
+    void aRequestThatCrossesARaiseKeepsItsTier() {
+        controllers.commitMs = 300;
+        controllers.raiseGoals();
+        rig.run(100);
+        viewer.tune(5);
+        rig.run(100);
+
+        assertHeld(JOIN_KBPS, RAISED_KBPS);
+    }
+
+    @Test
+    @KnownBug("a lead that grows behind a steady delay of under 1 s looks like a path that has got quicker")
+    void aSlewHidesNoAgeFromARecord() {
+        viewer.reportDelayMs = 900;
+        rig.homes.setClockRatePpm(83_333);
+        rig.run(5_000);
+        viewer.reporting = false;
+        rig.run(5_000);
+        long measuredMs = controllers.siteNowMs();
+        viewer.session.measured(rig.homeLoop.nowNanos() / 1_000, 50_000, -1, 0, 0);
+        byte[] report = Arrays.copyOf(viewer.buffer(), viewer.session.writeReport(viewer.buffer()));
+        rig.run(900);
+        viewer.sendRaw(report);
+        rig.run(10);
+        viewer.tune(6);
+
+        assertThat(controllers.log.get(controllers.log.size() - 1).getOldestMeasurementMs())
+                .isLessThanOrEqualTo(measuredMs + 50);
+    }
+
+    private void standStill(Machine machine, boolean sleeps, long ms) {
+        if (sleeps) {
+            machine.sleep();
+            rig.run(ms);
+            machine.wake();
+        } else {
+            machine.pause();
+            rig.run(ms);
+            machine.resume();
+        }
+    }
+
+    private long raises() {
+        return controllers.proposed().stream()
+                .filter(record -> record.getChangesList().stream().anyMatch(change -> change.getKbps() == RAISED_KBPS))
+                .count();
+    }
+}

@@ -1,0 +1,47 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The controllers go on speaking, but their echoes show that they have stopped reading. A record is unanswered. */
+class RepeatedAppendsTest extends SiteThatPlans {
+    @BeforeEach
+    void leaveARecordUnanswered() {
+        controllers.settlesRequests = false;
+        controllers.echoedMs = controllers.siteNowMs();
+        rig.run(1_000);
+        controllers.appends.clear();
+        viewer.ask(6);
+        rig.run(10_000);
+    }
+
+    @Test
+    void eachGetsOneCopyHoweverOftenTheLeaderChanges() {
+        for (int i = 0; i < 10; i++) {
+            controllers.term++;
+            rig.run(200);
+        }
+
+        assertThat(controllers.appends).hasSize(3);
+    }
+
+    @Test
+    void copiesGoAgainOnceTheyHaveBeenReadThoughLate() {
+        controllers.appends.clear();
+        controllers.echoedMs = controllers.siteNowMs() - 3_000;
+        rig.run(5_000);
+
+        assertThat(controllers.appends).hasSize(3);
+    }
+
+    @Test
+    void aRecordThatWasReadAndLostIsStored() {
+        controllers.settlesRequests = true;
+        controllers.echoedMs = 0;
+
+        assertThat(viewer.outcome(1_200).getOutcome()).isEqualTo(ADMITTED);
+    }
+}
