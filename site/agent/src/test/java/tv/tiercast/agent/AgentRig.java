@@ -155,6 +155,18 @@ final class AgentRig {
         return player;
     }
 
+    /** Viewers of channel 5, numbered from 100, that neither report nor check in. */
+    void gatherQuietCrowd(int viewers) {
+        for (int id = 100; id < 100 + viewers; id++) {
+            Player member = player(id);
+            member.reporting = false;
+            member.checksIn = false;
+            member.ask(5);
+            run(id % 100 == 0 ? 20 : 0);
+        }
+        run(100);
+    }
+
     /**
      * The viewer's line narrows until the controllers have stored its move down to this tier, and is then as wide as before.
      * The site has yet to hear from them.

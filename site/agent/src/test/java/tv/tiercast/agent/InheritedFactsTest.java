@@ -135,13 +135,7 @@ class InheritedFactsTest {
     }
 
     private Player lowerTheLastOfACrowd() {
-        for (int id = 100; id < 100 + CROWD; id++) {
-            Player member = rig.player(id);
-            member.reporting = false;
-            member.checksIn = false;
-            member.ask(5);
-            rig.run(id % 100 == 0 ? 20 : 0);
-        }
+        rig.gatherQuietCrowd(CROWD);
         Player last = rig.watching(2, 5);
         rig.narrowLine(last, 800);
         rig.run(100);

@@ -5,6 +5,7 @@ import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.chain.SiteAppend;
 
 /** The controllers go on speaking, but their echoes show that they have stopped reading. A record is unanswered. */
 class RepeatedAppendsTest extends SiteThatPlans {
@@ -43,5 +44,25 @@ class RepeatedAppendsTest extends SiteThatPlans {
         controllers.echoedMs = 0;
 
         assertThat(viewer.outcome(1_200).getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void aLargeOpeningIsRepeatedNoFasterThanAShrunkenLinkCarriesIt() {
+        controllers.settlesRequests = true;
+        controllers.echoedMs = 0;
+        rig.run(2_000);
+        rig.gatherQuietCrowd(6_000);
+        controllers.settlesRequests = false;
+        rig.forwarder.restart();
+        rig.await("the grant", 2_000, () -> controllers.owner().getEpoch() == 2);
+        controllers.appends.clear();
+
+        for (int ms = 50; ms <= 1_000; ms += 50) {
+            rig.run(50);
+            assertThat(controllers.appends.stream().skip(1).mapToLong(SiteAppend::getSerializedSize).sum())
+                    .as("bytes repeated in %d ms at 10 Mbit/s", ms)
+                    .isLessThanOrEqualTo(1_250L * ms);
+        }
+        assertThat(controllers.appends).hasSizeGreaterThan(1);
     }
 }
