@@ -9,7 +9,7 @@ A class marked `@OnBothPaths` runs twice, as a JUnit class template, and its rig
 Two other ways were rejected unbuilt. A second Surefire execution would have needed its like in `tools/lanes`, and a parameterized class would have changed some forty constructors.
 
 Tests now cause moves as the world does: `declare`, `setCapacity`, `narrowLine` or `raiseGoals`. The rig's catalog makes 2,500 kbit/s a television's goal on every channel, so the expected rates stayed.
-After that, 86 of 852 runs still failed, and none of them for a fault of the new path alone. The faults below came from reading the code beside the old, and writing a test for each difference.
+With that catalog alone, 86 of 852 runs still failed, nearly all for their scripts, and none for a fault of the new path alone. The faults below came from reading the code beside the old, and writing a test for each difference.
 
 Wrong guesses:
 
@@ -52,4 +52,5 @@ On the chain it vanishes, and is made again once the new owner has measured the 
 | After a void for age, a raise was planned again from the same survey, and expired again. It took three commits. | The site is surveyed before it plans again, and it takes two. |
 | For 4.5 s after its machine had slept, an agent's early cuts were rejected, since the lease was dated like a measurement. | The two deadlines are converted apart. |
 | A repeat could queue behind its unread original. | The original counts as a copy. |
+| A large opening was repeated faster than 10 Mbit/s, since later repeats go two ways. | The wait allows for both. |
 | On both paths, a standby waited 50 ms to claim if a routine claim had left in the millisecond of its owner's failure. | It claims at once for a cause that it has not named yet. |

@@ -136,12 +136,11 @@ class LateRecordsTest extends SiteThatPlans {
         controllers.commitMs = 5_500;
         controllers.announcedCommitMs = announcedMs;
         rig.run(1_000);
-        Player newcomer = rig.player(2);
-        newcomer.ask(6);
+        viewer.ask(6);
 
-        assertThat(newcomer.outcome(limitMs).getOutcome()).isEqualTo(ADMITTED);
+        assertThat(viewer.outcome(limitMs).getOutcome()).isEqualTo(ADMITTED);
         assertThat(controllers.log)
-                .filteredOn(record -> record.getVersion() == newcomer.assignment.getNumber())
+                .filteredOn(record -> record.getVersion() == viewer.assignment.getNumber())
                 .singleElement()
                 .matches(record -> !record.hasOldestMeasurementMs());
     }

@@ -16,8 +16,8 @@ final class ChainCourier {
     private static final long LONGEST_PATIENCE_MS = 1_000;
     private static final int MOST_DOUBLINGS = 5;
 
-    /** 10 Mbit/s, so that no opening is repeated faster than a shrunken link carries it. */
-    private static final int BYTES_PER_MS = 1_250;
+    /** No opening is repeated faster than a shrunken link of 10 Mbit/s carries it, and a repeat may go two ways. */
+    private static final int BYTES_PER_MS = 625;
 
     private final Supplier<ShardRoute> shard;
 
