@@ -54,3 +54,22 @@ On the chain it vanishes, and is made again once the new owner has measured the 
 | A repeat could queue behind its unread original. | The original counts as a copy. |
 | A large opening was repeated faster than 10 Mbit/s, since later repeats go two ways. | The wait allows for both. |
 | On both paths, a standby waited 50 ms to claim if a routine claim had left in the millisecond of its owner's failure. | It claims at once for a cause that it has not named yet. |
+
+Twenty-two rules were then taken out, one at a time, and a test failed for each. One went unnoticed at first, the planning without measurements, because the test's newcomer had none anyway.
+
+## Open bugs that the chain was meant to end
+
+These have tests that pass at a site that plans:
+
+- A stalled leader refuses no `critical` request for a `basic` one (`RequestStormTest`).
+- A site that moves keeps its key holders (`MovedSiteTest`).
+- A site that loses its disk and its agent gets every tier back (`ReopeningTest`).
+- A request that crosses a raise keeps its tier (`LateRecordsTest`).
+- The review after a cut raises nobody whom the cut has lowered (`OwnCutsTest`).
+
+These are still open there, each as an expected failure:
+
+- A slewed clock still hides a report's age from a record (`LateRecordsTest`). A record may be delivered until its oldest report is 4.95 s old, so no spare second absorbs that.
+- An owner whose standby has stopped cannot cut between its forwarder's restart and the next quorum (`FallbackSafeguardsTest`).
+
+The agent also still says at once that it has a cleared override, before the record that restores the priority. The findings at full peak and with starved controllers need runs at scale, and have no test here.

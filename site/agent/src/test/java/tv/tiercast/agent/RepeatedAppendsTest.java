@@ -59,7 +59,10 @@ class RepeatedAppendsTest extends SiteThatPlans {
 
         for (int ms = 50; ms <= 1_000; ms += 50) {
             rig.run(50);
-            assertThat(controllers.appends.stream().skip(1).mapToLong(SiteAppend::getSerializedSize).sum())
+            assertThat(controllers.appends.stream()
+                            .skip(1)
+                            .mapToLong(SiteAppend::getSerializedSize)
+                            .sum())
                     .as("bytes repeated in %d ms at 10 Mbit/s", ms)
                     .isLessThanOrEqualTo(1_250L * ms);
         }
