@@ -14,18 +14,18 @@ tests:
         alertname: TiercastSiteCutOff
         exp_alerts: &cut_off
           - exp_labels: {severity: critical, region: north}
-            exp_annotations: {summary: 2 sites are cut off from the controllers, runbook: "docs/on-call.md#site_cut_off"}
+            exp_annotations: {summary: 2 sites are cut off from the controllers, runbook: "docs/on-call.md#site_cut_off", runbook_url: "https://c0/runbook#site_cut_off", sites: "", cause: ""}
       - {eval_time: 8m, alertname: TiercastSiteCutOff, exp_alerts: *cut_off}
       - eval_time: 8m
         alertname: TiercastAlarm
         exp_alerts:
           - exp_labels: {severity: critical, alarm: disk}
-            exp_annotations: {summary: "tiercast status shows the alarm disk", runbook: "docs/on-call.md#disk"}
+            exp_annotations: {summary: "tiercast status shows the alarm disk", runbook: "docs/on-call.md#disk", runbook_url: "https://c0/runbook#disk", sites: "", cause: ""}
       - eval_time: 4m
         alertname: TiercastScrapeFailing
         exp_alerts:
           - exp_labels: {severity: warning, job: tiercast, instance: c0}
-            exp_annotations: {summary: Prometheus cannot scrape c0, runbook: "docs/on-call.md#scrape"}
+            exp_annotations: {summary: Prometheus cannot scrape c0, runbook: "docs/on-call.md#scrape", runbook_url: "https://c0/runbook#scrape"}
 
   - name: one parked viewer pages, whatever has parked it
     interval: 1m
@@ -36,7 +36,7 @@ tests:
         alertname: TiercastViewersParked
         exp_alerts:
           - exp_labels: {severity: critical, region: north}
-            exp_annotations: {summary: 1 viewers are parked on the slate, runbook: "docs/on-call.md#viewers_parked"}
+            exp_annotations: {summary: 1 viewers are parked on the slate, runbook: "docs/on-call.md#viewers_parked", runbook_url: "", sites: "", cause: ""}
 
   - name: a controller that is no longer scraped does not keep an alert firing
     interval: 1m
@@ -69,6 +69,7 @@ tests:
   - name: the last values stand for an hour, and advice alerts nobody
     interval: 1m
     input_series:
+      - {series: 'up{job="tiercast",instance="c0"}', values: 0x90}
       - {series: 'tiercast_region_sites{instance="c1",region="north",condition="cut_off"}', values: 2x4 stale}
       - {series: 'tiercast_alarm{instance="c1",alarm="no_standby",severity="advice"}', values: 1x4 stale}
       - {series: 'tiercast_shards_unserved{instance="c1"}', values: 0x4 stale}
@@ -91,7 +92,7 @@ tests:
         alertname: TiercastLostRedundancy
         exp_alerts:
           - exp_labels: {severity: warning, controller: "2"}
-            exp_annotations: {summary: Controller 2 is unreachable; one more failure stops its shards, runbook: "docs/on-call.md#lost_redundancy"}
+            exp_annotations: {summary: Controller 2 is unreachable; one more failure stops its shards, runbook: "docs/on-call.md#lost_redundancy", runbook_url: ""}
 
   - name: a dead tier pages once, and a site that refuses viewers warns
     interval: 1m
@@ -104,9 +105,31 @@ tests:
         alertname: TiercastGroupSilent
         exp_alerts:
           - exp_labels: {severity: critical, alarm: tier_dead}
-            exp_annotations: {summary: "Tiers do not reach their sites", runbook: "docs/on-call.md#tier_dead"}
+            exp_annotations: {summary: "Tiers do not reach their sites", runbook: "docs/on-call.md#tier_dead", runbook_url: "", sites: "", cause: ""}
       - eval_time: 3m
         alertname: TiercastAlarm
         exp_alerts:
           - exp_labels: {severity: warning, alarm: site_refusing}
-            exp_annotations: {summary: "tiercast status shows the alarm site_refusing", runbook: "docs/on-call.md#site_refusing"}
+            exp_annotations: {summary: "tiercast status shows the alarm site_refusing", runbook: "docs/on-call.md#site_refusing", runbook_url: "", sites: "", cause: ""}
+
+  - name: a page names the sites of its own region, and its cause
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tiercast",instance="c0"}', values: 0x3}
+      - {series: 'up{job="tiercast",instance="c1"}', values: 1x3}
+      - {series: 'tiercast_region_viewers_parked{instance="c1",region="the \"old\" north"}', values: 9x3}
+      - {series: 'tiercast_site_alarm{instance="c1",alarm="viewers_parked",site="3",name="Quay",region="the \"old\" north"}', values: 1x3}
+      - {series: 'tiercast_site_alarm{instance="c1",alarm="viewers_parked",site="4",name="Mill",region="the \"old\" north"}', values: 1x3}
+      - {series: 'tiercast_site_alarm{instance="c1",alarm="viewers_parked",site="5",name="Dune",region="south"}', values: 1x3}
+      - {series: 'tiercast_alarm_detail{instance="c1",alarm="viewers_parked",detail="the budget has no room"}', values: 1x3}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: TiercastViewersParked
+        exp_alerts:
+          - exp_labels: {severity: critical, region: the "old" north}
+            exp_annotations:
+              summary: 9 viewers are parked on the slate
+              runbook: docs/on-call.md#viewers_parked
+              runbook_url: https://c1/runbook#viewers_parked
+              sites: 3 (Quay), 4 (Mill)
+              cause: the budget has no room

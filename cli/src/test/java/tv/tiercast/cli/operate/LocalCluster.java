@@ -187,6 +187,10 @@ final class LocalCluster implements AutoCloseable {
         }
     }
 
+    List<Address> apiAddresses() {
+        return founders.stream().map(Member::apiAddress).toList();
+    }
+
     String freeAddresses() {
         return ports.take() + "," + ports.take().port() + "," + ports.take().port();
     }

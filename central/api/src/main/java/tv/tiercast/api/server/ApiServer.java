@@ -152,6 +152,7 @@ public final class ApiServer implements AutoCloseable {
         config.routes.get(
                 "/openapi.json", http -> http.contentType(Endpoint.JSON).result(openApi.get()));
         config.routes.get("/", http -> Console.serve(http, "index.html"));
+        config.routes.get("/runbook", Runbook::serve);
         config.routes.get("/console/{file}", http -> Console.serve(http, http.pathParam("file")));
         config.routes.exception(Exception.class, ApiServer::refuse);
         config.routes.exception(HttpResponseException.class, ApiServer::refuse);

@@ -22,13 +22,16 @@ final class Console {
         Matcher parts = NAME.matcher(name);
         String type = parts.matches() ? TYPES.get(parts.group(1)) : null;
         try (InputStream file = type == null ? null : Console.class.getResourceAsStream("/console/" + name)) {
-            if (file == null) {
+            if (file == null || type == null) {
                 throw new ApiException(404, "the console has no such file");
             }
-            http.contentType(type + "; charset=utf-8")
-                    .header("Content-Security-Policy", POLICY)
-                    .header("Referrer-Policy", "no-referrer")
-                    .result(file.readAllBytes());
+            asPage(http, type).result(file.readAllBytes());
         }
+    }
+
+    static Context asPage(Context http, String type) {
+        return http.contentType(type + "; charset=utf-8")
+                .header("Content-Security-Policy", POLICY)
+                .header("Referrer-Policy", "no-referrer");
     }
 }

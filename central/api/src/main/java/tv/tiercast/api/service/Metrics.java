@@ -1,5 +1,10 @@
 package tv.tiercast.api.service;
 
+import static tv.tiercast.api.service.Series.PREFIX;
+import static tv.tiercast.api.service.Series.gauges;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -17,17 +22,18 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.lang.management.ManagementFactory;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import tv.tiercast.api.model.Alarm;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.wire.JsonWriter;
 import tv.tiercast.replication.ClusterStatus;
 import tv.tiercast.replication.Directory;
+import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
 
 /**
@@ -37,8 +43,11 @@ import tv.tiercast.runtime.keys.Credentials;
 public final class Metrics {
     public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
-    private static final String PREFIX = "tiercast_";
     private static final String COUNTER_SUFFIX = "_total";
+
+    // For each alarm, so that a fleet-wide one adds few series.
+    private static final int SITES_NAMED_IN_A_REGION = 5;
+    private static final int SITES_NAMED = 500;
 
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Backend backend;
@@ -115,27 +124,60 @@ public final class Metrics {
                         status.health().getChecksList(),
                         check -> Labels.of("check", check.getName()),
                         check -> check.getPassing() ? 1 : 0));
-        addSites(
-                all,
-                view.sites().stream()
-                        .filter(site ->
-                                Objects.equals(view.servedBy().get(backend.shardOf(site.getSite())), backend.id()))
-                        .toList());
+        List<SiteSummary> led = view.sites().stream()
+                .filter(site -> Objects.equals(view.servedBy().get(backend.shardOf(site.getSite())), backend.id()))
+                .toList();
+        addSites(all, led);
+        QualityMetrics.add(
+                all, backend.operator().figures(), led, backend.index().config());
         addRegions(all, view.sites());
-        all.metricSnapshot(gauges(
-                "alarm",
-                "1 for each alarm of the cluster's status",
-                status.status().getAlarmsList().stream()
-                        .map(alarm -> Labels.of("alarm", alarm.getName(), "severity", severity(alarm)))
-                        .distinct()
-                        .toList(),
-                labels -> labels,
-                labels -> 1));
+        addAlarms(all, status.status().getAlarmsList(), view.sites());
         return all.build();
     }
 
     static String severity(Alarm alarm) {
         return alarm.getCritical() ? "critical" : alarm.getAdvice() ? "advice" : "warning";
+    }
+
+    private static void addAlarms(MetricSnapshots.Builder all, List<Alarm> alarms, List<SiteSummary> fleet) {
+        Set<Labels> names = new LinkedHashSet<>();
+        Set<Labels> details = new LinkedHashSet<>();
+        Set<Labels> sites = new LinkedHashSet<>();
+        for (Alarm alarm : alarms) {
+            Labels name = Labels.of("alarm", alarm.getName(), "severity", severity(alarm));
+            names.add(name);
+            details.add(name.add("detail", alarm.getDetail()));
+            if (!alarm.getSites().isEmpty()) {
+                SiteSet named = SiteSet.parse(alarm.getSites());
+                Multiset<String> regions = HashMultiset.create();
+                for (SiteSummary site : fleet) {
+                    if (named.contains(site.getSite())
+                            && regions.count(site.getRegion()) < SITES_NAMED_IN_A_REGION
+                            && regions.size() < SITES_NAMED) {
+                        regions.add(site.getRegion());
+                        sites.add(Series.labelsOf(site).add("alarm", alarm.getName()));
+                    }
+                }
+            }
+        }
+        all.metricSnapshot(gauges(
+                        "alarm",
+                        "1 for each alarm of the cluster's status",
+                        List.copyOf(names),
+                        labels -> labels,
+                        labels -> 1))
+                .metricSnapshot(gauges(
+                        "alarm_detail",
+                        "1, with what the alarm says",
+                        List.copyOf(details),
+                        labels -> labels,
+                        labels -> 1))
+                .metricSnapshot(gauges(
+                        "site_alarm",
+                        "1 for the first sites of each alarm",
+                        List.copyOf(sites),
+                        labels -> labels,
+                        labels -> 1));
     }
 
     private static void addRegions(MetricSnapshots.Builder all, List<SiteSummary> fleet) {
@@ -161,8 +203,7 @@ public final class Metrics {
     }
 
     private static void addSites(MetricSnapshots.Builder all, List<SiteSummary> led) {
-        Function<SiteSummary, Labels> labels =
-                site -> Labels.of("name", site.getName(), "region", site.getRegion(), "site", "" + site.getSite());
+        Function<SiteSummary, Labels> labels = Series::labelsOf;
         List<SiteSummary> heard =
                 led.stream().filter(site -> !site.getUnheard()).toList();
         List<SiteSummary> fallen = led.stream().filter(SiteSummary::hasFallback).toList();
@@ -222,16 +263,5 @@ public final class Metrics {
 
     private static GaugeSnapshot gauge(String name, String help, long value) {
         return gauges(name, help, List.of(value), only -> Labels.EMPTY, Long::longValue);
-    }
-
-    private static <T> GaugeSnapshot gauges(
-            String name, String help, List<T> items, Function<T, Labels> labels, ToLongFunction<T> value) {
-        GaugeSnapshot.Builder gauge =
-                GaugeSnapshot.builder().name(PREFIX + name).help(help);
-        items.forEach(item -> gauge.dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
-                .labels(labels.apply(item))
-                .value((double) value.applyAsLong(item))
-                .build()));
-        return gauge.build();
     }
 }

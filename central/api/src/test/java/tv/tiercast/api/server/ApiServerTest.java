@@ -333,6 +333,13 @@ class ApiServerTest {
     }
 
     @Test
+    void theRunbookHasTheSectionsThatAlertsLinkTo() throws Exception {
+        assertThat(cluster.get("/runbook").body())
+                .contains("id=\"site_cut_off\"", "id=\"no_quorum\"", "<table>")
+                .doesNotContainPattern("href=\"[a-z-]+\\.md");
+    }
+
+    @Test
     void everyMetricAndRunbookThatTheAlertsNameExists() throws Exception {
         String rules = Files.readString(Path.of("../../cli/src/dist/monitoring/alerts.yaml"));
         List<String> names = Pattern.compile("tiercast_\\w+")

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.operator.DeclarationOutcome;
+import tv.tiercast.controller.operator.FleetFigures;
 import tv.tiercast.controller.operator.HealthCheck;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.QueryAnswer;
@@ -159,6 +160,12 @@ public final class ClusterOperator implements Operator {
     public Map<String, Long> counters() {
         Running now = running;
         return now == null ? Map.of() : now.vitals.counters();
+    }
+
+    @Override
+    public FleetFigures figures() {
+        Running now = running;
+        return now == null ? new FleetFigures() : now.vitals.node().counters().figures();
     }
 
     @Override

@@ -186,6 +186,12 @@ final class LinkLane implements LinkHandler {
                     node.counters().count(Counter.MESSAGES_THROTTLED);
                     continue;
                 }
+                if (message.hasFigures()) {
+                    if (fleet.hasSite(site)) {
+                        node.counters().figures().take(site, message.getFigures());
+                    }
+                    continue;
+                }
                 if (message.hasAttach() || message.hasAdopt() || (message.hasHello() && message.hasKeptKeys())) {
                     takeKept(message, fleet);
                 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
+import tv.tiercast.controller.operator.FleetFigures;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.FallbackObstacle;
 
@@ -18,10 +19,16 @@ public final class Counters {
     private final Map<Counter, LongAdder> counts = new EnumMap<>(Counter.class);
     private final AtomicLongArray missedFallbacks = new AtomicLongArray(FALLBACK_OBSTACLES);
 
+    private final FleetFigures figures = new FleetFigures();
+
     public Counters() {
         for (Counter counter : Counter.values()) {
             counts.put(counter, new LongAdder());
         }
+    }
+
+    public FleetFigures figures() {
+        return figures;
     }
 
     public void count(Counter counter) {

@@ -1,5 +1,9 @@
 package tv.tiercast.controller.operator;
 
+import tv.tiercast.controller.operator.DeclarationOutcome;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SiteDeclaration;
+
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +55,11 @@ public interface Operator {
 
     /** This controller's counters (names that end in {@code _total}) and gauges. */
     Map<String, Long> counters();
+
+    /** What sites have reported for the metrics. Only a running controller has any. */
+    default FleetFigures figures() {
+        return new FleetFigures();
+    }
 
     /** This controller's named checks. */
     List<HealthCheck> health();

@@ -57,6 +57,8 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
     final SiteLink link = new SiteLink(this::delivered);
     final SiteVitals vitals = new SiteVitals();
 
+    final FigureReports figures;
+
     private final KeyHandover keyHandover;
     private final SiteConcerns concerns;
 
@@ -80,6 +82,7 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
         audience = new Audience(id, keyring, lane.viewers(), this);
         briefings = new Briefings(id, audience.briefs(), lane.forwarder());
         claimer = new OwnershipClaimer(ownership, ownerDetector, briefings, lane, failure.count() == 0);
+        figures = new FigureReports(this, id);
         concerns = new SiteConcerns(id, audience, lane.log());
         viewerClockId = ViewerClock.id(0, lane.platform().randomLong());
         int slot = (int) (phase * SLOTS);
@@ -112,6 +115,9 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
     /** Whether the forwarder has last said that it does not host this site, or not for this agent. */
     abstract boolean isShutOut();
 
+    /** Whether it delivers more than the newest reading or budget allows. */
+    abstract boolean isOverloaded();
+
     public int id() {
         return id;
     }
@@ -143,6 +149,9 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
             keyHandover.onInherited(message.getKeyNote());
         }
         take(from, message, nowMs);
+        if (message.getRecordsCount() > 0) {
+            figures.timeCut();
+        }
         wake();
     }
 
@@ -157,7 +166,10 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
         switch (event.getBodyCase()) {
             case TABLE -> onTable(event.getTable());
             case REJECTED -> observeEpoch(event.getRejected().getEpoch());
-            case CAPACITY -> link.onCapacity(event.getCapacity());
+            case CAPACITY -> {
+                link.onCapacity(event.getCapacity());
+                figures.timeCut();
+            }
             case COUNTERS -> onCounters(event.getCounters());
             case LOSS -> audience.loss().onMeasured(event.getLoss(), nowMs);
             case TIERS -> vitals.onTiers(event.getTiers());
@@ -167,6 +179,9 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
             case INSTALLED, DELIVERY, RELAY_ORDERS, BODY_NOT_SET -> {}
         }
         take(event, nowMs);
+        if (event.hasInstalled() || event.hasApplied()) {
+            figures.timeCut();
+        }
         boolean routine = event.hasCounters() || event.hasLoss() || event.hasApplied() || event.hasBriefing();
         if (!routine) {
             wake();
@@ -264,6 +279,7 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
             audience.standBy(PERIOD_MS);
         } else if (caughtUp && !keyring.isEmpty() && connected) {
             audience.run(PERIOD_MS, nowMs);
+            figures.onPeriod();
             KeyNote keys = keyHandover.due(ownership.epoch(), shard().lastOpenedMs(), nowMs);
             if (keys != null) {
                 passOn(keys, nowMs);

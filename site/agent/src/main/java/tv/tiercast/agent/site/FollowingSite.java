@@ -133,8 +133,8 @@ final class FollowingSite extends AgentSite {
             catchUpIfWanted(backlog.installed(), nowMs);
         }
         // A site that is cut off cannot know whether its budget has been cut too.
-        long uplinkKbps = Math.min(link.kbps(), backlog.budgetKbps());
-        if (shard.cutOff(nowMs) || backlog.delivered().loadKbps() > uplinkKbps) {
+
+        if (shard.cutOff(nowMs) || isOverloaded()) {
             audience.loss().onOverfull(nowMs);
         }
         if (countPeriod(!forwarderDown && !shard.cutOff(nowMs), nowMs)) {
@@ -174,6 +174,11 @@ final class FollowingSite extends AgentSite {
     @Override
     long tableVersion() {
         return backlog.installed().version();
+    }
+
+    @Override
+    boolean isOverloaded() {
+        return delivered().loadKbps() > Math.min(link.kbps(), backlog.budgetKbps());
     }
 
     @Override

@@ -110,6 +110,7 @@ final class PlanningSite extends AgentSite {
                             .build());
         }
         if (steward.knownRevision() > revision) {
+            figures.timeCut();
             cutIfOverloaded();
         }
     }
@@ -214,6 +215,11 @@ final class PlanningSite extends AgentSite {
     @Override
     long tableVersion() {
         return steward.tableVersion();
+    }
+
+    @Override
+    boolean isOverloaded() {
+        return steward.isOverloaded();
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.figures.ServiceTally;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -26,6 +27,7 @@ final class AgentRequestQueue {
     static final long MAX_WAIT_MS = 10_000;
 
     final LocalRefusals localRefusals = new LocalRefusals();
+    ServiceTally tally = new ServiceTally();
 
     private final AssignmentAnnouncer announcer;
     private final Standing site;
@@ -183,6 +185,12 @@ final class AgentRequestQueue {
         if (!ask.isOurs()) {
             Answer answer = outcome.build();
             history.remember(ask, answer);
+            if (!ask.isLeave()) {
+                tally.requests().add((nowMs - ask.arrivedMs) * 1_000);
+            }
+            if (answer.getOutcome() == Answer.Outcome.REFUSED) {
+                tally.addRefusals(answer.getReason(), ask.priority, 1);
+            }
             if (ask.seq == 0 && answer.getOutcome() == Answer.Outcome.REFUSED) {
                 localRefusals.add(ask, answer.getReason(), nowMs);
             }

@@ -6,7 +6,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import tv.tiercast.core.figures.ServiceTally;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.figures.ServiceCounts;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.SiteRequest;
@@ -171,6 +174,27 @@ public final class Audience {
             }
         }
         return untold;
+    }
+
+    /** Since it was last taken. */
+    public ServiceTally tally() {
+        return queue.tally;
+    }
+
+    public ServiceCounts takeTally() {
+        ServiceCounts counts = queue.tally.toMessage();
+        queue.tally = new ServiceTally();
+        return counts;
+    }
+
+    /** The states of the last survey, by this ledger's slots. */
+    public int[] linksOf(Ledger ledger) {
+        int[] links = new int[ledger.size()];
+        for (int slot = 0; slot < links.length; slot++) {
+            Session session = sessions.find(ledger.viewer(slot));
+            links[slot] = session == null ? LinkState.NONE : Math.max(LinkState.NONE, session.digestedLink());
+        }
+        return links;
     }
 
     public LocalRefusals localRefusals() {
