@@ -1,9 +1,5 @@
 package tv.tiercast.controller.operator;
 
-import tv.tiercast.controller.operator.DeclarationOutcome;
-import tv.tiercast.controller.operator.Settings;
-import tv.tiercast.controller.operator.SiteDeclaration;
-
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
