@@ -80,6 +80,17 @@ class KeptChainTest {
     }
 
     @Test
+    void anOwnerThatOpensItsSiteAgainUnderARenewedCertificateReplacesNobody() {
+        WritingAgent renewed = new WritingAgent(cluster, 1);
+        renewed.renews = agent;
+        renewed.claim();
+
+        assertThat(renewed.grant.getOwner().getCertificate())
+                .isNotEqualTo(agent.grant.getOwner().getCertificate());
+        assertThat(renewed.grant.getOwner().getReplaced()).isEmpty();
+    }
+
+    @Test
     void aSuccessorInheritsTheChainAndTheKeyNoteAndFencesTheOwner() {
         ByteString note = ByteString.copyFromUtf8("keys");
         agent.sendToAll(agent.header().setKeyNote(KeyNote.newBuilder().setNote(note)));

@@ -81,6 +81,9 @@ final class WritingAgent implements LinkHandler {
     private ShardPresence presence = ShardPresence.getDefaultInstance();
     private long keysVersion;
 
+    /** The owner that this one plays, under its next certificate. */
+    WritingAgent renews;
+
     WritingAgent(TestCluster cluster, int site) {
         this.cluster = cluster;
         this.site = site;
@@ -126,7 +129,8 @@ final class WritingAgent implements LinkHandler {
                         .max()
                         .orElse(0));
         return header().setAttach(Attach.newBuilder()
-                        .setViewerAddress(machine.name() + ":1")
+                        .setViewerAddress((renews == null ? this : renews).machine.name() + ":1")
+                        .setReopens(renews != null)
                         .setStandby(true)
                         .setFailedEpoch(epoch))
                 .setClaim(SiteClaim.newBuilder()

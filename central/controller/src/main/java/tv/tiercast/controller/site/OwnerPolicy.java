@@ -70,7 +70,8 @@ public final class OwnerPolicy {
     /** The owner that this claim would make, without its epoch. */
     public Owner.Builder successor(Attach attach, long clockId, Owner present, Budget budget) {
         boolean sameAgent = present.getViewerAddress().equals(attach.getViewerAddress())
-                && (present.getCertificate().isEmpty()
+                && (attach.getReopens()
+                        || present.getCertificate().isEmpty()
                         || present.getCertificate().equals(attach.getCertificate()));
         String replaced = present.getCertificate().isEmpty() ? present.getViewerAddress() : present.getCertificate();
         Owner.Builder next = Owner.newBuilder();

@@ -134,7 +134,7 @@ final class StewardsWorld implements SiteWorld {
     public void send(SiteClaim claim) {
         Attach.Builder attach = site.claimer.attach(site.hasSeenTable(), site.keyring.revokedTokens()).toBuilder();
         if (site.ownership.owned()) {
-            attach.setFailedEpoch(site.ownership.epoch());
+            attach.setFailedEpoch(site.ownership.epoch()).setReopens(true);
         }
         site.courier.sendClaim(
                 site.withKept(site.reports.header(claim.getOwner().getClockId()))
