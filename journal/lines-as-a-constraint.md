@@ -19,6 +19,8 @@ The planner drafts as before, and checks the lines of those that it raised. Wher
 If that makes no room, as beside a silent mate, the raise waits. Caps only fall, so the drafts end. The division remains, but only to say who gives way, and who is lowered when a line shrinks.
 
 A port with a rate is the same constraint around several lines. We put rates in the network's file and not in tickets, so that a change needs no new tickets.
+**Wrong guess:** that an exact rate needs no headroom. With 96 screens inside 150 Mbit/s, each channel change moved the least deserving ones, for 32 reversals an hour. Stopping raises at 97, 95 and 92% of the rate gave 9.4, 4.0 and 3.8, in one simulated run each, so we took 95.
+A survey spends 5 µs on such a port if it has room and 140 µs if not, and 2.4 ms on a full one of 1,024 screens.
 
 ## Reversals
 
@@ -64,4 +66,4 @@ Half of the seeds of `simulate --mix lines` have ports with rates.
 
 - A request is held to what its mates leave by the agent, not by the planner. One that crosses a raise can overfill a line until the next survey.
 - If the budget has room for a raise but not also for the mate's lower group, the mate is lowered for nothing. Its hold-down then spaces the tries.
-- `compare` knows no ports, and its optimum lends no room in a shortage.
+- `compare` knows no ports, and its optimum lends no room in a shortage. A run's share at goal takes no account of ports either.

@@ -29,3 +29,7 @@ None of those records' 27 moves bears a ceiling, so the planner had no usable li
 0.5.0 fails the same seed in the same way.
 
 Both tests stopped failing after unrelated changes, and neither bug had gone. Half of 32 other timings still showed the second, so its test now plays twelve. None of 169 showed the first, so `SlowLeaderTest` now plays its cause without a simulation.
+
+## One of the planner's fuzzer, not traced
+
+`FuzzCampaign 396 1 silence` fails with "a lower priority rose beside it", as it did before the planner had cohorts. A `basic` viewer goes from 1,002 to 3,713 kbit/s as its channel is regrouped, in a record that opens a group which a `standard` viewer could have joined and does not.

@@ -14,6 +14,9 @@ import java.util.function.ToIntFunction;
  */
 final class LineDivision {
 
+    /** The most load for a step to a tier that is held, for one that comes after a raise, and for a raise. */
+    record Room(long keepKbps, long besideRaiseKbps, long riseKbps) {}
+
     /** @param score of the picture that it improves */
     private record Step(List<LineScreen> party, int kbps, boolean pastGoal, int rank, double score, boolean raise) {}
 
@@ -61,14 +64,14 @@ final class LineDivision {
         return costs.values().intStream().asLongStream().sum();
     }
 
-    /** What is held must fit {@code keepKbps}; a raise, and all that yields to it, {@code riseKbps}. Returns what is left of that. */
-    long divide(long keepKbps, long riseKbps) {
-        return divide(keepKbps, riseKbps, true);
+    /** Returns what is left for raises. */
+    long divide(Room room) {
+        return divide(room, true);
     }
 
     /** The same if nobody is raised. */
-    long divideWhatIsHeld(long keepKbps, long riseKbps) {
-        return divide(keepKbps, riseKbps, false);
+    long divideWhatIsHeld(Room room) {
+        return divide(room, false);
     }
 
     /** The most that a screen could have for its share and so much more. */
@@ -83,7 +86,7 @@ final class LineDivision {
         return reachKbps;
     }
 
-    private long divide(long keepKbps, long riseKbps, boolean withRaises) {
+    private long divide(Room room, boolean withRaises) {
         membersByGroup.clear();
         loadKbps = 0;
         for (LineScreen screen : screens) {
@@ -98,7 +101,8 @@ final class LineDivision {
             }
             long loadBeforeKbps = loadKbps;
             take(step, before);
-            if (loadKbps <= Math.max(loadBeforeKbps, raised || step.raise ? riseKbps : keepKbps)) {
+            long limitKbps = step.raise ? room.riseKbps : raised ? room.besideRaiseKbps : room.keepKbps;
+            if (loadKbps <= Math.max(loadBeforeKbps, limitKbps)) {
                 raised |= step.raise && loadKbps > loadBeforeKbps;
             } else {
                 for (int i = 0; i < step.party.size(); i++) {
@@ -106,7 +110,7 @@ final class LineDivision {
                 }
             }
         }
-        return Math.max(0, riseKbps - loadKbps);
+        return Math.max(0, room.riseKbps - loadKbps);
     }
 
     /** A lower priority that a step leaves behind needs a group of its own, and gets that only in its own turn. */

@@ -22,6 +22,9 @@ public final class SharedLine {
 
     private static final double COVERED_SWING = 1.15;
 
+    /** Without this gap, each channel change at a full port would lower or raise its least deserving screens. */
+    private static final double RATED_SHARE_FOR_RAISES = 0.95;
+
     private final List<LineScreen> screens;
     private final List<LineScreen> measured;
     private final int ratedKbps;
@@ -46,21 +49,22 @@ public final class SharedLine {
 
     /** Changes the screens' {@link LineScreen#state states}, and gives the line's limit if raises under them could overfill it. */
     public void divide(Consumer<LineLimit> limits) {
-        if (!readRate() || measured.isEmpty() || mostKbps() <= riseKbps) {
+        if (!readRate() || measured.isEmpty() || mostKbps() <= limitKbps()) {
             return;
         }
+        LineDivision.Room room = new LineDivision.Room(keepKbps, limitKbps(), riseKbps);
         LineDivision division = new LineDivision(screens, canLower);
         // With what is spare, a screen may ride a dearer group that the uplink carries anyway.
-        long spareKbps = division.divide(keepKbps, riseKbps) / Math.min(MOST_RIDERS, measured.size());
+        long spareKbps = division.divide(room) / Math.min(MOST_RIDERS, measured.size());
         for (LineScreen screen : measured) {
             screen.dueKbps = LinkState.ceilingKbps(limited(screen, division.reachKbps(screen, spareKbps)));
         }
-        long freeKbps = division.divideWhatIsHeld(keepKbps, riseKbps);
+        long freeKbps = division.divideWhatIsHeld(room);
         for (LineScreen screen : measured) {
             long unusedKbps = Math.min(screen.wantedKbps, division.reachKbps(screen, freeKbps));
             screen.state = limited(screen, Math.max(screen.dueKbps, unusedKbps));
         }
-        if (mostKbps() > riseKbps && measured.stream().anyMatch(screen -> screen.mostKbps() > screen.heldKbps)) {
+        if (mostKbps() > limitKbps() && measured.stream().anyMatch(screen -> screen.mostKbps() > screen.heldKbps)) {
             limits.accept(limit());
         }
     }
@@ -101,7 +105,7 @@ public final class SharedLine {
     private boolean readRate() {
         if (ratedKbps > 0 || screens.size() < 2) {
             keepKbps = ratedKbps;
-            riseKbps = ratedKbps;
+            riseKbps = (long) (ratedKbps * RATED_SHARE_FOR_RAISES);
             canLower = true;
             return ratedKbps > 0;
         }
@@ -163,8 +167,13 @@ public final class SharedLine {
         return kbps;
     }
 
+    /** What a record with a raise may bring the line to. */
+    private long limitKbps() {
+        return ratedKbps > 0 ? ratedKbps : riseKbps;
+    }
+
     private LineLimit limit() {
-        LineLimit.Builder limit = LineLimit.newBuilder().setKbps((int) riseKbps);
+        LineLimit.Builder limit = LineLimit.newBuilder().setKbps((int) limitKbps());
         for (LineScreen screen : screens) {
             limit.addViewer(screen.viewer).addDueKbps(screen.isMeasured() ? screen.dueKbps : screen.heldKbps);
         }

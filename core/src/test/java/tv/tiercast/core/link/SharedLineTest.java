@@ -68,6 +68,19 @@ class SharedLineTest {
         assertThat(tvs).extracting(tv -> tv.kbps).containsExactly(basicKbps, standardKbps, 4500);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1500, 2500})
+    void theLastTwentiethOfAPortMayBeKeptButIsNotRaisedInto(int heldKbps) {
+        Lineup lineup = threeLikeChannels();
+        List<LineScreen> screens = List.of(thin(lineup, 1, 0, 400), thin(lineup, 2, 3, heldKbps));
+
+        new SharedLine(screens, 7_200, 2000).divide(limit -> {});
+
+        assertThat(screens)
+                .extracting(screen -> LinkState.ceilingKbps(screen.state()))
+                .containsExactly(4500, heldKbps);
+    }
+
     @Test
     void aJoinWithoutAReportGetsWhatAPortHasLeft() {
         Lineup lineup = threeLikeChannels();
@@ -126,7 +139,7 @@ class SharedLineTest {
         LineScreen standard = holding1500(lineup, 2, 2, 2500);
         LineScreen basic = holding1500(lineup, 1, 3, 1500);
 
-        new LineDivision(List.of(critical, standard, basic), true).divide(6_000, 6_000);
+        new LineDivision(List.of(critical, standard, basic), true).divide(new LineDivision.Room(6_000, 6_000, 6_000));
 
         assertThat(List.of(critical.shareKbps, standard.shareKbps, basic.shareKbps))
                 .containsExactly(2500, 2500, 800);
@@ -140,7 +153,7 @@ class SharedLineTest {
         LineScreen premium = holding1500(lineup, 1, 1, 2500);
         LineScreen basic = holding1500(lineup, 1, 3, 1500);
 
-        new LineDivision(List.of(asker, premium, basic), true).divide(4_000, 4_000);
+        new LineDivision(List.of(asker, premium, basic), true).divide(new LineDivision.Room(4_000, 4_000, 4_000));
 
         assertThat(List.of(asker.shareKbps, premium.shareKbps, basic.shareKbps)).containsExactly(1500, 2500, 1500);
     }

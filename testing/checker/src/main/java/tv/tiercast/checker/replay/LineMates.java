@@ -24,6 +24,8 @@ public final class LineMates {
     private static final double STEADY_SWING = 1.15;
     private static final double MOST_EXTRA_HEADROOM = 1.5;
 
+    private static final double RATED_SHARE_FOR_RAISES = 0.95;
+
     private final List<ReplayedViewer> members = new ArrayList<>(2);
     private final Map<Catalog, IntSummaryStatistics> ratesByCatalog = new HashMap<>(2);
     private final ReplayedSite site;
@@ -109,7 +111,7 @@ public final class LineMates {
             }
         }
         if (ratedKbps != ALL) {
-            return (int) Math.max(0, ratedKbps - takenKbps);
+            return (int) Math.max(0, ratedKbps * RATED_SHARE_FOR_RAISES - takenKbps);
         }
         if (takenKbps == 0 || link.paced()) {
             // A paced viewer's own loss shows an overflow, but only others can say what it has a share of.
