@@ -14,7 +14,7 @@ A PON port counted as one line, as fast as its best home. And one short run with
 | The planner divides every line for every record | Not built. A line's rate changes with each report, so all lines would be news twice a second. |
 | Generous ceilings, and a check of each draft | Kept. |
 
-A screen's ceiling is now the greater of its *due*, which is its old share, and what the others leave as they stand. The survey lists a line only if those ceilings could overfill it and someone could rise.
+A screen's ceiling is now the greater of its *due*, which is its old share, and what the others leave as they stand. The survey lists a line only if those ceilings could overfill it.
 The planner drafts as before, and checks the lines of those that it raised. Where one is overfull, it caps screens at their dues and drafts again, so one record raises the owner and lowers the borrower, and the budget pays for the borrower's new group.
 If that makes no room, as beside a silent mate, the raise waits. Caps only fall, so the drafts end. The division remains, but only to say who gives way, and who is lowered when a line shrinks.
 
@@ -61,6 +61,7 @@ Most of what sharing costs remains: the optimum loses 1.7% there, and `player_at
 
 The checker now reports a raise that takes a line past its rate or its best fresh report. It had to allow the extra headroom. In return the history has such screens' exact reports, where it had rounded them down by up to a half.
 Half of the seeds of `simulate --mix lines` have ports with rates.
+The rule found one fault in 530 seeds. A survey had left out lines on which nobody could rise. But a cut and its recovery came before the next survey, and split a group that two screens had shared.
 
 ## Limits
 

@@ -64,7 +64,7 @@ public final class SharedLine {
             long unusedKbps = Math.min(screen.wantedKbps, division.reachKbps(screen, freeKbps));
             screen.state = limited(screen, Math.max(screen.dueKbps, unusedKbps));
         }
-        if (mostKbps() > limitKbps() && measured.stream().anyMatch(screen -> screen.mostKbps() > screen.heldKbps)) {
+        if (mostKbps() > limitKbps()) {
             limits.accept(limit());
         }
     }

@@ -72,13 +72,24 @@ class SharedLineTest {
     @ValueSource(ints = {1500, 2500})
     void theLastTwentiethOfAPortMayBeKeptButIsNotRaisedInto(int heldKbps) {
         Lineup lineup = threeLikeChannels();
-        List<LineScreen> screens = List.of(thin(lineup, 1, 0, 400), thin(lineup, 2, 3, heldKbps));
+        List<LineScreen> screens = List.of(thin(lineup, 1, 0, 4500), thin(lineup, 2, 3, heldKbps));
 
         new SharedLine(screens, 7_200, 2000).divide(limit -> {});
 
         assertThat(screens)
                 .extracting(screen -> LinkState.ceilingKbps(screen.state()))
                 .containsExactly(4500, heldKbps);
+    }
+
+    /** Before the next survey, a cut may lower both, and a recovery raise only one. */
+    @Test
+    void aLineThatFitsOnlyWhileAGroupIsSharedHasALimitThoughNobodyCanRise() {
+        Lineup lineup = threeLikeChannels();
+        List<LineLimit> limits = new ArrayList<>();
+
+        new SharedLine(List.of(thin(lineup, 1, 0, 4500), thin(lineup, 1, 3, 4500)), 6_000, 2000).divide(limits::add);
+
+        assertThat(limits).extracting(LineLimit::getKbps).containsExactly(6_000);
     }
 
     @Test
