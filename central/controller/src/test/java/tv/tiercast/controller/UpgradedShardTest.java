@@ -55,9 +55,12 @@ class UpgradedShardTest {
                 .startsWith(Reason.REQUESTED, Reason.BUDGET);
         others.forEach(Machine::resume);
 
+        cluster.run(2_000);
         TestAgent after = cluster.agent(0);
         after.ledger = before.ledger;
-        cluster.await("the opening", after::owns);
+        after.standby = true;
+        cluster.run(900);
+        assertThat(after.owns()).as("with no wait for the old owner's silence").isTrue();
         assertThat(after.ledger.size()).isEqualTo(20);
         assertThat(after.ledger.budgetKbps()).isEqualTo(8_000);
     }

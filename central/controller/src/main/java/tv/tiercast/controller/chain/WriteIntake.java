@@ -64,7 +64,10 @@ final class WriteIntake {
                 ? present.toBuilder().setEpoch(claim.getKnownEpoch()).build()
                 : present;
         policy.noteClaimant(attach, present);
-        if (!policy.allows(attach, rival, owner.listenedInVainMs(), owner.hasForwarder())
+        // An owner that 0.5.0 has named is refused here, so there is no silence to wait for.
+        boolean inherited =
+                present.getEpoch() != 0 && !log.keeper().isGranted(present.getClockId()) && rival.equals(present);
+        if (!(inherited || policy.allows(attach, rival, owner.listenedInVainMs(), owner.hasForwarder()))
                 || mustWait(attach, present)) {
             agents.reply(origin, ToSite.newBuilder().setGranted(present));
             return message.getRelay();

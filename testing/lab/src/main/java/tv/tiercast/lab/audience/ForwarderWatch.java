@@ -198,7 +198,8 @@ final class ForwarderWatch implements LinkHandler {
         }
         ForwarderEvent event = events.next();
         SimSite site = sites.get(event.getSite());
-        if (event.hasRejected()) {
+        // During an upgrade, a forwarder of 0.5.0 cannot be shown losses or tiers.
+        if (event.hasRejected() && !event.getRejected().getDetail().endsWith("does not know the call")) {
             throw new OperationFailedException("the forwarder at " + address + " refuses to serve site "
                     + event.getSite() + ": " + event.getRejected().getCause() + " "
                     + event.getRejected().getDetail());
