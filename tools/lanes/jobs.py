@@ -32,6 +32,7 @@ LINTERS = {
     "pyflakes": "pyflakes3 tools",
     "mypy-boxes": "mypy --cache-dir=/dev/null --strict tools/boxes",
     "mypy-lanes": "mypy --cache-dir=/dev/null --strict tools/lanes",
+    "mypy-peers": "mypy --cache-dir=/dev/null --strict tools/peers",
     "mypy-outside-check": "cd tools/outside-check && mypy --cache-dir=/dev/null run.py test_*.py",
 }
 
@@ -46,6 +47,7 @@ def everything(apart: Collection[str]) -> list[Job]:
 def tools() -> Iterator[Job]:
     yield Job("model", ["tools/model/check"], ROOT, MODEL_CORES, judge_exit_code)
     yield Job("lanes", [sys.executable, "-B", "-m", "unittest"], ROOT / "tools/lanes", 1, judge_exit_code)
+    yield Job("peers", [sys.executable, "-B", "-m", "unittest"], ROOT / "tools/peers", 1, judge_exit_code)
     for name, command in LINTERS.items():
         yield Job(f"lint/{name}", ["sh", "-c", command], ROOT, 1, judge_exit_code)
 
