@@ -70,4 +70,7 @@ The pauses now come from the kernel's timestamps in the ring that counts loss, a
 
 What remains is a steady stream that stalls for the first time during that one leave, behind a slow switch. It overfills the uplink by its rate, for what is left of the 2 s. The setting still rules that out.
 
-Without any flag, behind a Linux bridge with fast leave, six swaps among scene cuts lost 5, 6 and four times no pictures.
+Without any flag, behind a Linux bridge with fast leave, a site's first swap lost 5 pictures in each of three runs, as in 0.5.0. It was 6 or 7 while the pause and the time of two datagrams were added, and not the longer taken.
+
+Six swaps among scene cuts vary with where the moves fall. In nine runs, two missed no key frame, and the others missed one or two, at 15 to 52 pictures each. One run with `--leave-ms 0` missed two, and one of 0.5.0 missed one.
+One of the nine, on a busy machine, also had a gap of 162 pictures and 37 wrong ones. Its logs were not kept, and three further runs did not show it, so its cause is unknown.

@@ -52,14 +52,14 @@ final class LeaveTime {
         return stated == null ? STANDARD_US : MICROSECONDS.convert(stated);
     }
 
-    /** How long after its leave a flow with such pauses counts, whatever the counters show. */
-    long stayUs(long pauseUs) {
-        return stated == null ? Math.min(STANDARD_US, usualStayUs + doubtUs(pauseUs)) : longestUs();
+    /** How long after its leave a flow counts, whatever the counters show. */
+    long stayUs() {
+        return stated == null ? usualStayUs : longestUs();
     }
 
-    /** How long a silence of that flow may be a mere pause. */
+    /** How long a silence of a flow with such pauses may be a mere pause. */
     long doubtUs(long pauseUs) {
-        return stated != null || isFast ? 0 : pauseUs + pauseUs / 4;
+        return stated != null || isFast ? 0 : Math.min(pauseUs + pauseUs / 4, STANDARD_US - usualStayUs);
     }
 
     void onLeft(Flow flow, long pauseUs, long nowUs) {

@@ -73,12 +73,12 @@ final class UpstreamMemberships {
     }
 
     long usualStayUs() {
-        return leaveTime.stayUs(0);
+        return leaveTime.stayUs();
     }
 
     /** How long after its leave this group frees its room, if the upstream switch keeps its time. */
     long drainUs(Feed feed) {
-        return leaveTime.stayUs(pauses.applyAsLong(feed)) + silenceUs(feed.kbps());
+        return leaveTime.stayUs() + silenceUs(feed.kbps(), pauses.applyAsLong(feed));
     }
 
     void want(Feed feed, int rank) {
@@ -247,15 +247,14 @@ final class UpstreamMemberships {
 
     private boolean isStillArriving(Flow flow, Draining left, long nowUs) {
         long sinceUs = nowUs - left.leftUs;
-        long silenceUs = silenceUs(left.kbps);
-        long doubtUs = sinceUs < leaveUs() ? leaveTime.doubtUs(left.pauseUs) : 0;
-        return (!left.hadStopped && sinceUs < leaveTime.stayUs(left.pauseUs) + silenceUs)
-                || (sinceUs <= leaveUs() + LONGEST_OVERSTAY_US
-                        && meter.hasMovedSince(flow, nowUs - doubtUs - silenceUs));
+        long silenceUs = silenceUs(left.kbps, sinceUs <= leaveUs() + JITTER_US ? left.pauseUs : 0);
+        return (!left.hadStopped && sinceUs < leaveTime.stayUs() + silenceUs)
+                || (sinceUs <= leaveUs() + LONGEST_OVERSTAY_US && meter.hasMovedSince(flow, nowUs - silenceUs));
     }
 
-    /** The time of two datagrams. */
-    private static long silenceUs(int kbps) {
-        return 2 * DATAGRAM_KBIT_MICROS / (kbps == UNKNOWN_KBPS ? SLOWEST_KBPS : kbps) + JITTER_US;
+    /** How long a flow must be silent to count as ended. It is at least the time of two datagrams. */
+    private long silenceUs(int kbps, long pauseUs) {
+        long datagramsUs = 2 * DATAGRAM_KBIT_MICROS / (kbps == UNKNOWN_KBPS ? SLOWEST_KBPS : kbps);
+        return Math.max(datagramsUs, leaveTime.doubtUs(pauseUs)) + JITTER_US;
     }
 }
