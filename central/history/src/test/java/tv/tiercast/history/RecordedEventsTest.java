@@ -183,6 +183,20 @@ class RecordedEventsTest {
     }
 
     @Test
+    void refusalsDoNotCrowdAViewersPlaceOutOfItsStory() {
+        Refusal.Builder refusal = Refusal.newBuilder().setViewer(7).setReason(Reason.BUDGET);
+        three.commit(0, SiteRecord.newBuilder().addChanges(move(7, 1, 400, Reason.BUDGET)));
+        for (int channel = 2; channel < 6; channel++) {
+            three.commit(0, SiteRecord.newBuilder().addRefusals(refusal.setChannel(channel)));
+            three.pass(1);
+        }
+
+        assertThat(three.ask().story(7, three.wallMs, 2, 0))
+                .extracting(PastEvent::getKind, PastEvent::getChannel)
+                .containsExactly(tuple(Kind.MOVED, 1), tuple(Kind.REFUSED, 4), tuple(Kind.REFUSED, 5));
+    }
+
+    @Test
     void aReplayOfTheLogAfterARestartIsNotRecordedTwice() {
         three.stop(0, 1, 2);
         three.start(0);

@@ -68,7 +68,8 @@ public final class InquiryDesk {
 
         InquiryAnswer.Builder answer() throws IOException, SQLException {
             InquiryAnswer.Builder answer = InquiryAnswer.newBuilder();
-            String viewer = during("at_ms") + " AND viewer = " + inquiry.getViewer();
+            String viewer = during("at_ms") + " AND viewer = " + inquiry.getViewer()
+                    + (inquiry.getWithoutRefusals() ? " AND kind != 'refused'" : "");
             String learnt = during("at_ms + delay_ms") + " AND at_ms < " + inquiry.getToMs() + " AND kind != 'stayed'";
             String order = inquiry.getOldestFirst() ? "at_ms, version" : "at_ms DESC, version DESC";
             return switch (inquiry.getSubject()) {

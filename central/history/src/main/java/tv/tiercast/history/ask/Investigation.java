@@ -1,6 +1,7 @@
 package tv.tiercast.history.ask;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -90,9 +91,32 @@ public final class Investigation {
                 .toList();
     }
 
-    /** A viewer's last events up to a moment, and its first after it, oldest first. */
+    /**
+     * A viewer's last events up to a moment, and its first after it, oldest first. Refusals do not tell what it held, so where
+     * a site's last events are all refusals, the one before them is added.
+     */
     public List<PastEvent> story(long viewer, long momentMs, int before, int after) {
-        return around(about(Inquiry.Subject.STORY).setViewer(viewer), momentMs, before, after);
+        Inquiry story = about(Inquiry.Subject.STORY).setViewer(viewer).build();
+        List<PastEvent> events = new ArrayList<>(around(story.toBuilder(), momentMs, before, after));
+        Map<Integer, Boolean> placedBySite = events.stream()
+                .filter(event -> event.getAtMs() <= momentMs)
+                .collect(Collectors.toMap(
+                        PastEvent::getSite, event -> event.getKind() != PastEvent.Kind.REFUSED, Boolean::logicalOr));
+        placedBySite.forEach((site, placed) -> {
+            if (!placed) {
+                events.addAll(ask(
+                        story.toBuilder()
+                                .clearSites()
+                                .addSites(site)
+                                .setFromMs(fromMs)
+                                .setToMs(momentMs + 1)
+                                .setWithoutRefusals(true)
+                                .setLimit(1),
+                        InquiryAnswer::getEventsList));
+            }
+        });
+        events.sort(EventOrder.AS_HAPPENED);
+        return events;
     }
 
     /** The same for the sites' budgets, alarms and takeovers. */
