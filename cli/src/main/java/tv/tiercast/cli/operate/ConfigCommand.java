@@ -10,8 +10,8 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.model.ConfigChange;
+import tv.tiercast.api.model.ConfigHistory;
 import tv.tiercast.api.model.ConfigRequest;
-import tv.tiercast.api.model.ConfigVersion;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.JsonWriter;
 import tv.tiercast.cli.Screen;
@@ -100,7 +100,7 @@ public final class ConfigCommand {
         @Parameters(
                 arity = "0..1",
                 paramLabel = "VERSION",
-                description = "One that 'config history' lists. Default: the one before this.")
+                description = "One that 'config history' lists. Default: the last with another network.")
         private @Nullable Long version;
 
         @Override
@@ -108,13 +108,13 @@ public final class ConfigCommand {
             if (version != null) {
                 return ConfigChange.newBuilder().setRollBackTo(version);
             }
-            List<ConfigVersion> kept = client.call(Endpoints.CONFIG_HISTORY).getVersionsList();
-            if (kept.size() < 2) {
-                throw new OperationFailedException("there is no earlier version");
+            ConfigHistory kept = client.call(Endpoints.CONFIG_HISTORY);
+            if (kept.getPreviousNetwork() == 0) {
+                throw new OperationFailedException("no earlier version that is kept has another network");
             }
             return ConfigChange.newBuilder()
-                    .setRollBackTo(kept.get(1).getVersion())
-                    .setBaseVersion(kept.get(0).getVersion());
+                    .setRollBackTo(kept.getPreviousNetwork())
+                    .setBaseVersion(kept.getVersions(0).getVersion());
         }
     }
 

@@ -120,6 +120,9 @@ public final class WhyCommand extends HistoryCommand {
         if (tier.getKbps() == place.getKbps()) {
             return place.getUnconfirmed() ? "<- not confirmed" : "<- now";
         }
+        if (tier.getUnavailable()) {
+            return "out of service";
+        }
         return !tier.hasScore() ? "its device cannot play this" : tier.getOption() ? "" : "above its ceiling";
     }
 }

@@ -40,6 +40,7 @@ class HistoryIT {
             tiercast.run("channel", 1).says("16 watching");
             tiercast.run("channel", 1, "--disable-tier", 1800, "--for", "1h").says("out of service");
             tiercast.run("channel", 1).says("DISABLED.*\\s+1 +1800");
+            tiercast.run("why", 1).says("1,800 .* out of service");
             tiercast.start("channel", 1, "--enable-tier", 1800, "--cluster", readOnly)
                     .ends(1);
             tiercast.start("channel", 1, "--for", "1h").ends(2).says("goes with --disable-tier");

@@ -56,6 +56,7 @@ public final class ConfigCalls {
     public ConfigHistory history() {
         Settings settings = backend.settings();
         return ConfigHistory.newBuilder()
+                .setPreviousNetwork(SettingsEdits.previousNetwork(settings))
                 .addAllVersions(SettingsEdits.keptConfigs(settings)
                         .map(config -> describe(config, settings))
                         .toList())

@@ -213,7 +213,8 @@ public final class ViewerCalls {
                     .setKbps(config.getKbps())
                     .setHeight(config.getHeight())
                     .setFps(config.getFps())
-                    .setPicture(Pictures.label(config));
+                    .setPicture(Pictures.label(config))
+                    .setUnavailable((ladder.unavailable() >> tier & 1) != 0);
             if ((ladder.playable(device) & (1 << tier)) != 0) {
                 row.setScore(Units.roundedScore(ladder.score(device, tier, ViewerFit.loss(link))))
                         .setOption((ladder.options(device, LinkState.ceilingKbps(link)) & (1 << tier)) != 0);

@@ -2,6 +2,7 @@ package tv.tiercast.api.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,30 @@ class DisabledTiersTest {
             ThreeControllers.await(() -> channels(cluster).size() == 1);
             assertThat(cluster.call("DELETE", TIERS + "/2/800", "").status()).isEqualTo(200);
             assertThat(channels(cluster)).isEmpty();
+        }
+    }
+
+    @Test
+    void disablingManyTiersKeepsTheNetworkBeforeForARollback(@TempDir Path folder) throws Exception {
+        try (ThreeControllers cluster = new ThreeControllers(folder, Address.LOOPBACK, BuiltIn.network(10))) {
+            ObjectNode renamed = (ObjectNode) cluster.get("/v1/config").json();
+            ((ObjectNode) renamed.at("/channels/0")).put("name", "mistake");
+            assertThat(cluster.call("PUT", "/v1/config", "{'config': " + renamed + "}")
+                            .status())
+                    .isEqualTo(200);
+            for (int channel = 1; channel <= 10; channel++) {
+                assertThat(cluster.call("PUT", TIERS + "/" + channel + "/800", "{}")
+                                .status())
+                        .isEqualTo(200);
+            }
+
+            assertThat(cluster.get("/v1/config?version=1").status()).isEqualTo(200);
+            assertThat(cluster.get("/v1/config?version=2").status()).isEqualTo(200);
+            assertThat(cluster.get("/v1/config/versions")
+                            .json()
+                            .path("previous_network")
+                            .asLong())
+                    .isEqualTo(1);
         }
     }
 

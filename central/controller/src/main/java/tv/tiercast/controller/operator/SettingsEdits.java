@@ -68,11 +68,46 @@ public final class SettingsEdits {
 
     /** Adds the present configuration to the earlier ones. */
     public static Settings.Builder keepingForRollback(Settings settings) {
-        List<NetworkConfig> earlier = settings.getEarlierConfigsList();
-        return settings.toBuilder()
-                .clearEarlierConfigs()
-                .addEarlierConfigs(settings.getConfig())
-                .addAllEarlierConfigs(earlier.subList(0, Math.min(earlier.size(), KEPT_CONFIGS - 1)));
+        Settings.Builder kept = settings.toBuilder().addEarlierConfigs(0, settings.getConfig());
+        while (kept.getEarlierConfigsCount() > KEPT_CONFIGS) {
+            kept.removeEarlierConfigs(leastNeeded(kept.getEarlierConfigsList()));
+        }
+        return kept;
+    }
+
+    /** The version that a rollback goes to unless told otherwise, or 0. */
+    public static long previousNetwork(Settings settings) {
+        return settings.getEarlierConfigsList().stream()
+                .filter(earlier -> !isSameNetwork(earlier, settings.getConfig()))
+                .mapToLong(NetworkConfig::getVersion)
+                .findFirst()
+                .orElse(0);
+    }
+
+    /**
+     * The oldest that only disabled or enabled a tier, or else the oldest. A network's first and last versions do not count as
+     * such, since a site that is behind looks its terms up in them.
+     */
+    private static int leastNeeded(List<NetworkConfig> newestFirst) {
+        for (int i = newestFirst.size() - 2; i > 0; i--) {
+            NetworkConfig config = newestFirst.get(i);
+            NetworkConfig older = newestFirst.get(i + 1);
+            if (!config.getDisabledTiersList().equals(older.getDisabledTiersList())
+                    && isSameNetwork(config, older)
+                    && isSameNetwork(config, newestFirst.get(i - 1))) {
+                return i;
+            }
+        }
+        return newestFirst.size() - 1;
+    }
+
+    /** A rollback keeps what is disabled, so it cannot tell such versions apart. */
+    private static boolean isSameNetwork(NetworkConfig one, NetworkConfig other) {
+        return one.toBuilder()
+                .clearVersion()
+                .clearDisabledTiers()
+                .build()
+                .equals(other.toBuilder().clearVersion().clearDisabledTiers().build());
     }
 
     /** All the versions travel in one log entry, so a large network keeps fewer. */
@@ -80,7 +115,7 @@ public final class SettingsEdits {
         Settings kept = settings;
         while (kept.getSerializedSize() > TRIMMED_BYTES && kept.getEarlierConfigsCount() > 1) {
             kept = kept.toBuilder()
-                    .removeEarlierConfigs(kept.getEarlierConfigsCount() - 1)
+                    .removeEarlierConfigs(leastNeeded(kept.getEarlierConfigsList()))
                     .build();
         }
         return kept;
