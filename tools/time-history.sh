@@ -12,6 +12,8 @@ cd "$1"
 [ -d history ] ||
   java -cp "$root/cli/target/tiercast/lib/*:$root/central/history/target/test-classes" tv.tiercast.history.GeneratedHistory history 7 1
 du -sm history/*
+export XDG_CACHE_HOME=$PWD/cache
+tiercast --make-class-archive > /dev/null
 
 rm -rf keys data
 export TIERCAST_CLUSTER=$PWD/keys/cluster.json
@@ -37,7 +39,6 @@ done << 'END'
 status
 why 1001 --at 21:30
 why 5 --at 21:30
-why 5
 report --since 24h
 report --since 7d
 timeline 20 --since 7d

@@ -58,7 +58,7 @@ public final class ControllerHistory implements AutoCloseable {
                 TimeUnit.DAYS.toMillis(settings.days()),
                 settings.maxBytes(),
                 () -> recording.execute(follower::onRowsLost));
-        recording.scheduleWithFixedDelay(follower::catchUp, 0, DRAIN_EVERY_MS, TimeUnit.MILLISECONDS);
+        recording.scheduleWithFixedDelay(follower::takeTurn, 0, DRAIN_EVERY_MS, TimeUnit.MILLISECONDS);
         tidying.scheduleWithFixedDelay(
                 () -> housekeeper.tidy(wallMs.getAsLong()), TIDY_EVERY_S, TIDY_EVERY_S, TimeUnit.SECONDS);
     }

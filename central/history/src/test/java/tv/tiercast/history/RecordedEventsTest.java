@@ -210,6 +210,20 @@ class RecordedEventsTest {
         assertThat(storyOf(7)).hasSize(1);
     }
 
+    @Test
+    void aMinuteWithARestartInItCountsEachViewerOnce() {
+        three.stop(0, 1, 2);
+        three.start(0);
+        three.pass(5);
+
+        assertThat(three.ask().timeline(60_000))
+                .extracting(TimelineStep::getViewers)
+                .containsExactly(2.0);
+        assertThat(three.ask().lastTiers())
+                .extracting(AudienceMinute::getViewers)
+                .containsExactly(1L, 1L);
+    }
+
     private static SiteRecord.Builder cut() {
         return SiteRecord.newBuilder()
                 .setBudget(declared(500))

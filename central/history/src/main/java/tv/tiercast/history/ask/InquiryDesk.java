@@ -46,7 +46,7 @@ public final class InquiryDesk {
     }
 
     public InquiryAnswer answer(Inquiry inquiry) {
-        int threads = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+        int threads = Math.min(4, (Runtime.getRuntime().availableProcessors() + 1) / 2);
         folder.reading().lock();
         try (SqlEngine engine = new SqlEngine(threads, MEMORY_MIB, folder.scratch())) {
             return new Search(inquiry, engine).answer().build();

@@ -32,7 +32,6 @@ import tv.tiercast.history.row.InquiryAnswer;
 /** Carries inquiries between controllers, over their own links, and answers those that come. Any thread may call it. */
 public final class InquiryExchange implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(InquiryExchange.class);
-    private static final int ANSWERED_AT_ONCE = 2;
     private static final int MAX_WAITING = 32;
     private static final Duration LOOK_EVERY = Duration.ofMillis(200);
 
@@ -48,9 +47,9 @@ public final class InquiryExchange implements AutoCloseable {
 
     public InquiryExchange(Function<Inquiry, InquiryAnswer> desk, ThreadFactory threads) {
         this.desk = desk;
-        this.forCoverage = pool(1, threads);
-        this.forStories = pool(1, threads);
-        this.forRows = pool(ANSWERED_AT_ONCE, threads);
+        this.forCoverage = pool(threads);
+        this.forStories = pool(threads);
+        this.forRows = pool(threads);
     }
 
     public void sendBy(BiConsumer<Integer, ByteString> sender) {
@@ -136,7 +135,7 @@ public final class InquiryExchange implements AutoCloseable {
                 : forRows;
     }
 
-    private static ExecutorService pool(int size, ThreadFactory threads) {
-        return new ThreadPoolExecutor(size, size, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MAX_WAITING), threads);
+    private static ExecutorService pool(ThreadFactory threads) {
+        return new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MAX_WAITING), threads);
     }
 }

@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.operator.Chronicler;
@@ -23,6 +25,7 @@ public final class FleetFollower {
     /** By then every shard has ended its minute, so that they share files. */
     private static final long WRITE_AFTER_MS = 2000;
 
+    private static final long TURN_MS = 30;
     private static final long WARN_EVERY_MS = 600_000;
 
     private final ShardTap tap = new ShardTap();
@@ -53,7 +56,17 @@ public final class FleetFollower {
     }
 
     public void catchUp() {
-        for (boolean more = true; more; ) {
+        readWhile(() -> true);
+    }
+
+    /** A burst is when the controller needs its cores, so the rest waits for later turns, unless the queue is filling up. */
+    public void takeTurn() {
+        long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TURN_MS);
+        readWhile(() -> System.nanoTime() - endNanos < 0 || tap.isFillingUp());
+    }
+
+    private void readWhile(BooleanSupplier goesOn) {
+        for (boolean more = true; more && goesOn.getAsBoolean(); ) {
             try {
                 more = tap.tell(this);
             } catch (RuntimeException e) {
@@ -107,7 +120,7 @@ public final class FleetFollower {
         ShardMinute minute = minutes.get(shard);
         if (minute == null || minute.minuteMs != look.minuteMs()) {
             ShardMinute ended = minute;
-            minute = new ShardMinute(shard, look.minuteMs(), namesViewers);
+            minute = begin(shard, look.minuteMs());
             if (ended != null) {
                 ended.end(look, this::site);
                 gather(ended);
@@ -138,6 +151,16 @@ public final class FleetFollower {
             write(() -> writer.add(table, row, row.getAtMs(), learntMs));
         }
         return true;
+    }
+
+    private ShardMinute begin(int shard, long minuteMs) {
+        ShardMinute minute = new ShardMinute(shard, minuteMs, namesViewers);
+        write(() -> {
+            if (writer.hasEndedWith(minuteMs)) {
+                minute.leaveOut();
+            }
+        });
+        return minute;
     }
 
     private void gather(ShardMinute minute) {

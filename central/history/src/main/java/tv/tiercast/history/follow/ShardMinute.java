@@ -28,6 +28,7 @@ final class ShardMinute {
     private int seconds;
     private int ledS;
     private boolean spoiled;
+    private boolean repeated;
 
     ShardMinute(int shard, long minuteMs, boolean namesViewers) {
         this.namesViewers = namesViewers;
@@ -56,9 +57,14 @@ final class ShardMinute {
         spoiled = true;
     }
 
+    /** The files have this minute already, from before a restart or a step of the clock. A second set of rows would double it. */
+    void leaveOut() {
+        repeated = true;
+    }
+
     /** What it has so far. It is whole if nothing is missing up to this time. */
     List<? extends Message> rows(HistoryTable table, long wallMs) {
-        if (seconds == 0) {
+        if (seconds == 0 || repeated) {
             return List.of();
         }
         long dueS = Math.min(60, (wallMs - minuteMs) / 1000);

@@ -89,6 +89,10 @@ final class ShardTap implements Chronicler {
         offer(1 + seconds.size(), fleet -> fleet.onSecond(shard, look));
     }
 
+    boolean isFillingUp() {
+        return queued.get() > MAX_QUEUED / 4;
+    }
+
     /** Hands the oldest note on, if there is one. */
     boolean tell(FleetFollower follower) {
         Note note = notes.poll();

@@ -24,7 +24,6 @@ final class SiteNeed {
     private long kbps;
     private long reckonedMs;
     private boolean isShort;
-    private boolean afterCut;
     private String cause = BudgetSource.NORMAL.cause();
 
     long kbps() {
@@ -71,15 +70,14 @@ final class SiteNeed {
             kbps = Offline.of(lineup.under(ledger.budget()), ledger, links, refused)
                     .needKbps();
         }
-        boolean cut = second.budgetKbps() < ledger.budget().getBaseKbps();
-        afterCut = cut || (afterCut && isShort && kbps <= second.budgetKbps());
-        if (cut) {
+        if (second.budgetKbps() < ledger.budget().getBaseKbps()) {
             // A cut that the ledger lacks yet is one that the site has made by itself.
             cause = second.budgetKbps() < ledger.budgetKbps()
                     ? "link_cut"
                     : BudgetSource.of(ledger.budget()).cause();
         } else {
-            cause = afterCut ? "hold_after_cut" : BudgetSource.NORMAL.cause();
+            // With a tenth of the budget to spare, only a hold keeps anyone down.
+            cause = isShort && 10 * kbps < 9 * second.budgetKbps() ? "hold_after_cut" : BudgetSource.NORMAL.cause();
         }
     }
 }

@@ -88,6 +88,11 @@ public final class RowWriter {
                 null);
     }
 
+    /** Whether some writing has ended with the figures of this minute. */
+    public boolean hasEndedWith(long minuteMs) throws IOException {
+        return folder.list(HistoryTable.COVERAGE).stream().anyMatch(file -> file.lastMs() == minuteMs);
+    }
+
     /** Forgets the gathered rows and frees their memory. It can be used again. */
     public void discard() {
         List<AutoCloseable> open = new ArrayList<>();
