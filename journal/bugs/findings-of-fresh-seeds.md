@@ -4,7 +4,7 @@ The seeds from 77310000 were played on `1449edfa`. A seed repeats only on its ow
 
 ## Two false alarms of the checker
 
-The checker is unchanged. Its code for both is as it was in 0.5.0.
+The checker's code for both was as in 0.5.0.
 
 **It takes a lower rate for a lowering.** Seed 9 of `codecs` failed on an intermediate build: a phone went from 800 to 400 kbit/s, "though it could have had 1500".
 On that channel the phone scores 2.630 on 400 kbit/s of HEVC, and 2.620 on 800 of H.264. So the move was a raise. It took the last 400 kbit/s that the uplink's hold allowed, 0.3 s after a cut had ended, and the viewer got 4500 when the hold was over.
@@ -15,6 +15,10 @@ One fault is the planner's: it calls such a raise `CONSOLIDATION`, though it ope
 In the first, a channel with `max_groups: 1` had phones and a tablet on 4500. All could fall to 800. `ChannelViewers` lets the phones fall to 400 first, finds the tablet's 800 a group too many, and charges 4500.
 That is safe as a bound on what a viewer could have had. But `HigherClaims` needs a bound from the other side, and drops a premium viewer's real claim to 9000, which fitted with 24,600 of 25,000.
 In the second, phones and tablets that share 800 are charged for a group of 400 besides. With viewers taken in falling order of their lowest tiers, both histories pass. That was a trial, and is no proof for all ladders.
+
+**How they ended.** Both cures make the checker stricter. A move is now a lowering by its scores, and by its rates only where those are equal or the tier is gone, so the move from 400 to 800 is judged too. A cheaper tier that scores higher also counts as one that a viewer could have had.
+`ChannelViewers` now searches for the cheapest plan in which the squeezed viewers stay or fall, so one figure serves from both sides. The two kept histories pass, and of 400 seeds of `codecs` from 77310000 only 77310196, below, broke a promise. `ScoresOutOfOrderTest` has the cases.
+The search does not let a squeezed viewer ride a higher group, so a claim could still be dismissed. That errs towards a finding, and none has been seen.
 
 ## Two that are the controllers'
 

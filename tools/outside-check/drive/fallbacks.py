@@ -65,7 +65,7 @@ class Fallbacks:
                 pool.submit(self._desks[site].send_late, 5_000)
                 time.sleep(0.03)
                 pool.submit(self._desks[site].declare, kbps, 3)
-                self._await_fallback(site)
+                self._await_fallback(site, kbps)
                 with self._owner_killed() if leaderless and self._turn else contextlib.nullcontext():
                     time.sleep(1)
             self._recover(READY_S if leaderless else 2)
@@ -81,7 +81,7 @@ class Fallbacks:
         """The link is cut just after the fault begins."""
         with fault():
             self._cut(site, kbps)
-            self._await_fallback(site)
+            self._await_fallback(site, kbps)
             yield
 
     def _strand(self, crash: Fault) -> None:
@@ -156,10 +156,10 @@ class Fallbacks:
         self._monitor.read(site, kbps, sent.set)
         sent.wait(PATIENCE_S)
 
-    def _await_fallback(self, site: int) -> None:
+    def _await_fallback(self, site: int, kbps: int) -> None:
         """A site need not fall back. The verdict counts those that did."""
         deadline = now() + 0.5
-        while not self._monitor.fallbacks[site] and now() < deadline:
+        while self._monitor.budgets[site] > kbps and now() < deadline:
             time.sleep(0.001)
 
     def _recover(self, rest_s: float) -> None:

@@ -132,6 +132,8 @@ def _decision(decision: Message) -> dict:
         "budget": decision[3],
         "mend": bool(record[10]),
         "fallback": not decision[2],
+        "parent": record[90],
+        "early": bool(record[91]),
         "changes": [(c[1], 0 if c[6] else c[2], c[3], c[5], c[7], c[8]) for c in changes],
         "refusals": [(r[1], r[3], r[2], r[7]) for r in refusals if r[4] in (network.BUDGET, network.PRIORITY)],
     }

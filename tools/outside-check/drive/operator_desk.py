@@ -58,7 +58,14 @@ class Desk:
     def read_until(self, stop):
         while not stop.is_set():
             self.read_ledger()
+            self._read_declarations()
             time.sleep(0.4)
+
+    def _read_declarations(self) -> None:
+        sent = now()
+        site = self._api.call(random.choice(CONTROLLERS), f"/v1/sites/{self.site}")
+        if site and "budget" in site and not site["summary"]["stale"]:
+            self._recorder.add("due", site=self.site, sent=sent, budget=site["budget"])
 
     def read_ledger(self, final=False):
         sent = now()
@@ -67,6 +74,7 @@ class Desk:
             rows = list(zip(*(ledger[column] for column in COLUMNS)))
             fields = {"version": ledger["version"], "budget": ledger.get("budget"), "rows": rows}
             fields["owner"] = ledger.get("owner")
+            fields["unconfirmed"] = [int(change["viewer"]) for change in ledger.get("unconfirmed", ())]
             self._recorder.add("ledger", site=self.site, sent=sent, final=final, **fields)
         return ledger
 

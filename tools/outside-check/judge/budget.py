@@ -28,7 +28,8 @@ def declarations_bind_the_site(e):
         for d in calls:
             if d["state"] in ("in_force", "pending"):
                 end = min((n["sent"] for n in calls if n["sequence"] > d["sequence"]), default=math.inf)
-                bound = [s for s in e.during(site, d["sent"], end) if s.version >= d.get("binds_from", d["version"])]
+                first = d.get("binds_from", d["version"]) if d["version"] else math.inf  # `chain` judges the others
+                bound = [s for s in e.during(site, d["sent"], end) if s.version >= first]
                 if d["state"] == "in_force" and d["t"] < end:  # the slower of two copies may be answered later
                     bound += e.during(site, d["t"], end)
                     bound = [s for s in bound if s.current and not _unwatched(e, s, d["t"])]
@@ -110,7 +111,7 @@ def counters_obey(e):
 
 
 def late_declarations_do_nothing(e):
-    kept = {(ledger["site"], d["sequence"]) for ledger in e.all("ledger") for d in ledger["budget"]["declarations"]}
+    kept = {(x["site"], d["sequence"]) for x in e.all("ledger") + e.all("due") for d in x["budget"]["declarations"]}
     kept |= {(state.site, state.budget) for state in e.every_state()}
     for d in e.all("declared"):
         if d["late"]:

@@ -140,12 +140,18 @@ def delivered(state: State) -> Ledger:
 def _of_site(e: Evidence, states: list[State]) -> Iterator[Commit]:
     ledger, version, budget, decided_after, jumped = Ledger({}), 0, 0, 0.0, -math.inf
     recent: list[tuple[float, Seat]] = []
+    doubted = True  # the forwarder has been away since the last record, so an opening may carry stored ones out
     for state in states:
+        doubted |= not state.follows
         for decision in state.decisions:
-            if "rows" in decision and decision["version"] > version:
+            if "rows" in decision and decision["version"] > version and e.sites_plan and not doubted:
+                ledger, version, budget = delivered(state), decision["version"], state.budget
+                yield Commit(state, version, budget, decided_after, jumped, recent, ledger, _opened(state), [], True)
+            elif "rows" in decision and decision["version"] > version:
                 ledger = Ledger({viewer: Seat(*seat) for viewer, *seat in decision["rows"]})
                 version, budget, jumped = decision["version"], state.budget, state.t
-            elif "changes" in decision and decision["version"] == version + 1 and not decision["fallback"]:
+            elif "changes" in decision and _parent(e, decision) == version and not decision["fallback"]:
+                doubted = False
                 mended = state.before if decision["mend"] else None
                 placements = [_place(e, ledger, state, decision, *change) for change in decision["changes"]]
                 # A record that settles a request was planned after that was sent.
@@ -156,11 +162,27 @@ def _of_site(e: Evidence, states: list[State]) -> Iterator[Commit]:
                 recent = [refusal for refusal in recent if refusal[0] > decided_after - KEPT_S]
                 recent += [(state.t, seat) for _, seat in refusals]
                 cut = decision["budget"] < budget or bool(mended and (mended.fallback or state.budget < mended.budget))
-                version, budget = version + 1, decision["budget"]
+                version, budget = decision["version"], decision["budget"]
                 yield Commit(state, version, budget, decided_after, jumped, recent, ledger, placements, refusals, cut)
         if state.version > version:
             ledger, version, budget = delivered(state), state.version, state.budget
             jumped = jumped if state is states[0] else state.t
+
+
+def _parent(e: Evidence, record: dict) -> int | None:
+    """In a chain, what stands for a voided version has none."""
+    return (record.get("parent") or None) if e.sites_plan else record["version"] - 1
+
+
+def _opened(state: State) -> list[Placement]:
+    """An opening starts from what was delivered, a standby's fallback included."""
+    placements = []
+    for viewer, *held in state.changes:
+        old, new = (h and Seat(h.channel, h.kbps, h.priority) for h in held)
+        if old != new:
+            kbps = old.kbps if old else 0
+            placements.append(Placement(viewer, old, new, held[1].reason if new else 0, False, kbps, kbps, 0))
+    return placements
 
 
 def _place(e: Evidence, ledger: Ledger, state: State, decision: dict, *change: int) -> Placement:

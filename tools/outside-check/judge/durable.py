@@ -42,11 +42,12 @@ def nothing_is_told_before_it_is_saved(e: Evidence) -> Iterator[str | None]:
 
 
 def ledger_keeps_what_was_heard(e):
+    """Where sites plan, the newest deliveries may still be in the tail, and `chain` looks for them there."""
     known = {}  # site: (time, version) of everything that anyone was shown
     for a in e.all("assigned"):
-        if (a["viewer"], a["place"][0]) not in e.fallen:
+        if not e.sites_plan and (a["viewer"], a["place"][0]) not in e.fallen:
             known.setdefault(e.people[a["viewer"]]["site"], []).append((a["t"], a["place"][0]))
-    for x in e.all("delivery") + e.all("ledger") + e.all("declared"):
+    for x in ([] if e.sites_plan else e.all("delivery")) + e.all("ledger") + e.all("declared"):
         known.setdefault(x["site"], []).append((x["t"], x["version"]))
     for site, ledgers in e.by("site", "ledger").items():
         shown, at, highest = sorted(known[site]), 0, 0
@@ -113,8 +114,9 @@ def moved_viewers_are_told(e):
 
 
 def declarations_are_kept(e):
+    """Where sites plan, a pending one is in no ledger, but only in the budget that is due."""
     declared = e.by("site", "declared")
-    for ledger in e.all("ledger"):
+    for ledger in e.all("due" if e.sites_plan else "ledger"):
         taken = [
             d for d in declared[ledger["site"]] if d["t"] < ledger["sent"] and d["state"] in ("in_force", "pending")
         ]

@@ -48,6 +48,11 @@ class State:
         return sum(kbps for _, kbps in {(h.channel, h.kbps) for h in self.table.values()})
 
     @property
+    def early(self) -> bool:
+        """Whether it brings a cut that its owner did not wait to have stored."""
+        return any(decision.get("early") for decision in self.decisions)
+
+    @property
     def rank(self) -> tuple[int, int]:
         return self.version, self.fallback
 
@@ -97,6 +102,7 @@ class Evidence:
         for site, deliveries in self.by("site", "delivery").items():
             self.states[site] = list(self._replay(deliveries))
         self._times = {site: [state.t for state in states] for site, states in self.states.items()}
+        self.sites_plan = any(d.get("parent") for state in self.every_state() for d in state.decisions)
         self.fallen = {  # the viewers and numbers of assignments that no controller made
             (viewer, held.number)
             for state in self.every_state()
@@ -215,7 +221,8 @@ class Evidence:
 
     def _forget_what_no_site_had(self, start: float, end: float) -> None:
         """With every controller's disk go the records on their way, and versions restart until a site is adopted."""
-        self._events["ledger"] = [read for read in self.all("ledger") if not (start < read["t"] and read["sent"] < end)]
+        for kind in ("ledger", "due"):
+            self._events[kind] = [read for read in self.all(kind) if not (start < read["t"] and read["sent"] < end)]
         for d in self.all("declared"):
             if start < d["t"] and d["sent"] < end:
                 d["binds_from"] = self.during(d["site"], end, end)[0].version + 1

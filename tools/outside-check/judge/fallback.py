@@ -1,6 +1,7 @@
 """fallback: a site changes its table without a committed record only under the rules of docs/fallback.md.
 
 That it fits its budget, is saved before it is told, and outlasts a restart is judged as for any delivery.
+An owner's early cut is judged as a fallback.
 """
 
 from __future__ import annotations
@@ -27,7 +28,7 @@ class Cause(NamedTuple):
 
 def fallbacks(e: Evidence) -> list[State]:
     """The deliveries that showed each first. Putting one back on a bad disk makes no new one."""
-    return [state for state in e.every_state() if state.fallback and state.before and state.before.rank < state.rank]
+    return [s for s in e.every_state() if (s.fallback or s.early) and s.before and s.before.rank < s.rank]
 
 
 def only_records_and_fallbacks_change_a_table(e: Evidence) -> Iterator[str | None]:
@@ -56,7 +57,8 @@ def it_is_numbered_above_the_table(e: Evidence) -> Iterator[str | None]:
     for state in _seen(e):
         numbers = {new.number for _, old, new in state.changes if old and new and old[:3] != new[:3]}
         right = state.version == state.before.version and state.fallback == max(state.before.rank) + 1
-        yield unless(right and numbers <= {state.fallback}, lambda: f"{state} after {state.before} has {numbers}")
+        right = not state.before.fallback if state.early else right
+        yield unless(right and numbers <= {max(state.rank)}, lambda: f"{state} after {state.before} has {numbers}")
 
 
 def it_keeps_priority(e: Evidence) -> Iterator[str | None]:
@@ -87,7 +89,8 @@ def it_needs_a_controller_heard_within_500_ms(e: Evidence) -> Iterator[str | Non
 
 
 def it_needs_a_disk(e: Evidence) -> Iterator[str | None]:
-    for state in _seen(e):
+    """An early cut may be delivered unsaved. `chain` judges when it is told."""
+    for state in (state for state in _seen(e) if not state.early):
         full = any(f["since"] < state.accepted and state.t < f["t"] for f in e.faults("forwarder", state.site, "full"))
         yield unless(not full, lambda: f"{state} cannot have been saved")
 
@@ -95,6 +98,11 @@ def it_needs_a_disk(e: Evidence) -> Iterator[str | None]:
 def the_controllers_take_it_in(e: Evidence) -> Iterator[str | None]:
     """It ends in time, by a version above its number, with and a fallen viewer that then moves is numbered above it."""
     for state in fallbacks(e):
+        if state.early:
+            taken = min(_taken_in(e, state), e.all("counters")[-1]["t"])
+            timely = e.within(state.site, ANSWER_S, state.t, taken, e.outages(state.site))
+            yield unless(timely, lambda: f"{state} was in no ledger for {taken - state.t:.1f} s")
+            continue
         if not (end := _end(e, state)):
             last = e.all("counters")[-1]["t"]
             yield unless(e.within(state.site, ANSWER_S, state.t, last), lambda: f"{state} never ended")
@@ -125,6 +133,14 @@ def _end(e: Evidence, state: State) -> State | None:
     return next((s for s in later if s.current and s.rank > state.rank and not s.fallback), None)
 
 
+def _taken_in(e: Evidence, state: State) -> float:
+    """When a fallback ended, or a ledger was first read that had an early cut."""
+    if not state.early:
+        return end.t if (end := _end(e, state)) else math.inf
+    reads = (x["sent"] for x in e.all("ledger") if x["site"] == state.site and x["version"] >= state.version)
+    return min(reads, default=math.inf)
+
+
 def _cause(e: Evidence, state: State) -> Cause | None:
     """A reading that the agent could take to be the newest, or a declaration that no delivered one has replaced."""
     site, made = state.site, state.accepted if _seen_made(state) else state.before.t
@@ -143,10 +159,10 @@ def hard_cases(e: Evidence) -> dict[str, int]:
         return any(span["since"] < moment < span["t"] for span in spans)
 
     def outlasting(role: str, *whats: str) -> int:
-        ends = ((state, _end(e, state)) for state in made)
-        return sum(any(s.t < f["since"] < end.t for f in e.faults(role, s.site, *whats)) for s, end in ends if end)
+        return sum(any(s.t < f["since"] < end for f in e.faults(role, s.site, *whats)) for s, end in ends)
 
     made = fallbacks(e)
+    ends = [(state, end) for state in made if (end := _taken_in(e, state)) < math.inf]
     by_link = [(state, cause.by_link) for state in made if (cause := _cause(e, state))]
     central = [fault for fault in e.all("fault") if fault["node"].startswith("controller")]
     shrunk = [(r["site"], r["t"]) for r, _ in link_cuts(e) if r["kbps"] < e.during(r["site"], r["t"], r["t"])[0].load]
@@ -154,7 +170,7 @@ def hard_cases(e: Evidence) -> dict[str, int]:
         "fallbacks for a link's cut": sum(link for _, link in by_link),
         "fallbacks for an operator's cut as controllers fail": sum(during(central, s.t) for s, x in by_link if not x),
         "fallbacks while the owner is paused": sum(during(e.faults("owner", s.site, "pause"), s.t) for s in made),
-        "second fallbacks": sum(bool(state.before.fallback) for state in made),
+        "second fallbacks": sum(any(x.site == s.site and x.t < s.t < end for x, end in ends) for s in made),
         "fallbacks that outlast an agent": outlasting("owner", "kill") + outlasting("agent", "kill"),
         "fallbacks that outlast a forwarder": outlasting("forwarder", "kill"),
         "link cuts at a site that must not fall back for being cut off": sum(
