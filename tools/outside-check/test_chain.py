@@ -53,13 +53,14 @@ LAWFUL = (
 ASKS = add(event("request", 111.5, viewer=LATECOMER, key=15, channel=3))
 REFUSAL = step(1037, 1036, 5500, refusals=((LATECOMER, 3, 15, 4),))
 PENDING = add(declared(111, 10, 1000, "pending", 0))
+BEHIND = change("ledger", version=8, rows=[[HIGH, 7, 1, 5000, "0b", 2], [LOW, 8, 2, 5000, "0c", 4]])
 
 PLANTED = [
     (chain.records_follow_what_was_delivered, change("cuts", **cut(row(LOW, 12, 400), parent=11))),
     (chain.nobody_hears_of_a_void_version, add(event("assigned", 90.3, viewer=LOW, place=(11, 2, 2500)))),
     (chain.an_opening_renumbers_all_and_raises_nobody, change("opens", **opening(5000, 400, low_number=12))),
     (chain.an_opening_renumbers_all_and_raises_nobody, change("opens", budget=30_000, **opening(5000, 1000))),
-    (chain.what_was_delivered_is_stored, change("ledger", version=8)),
+    (chain.what_was_delivered_is_stored, BEHIND),
     (chain.an_unsaved_cut_is_told_only_once_stored, add(fault("full disk", "forwarder-a", 89, 92))),
     (chain.pending_declarations_bind, PENDING, ASKS, add(delivery(112, 1037, 5500) | {"decisions": [REFUSAL]})),
     (chain.pending_declarations_bind, PENDING, add(delivery(117, 1036, 5500) | {"decisions": []})),
@@ -81,8 +82,8 @@ class ChainTest(unittest.TestCase):
                 self.assertEqual({None}, set(check(Evidence(doctored(*LAWFUL)))))
 
     def test_a_delivered_move_may_be_in_the_tail(self) -> None:
-        in_tail = change("ledger", version=8, unconfirmed=[LOW])
-        self.assertFalse(complaints(chain.what_was_delivered_is_stored, *LAWFUL, in_tail))
+        in_tail = change("ledger", unconfirmed=[LOW])
+        self.assertFalse(complaints(chain.what_was_delivered_is_stored, *LAWFUL, BEHIND, in_tail))
 
     def test_every_rule_can_be_broken(self) -> None:
         self.assertLessEqual(set(chain.CHECKS), {check for check, *_ in PLANTED})

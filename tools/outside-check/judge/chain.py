@@ -22,10 +22,12 @@ def records_follow_what_was_delivered(e: Evidence) -> Iterator[str | None]:
 
 
 def nobody_hears_of_a_void_version(e: Evidence) -> Iterator[str | None]:
-    heard = {(e.people[told["viewer"]]["site"], told["place"][0]) for told in e.all("assigned")}
+    heard = sorted({(e.people[told["viewer"]]["site"], told["place"][0]) for told in e.all("assigned")})
     for state in _installs(e):
-        if void := set(range(max(state.before.rank) + 1, state.version)) - {s["version"] for s in _steps(state)}:
-            told = sorted(version for version in void if (state.site, version) in heard)
+        last, versions = max(state.before.rank), {step["version"] for step in _steps(state)}
+        if state.version - last > len(versions):
+            start, end = (bisect.bisect(heard, (state.site, version)) for version in (last, state.version))
+            told = [number for _, number in heard[start:end] if number not in versions]
             yield unless(not told, lambda: f"{state} skipped {told}, of which a viewer had heard")
 
 

@@ -153,15 +153,19 @@ class ChainRecordsTest {
     }
 
     @Test
-void aStoredRecordIsNotDeliveredOntoALinkThatHasShrunk() {
- for (int kbps : new int[] {9_400, 9_000}) {
-   Story story = withAJoinInTheTail().fault(Fault.Kind.DEGRADE, Fault.Target.CONTROLLER, "", 3).linkReads(kbps).at(4).install();
-   assertThat(story.broken()).isEqualTo(kbps == 9_400 ? List.of() : List.of("budget"));
- }
-}
+    void aStoredRecordIsNotDeliveredOntoALinkThatHasShrunk() {
+        for (int kbps : new int[] {9_400, 9_000}) {
+            Story story = withAJoinInTheTail()
+                    .fault(Fault.Kind.DEGRADE, Fault.Target.CONTROLLER, "", 3)
+                    .linkReads(kbps)
+                    .at(4)
+                    .install();
+            assertThat(story.broken()).isEqualTo(kbps == 9_400 ? List.of() : List.of("budget"));
+        }
+    }
 
-@Test
-void theBudgetReturnsOnceTheCutHasEnded() {
+    @Test
+    void theBudgetReturnsOnceTheCutHasEnded() {
         for (int atS : new int[] {7, 9}) {
             Story story = cut(chainOfTwo()).at(3).linkReads(10_000).at(atS);
             story.site(SiteEvent.newBuilder()

@@ -24,7 +24,7 @@ public enum Check {
     SETTLED_BUDGET(Promise.BUDGET),
     RETURNED_BUDGET(Promise.BUDGET),
     PENDING_DECLARATION(Promise.BUDGET),
-RISE_UNDER_A_READING(Promise.BUDGET),
+    RISE_UNDER_A_READING(Promise.BUDGET),
 
     HANDOFF(Promise.HANDOFF),
 
@@ -70,7 +70,8 @@ RISE_UNDER_A_READING(Promise.BUDGET),
                 VOID,
                 RENUMBERING,
                 RETURNED_BUDGET,
-                PENDING_DECLARATION, RISE_UNDER_A_READING,
+                PENDING_DECLARATION,
+                RISE_UNDER_A_READING,
                 LOWERING_BY_CUT,
                 OPENING,
                 UNMEASURED_OPENING);

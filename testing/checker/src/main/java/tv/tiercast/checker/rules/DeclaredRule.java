@@ -19,12 +19,12 @@ import tv.tiercast.protocol.forwarder.Counters;
  */
 final class DeclaredRule implements PromiseRule {
     /** Ample time for a reading to reach the owner. */
-private static final long READING_US = 1_000_000;
+    private static final long READING_US = 1_000_000;
 
-private final ReplayedSite site;
+    private final ReplayedSite site;
     private long decidedAfterUs = Long.MIN_VALUE / 2;
     private long reportedKbps = -1;
-private long assignedKbps;
+    private long assignedKbps;
 
     DeclaredRule(ReplayedSite site) {
         this.site = site;
@@ -38,9 +38,11 @@ private long assignedKbps;
     @Override
     public void onStep(DeliveryStep step) {
         ReplayedTable table = site.table();
-        if (!step.afterGap() && table.assignedKbps() > assignedKbps) { checkReading(step); }
-assignedKbps = table.assignedKbps();
-if (step.afterGap() || step.cutEarly() || table.version() == step.versionBefore()) {
+        if (!step.afterGap() && table.assignedKbps() > assignedKbps) {
+            checkReading(step);
+        }
+        assignedKbps = table.assignedKbps();
+        if (step.afterGap() || step.cutEarly() || table.version() == step.versionBefore()) {
             return;
         }
         long answeredByUs = decidedAfterUs - SLACK_US;
@@ -62,16 +64,25 @@ if (step.afterGap() || step.cutEarly() || table.version() == step.versionBefore(
     }
 
     /** The controllers' faults do not keep a reading from the owner, which voids what no longer fits. */
-private void checkReading(DeliveryStep step) {
- if (site.readingKbps() == Long.MAX_VALUE || site.readingSinceUs() > step.acceptedUs() - READING_US || !site.outages().locallyCalm(step.acceptedUs() - SETTLE_US, step.acceptedUs())) { return; }
- site.judge(Check.RISE_UNDER_A_READING);
- if (site.table().assignedKbps() > site.readingKbps()) {
-  site.report(Promise.BUDGET, null, step.atUs(), "its load rose to " + site.table().assignedKbps() + " kbit/s, on a link that had read " + site.readingKbps() + " for a second");
- }
-}
+    private void checkReading(DeliveryStep step) {
+        if (site.readingKbps() == Long.MAX_VALUE
+                || site.readingSinceUs() > step.acceptedUs() - READING_US
+                || !site.outages().locallyCalm(step.acceptedUs() - SETTLE_US, step.acceptedUs())) {
+            return;
+        }
+        site.judge(Check.RISE_UNDER_A_READING);
+        if (site.table().assignedKbps() > site.readingKbps()) {
+            site.report(
+                    Promise.BUDGET,
+                    null,
+                    step.atUs(),
+                    "its load rose to " + site.table().assignedKbps() + " kbit/s, on a link that had read "
+                            + site.readingKbps() + " for a second");
+        }
+    }
 
-@Override
-public void onCounters(Counters counters, long atUs) {
+    @Override
+    public void onCounters(Counters counters, long atUs) {
         long fromUs = atUs - SETTLE_US;
         long budgetKbps = site.table().budgetKbps();
         if (site.table().version() == 0
