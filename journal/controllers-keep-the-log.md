@@ -42,6 +42,7 @@ A declaration from 0.5.0, or one whose ticket key has been retired, has no seal 
 - A follower judged whether a declaration is a cut by the base, and applied joins up to 20 ms late. Behind a hung leader a cut then took 31 simulated ms, against 17 on the old path. It now goes by the chain's end, and large changes are announced at once.
 - The simulation's restores failed 12 of 150 seeds. A recovered shard stored records before its generation had begun, and a replica that replayed its log sent old grants again.
   With those mended, 1 of 100 failed: a deposed leader kept telling the new owner to open its site again. I had thought that harmless without a proof.
+  Then 2 of 150 fresh ones did. Grants went to the clock that a link had last spoken under, but an owner that claims again still sends summaries under its old one. The next 100 passed.
 - A site that is cut off just after a join had no place for that viewer in `why`, though it watched. The stored move is now given as an unconfirmed place.
 - Backups first read the site's copy of the declarations whenever its revision was the newest, so a site could have written them.
 

@@ -34,13 +34,14 @@ import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.protocol.vitals.SilentGroup;
+import tv.tiercast.runtime.Release;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.testing.Spoiler;
 
 /** Every replica applies what a site writes. Whatever that is, it harms only that site. */
 class BadSiteTest {
     private final TestCluster cluster = new TestCluster(3, Planning.AT_SITES);
-    private final WritingAgent bad = WritingAgent.owning(cluster, 0, 20);
+    private WritingAgent bad = WritingAgent.owning(cluster, 0, 20);
     private final WritingAgent neighbour = WritingAgent.owning(cluster, TestCluster.SHARDS, 1);
     private long peerBytes;
 
@@ -73,6 +74,7 @@ class BadSiteTest {
                     .isEqualTo(2);
         }
         assertThat(counted("records_applied_total")).isPositive();
+
         assertThat(counted("records_rejected_total")).isZero();
         assertNeighbourIsServed();
         SiteSnapshot stored =
@@ -210,6 +212,10 @@ class BadSiteTest {
     }
 
     private void goOnFromWhatIsStored(SplittableRandom random) {
+        if (!bad.all(message -> message.getError().equals(Release.TOO_OLD)).isEmpty()) {
+            bad.machine.kill();
+            bad = WritingAgent.owning(cluster, 0, 20);
+        }
         Owner granted = cluster.read(0, 0, SiteView::owner);
         bad.version = cluster.read(0, 0, site -> site.unconfirmedLedger().version());
         bad.clockId = granted.getClockId();

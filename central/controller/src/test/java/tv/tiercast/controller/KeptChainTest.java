@@ -72,6 +72,15 @@ class KeptChainTest {
     }
 
     @Test
+    void aGrantReachesAnOwnerThatStillSendsSummariesUnderItsOldClock() {
+        FromSite.Builder summary = agent.header().setSummary(agent.summary);
+        agent.send(agent.newClaim());
+        agent.send(summary);
+        cluster.run(20);
+        assertThat(agent.owns()).isTrue();
+    }
+
+    @Test
     void aRepeatedClaimGetsItsGrantAgain() {
         FromSite.Builder claim = agent.newClaim();
         SiteGrant first = agent.ask(claim, ToSite::hasGrant).getGrant();

@@ -1,5 +1,6 @@
 package tv.tiercast.testing;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import java.util.ArrayList;
@@ -52,7 +53,8 @@ public final class Spoiler {
             case BOOLEAN -> random.nextBoolean();
             case ENUM -> field.getEnumType().findValueByNumberCreatingIfUnknown((int) number);
             case STRING -> "x".repeat(random.nextInt(100));
-            default -> field.getDefaultValue();
+            case FLOAT -> Float.valueOf((float) number);
+            case BYTE_STRING -> ByteString.EMPTY;
         };
     }
 }

@@ -30,8 +30,8 @@ final class AgentFeeds {
         final AgentLink link;
         long clockId;
 
-        /** A log that is replayed has grants which nobody waits for. */
-        boolean claims;
+        /** Of its last claim. An owner that opens its site again goes on sending summaries under its old one. */
+        long claimClockId;
 
         long relayUntilMs = Long.MIN_VALUE;
         long grantAgainMs = Long.MIN_VALUE;
@@ -68,11 +68,11 @@ final class AgentFeeds {
     /** Answers with whatever the message shows its sender to lack. */
     void onMessage(AgentLink link, FromSite message) {
         Agent agent = agentOn(link);
-        if (agent.clockId != message.getClockId()) {
-            agent.clockId = message.getClockId();
+        agent.clockId = message.getClockId();
+        if (message.hasClaim() && agent.claimClockId != message.getClockId()) {
+            agent.claimClockId = message.getClockId();
             agent.grantAgainMs = Long.MIN_VALUE;
         }
-        agent.claims |= message.hasClaim();
         if (message.getRelay()) {
             agent.relayUntilMs = host.nowMs() + RELAY_MS;
         }
@@ -99,8 +99,9 @@ final class AgentFeeds {
 
     void send(SiteGrant grant) {
         for (Agent agent : agents) {
-            if (agent.claims && looksToUs(agent, grant.getAsker()) && host.nowMs() >= agent.grantAgainMs) {
+            if (agent.claimClockId == grant.getAsker() && looksToUs(agent) && host.nowMs() >= agent.grantAgainMs) {
                 agent.grantAgainMs = host.nowMs() + grant.getSerializedSize() / GRANT_BYTES_PER_MS;
+                agent.clockId = grant.getAsker();
                 agent.forget();
                 ToSite.Builder message = newsFor(agent, host.node().fleet()).setGrant(grant);
                 if (owns(agent)) {
@@ -114,7 +115,7 @@ final class AgentFeeds {
 
     void send(SiteReceipt receipt) {
         for (Agent agent : agents) {
-            if (looksToUs(agent, receipt.getAsker())) {
+            if (agent.clockId == receipt.getAsker() && looksToUs(agent)) {
                 host.outbox().add(agent.link, toSite().setReceipt(receipt));
             }
         }
@@ -215,8 +216,8 @@ final class AgentFeeds {
         return log.keeper().isGranted(agent.clockId);
     }
 
-    private boolean looksToUs(Agent agent, long asker) {
-        return agent.clockId == asker && agent.link.isOpen() && (host.isLeading() || host.nowMs() < agent.relayUntilMs);
+    private boolean looksToUs(Agent agent) {
+        return agent.link.isOpen() && (host.isLeading() || host.nowMs() < agent.relayUntilMs);
     }
 
     private Agent agentOn(AgentLink link) {
