@@ -6,6 +6,10 @@ Each note records one design decision: the problem, the options with their numbe
 ## Where decisions are made
 
 - [the-site-writes-its-records](the-site-writes-its-records.md): Each site is to plan, and the controllers only keep its log; the options, the rules and what their checks found.
+- [the-agent-plans](the-agent-plans.md): Putting the planner into the agent.
+- [controllers-keep-the-log](controllers-keep-the-log.md): Controllers keep the log.
+- [checking-the-chain](checking-the-chain.md): Checking the chain.
+- [the-agents-tests-on-the-chain](the-agents-tests-on-the-chain.md): The agent's tests on the chain.
 
 ## Planning and promises
 
@@ -32,6 +36,10 @@ Each note records one design decision: the problem, the options with their numbe
 - [changes-that-park](changes-that-park.md): The site's ledger puts off whatever part of a change would park a viewer.
 - [refusals-keep-the-survey](refusals-keep-the-survey.md): A record that moves nobody costs the planner nothing, which ends a loop of overload.
 - [one-order-for-a-source](one-order-for-a-source.md): A source's withdrawals and readings share one order.
+- [dead-tiers](dead-tiers.md): Leaving a tier that is dead.
+- [lines-as-a-constraint](lines-as-a-constraint.md): A line as a constraint of the planner.
+- [planning-on-cohorts](planning-on-cohorts.md): Planning on cohorts.
+- [priced-rides](priced-rides.md): Putting a price on rides.
 
 ## Controllers and replication
 
@@ -85,6 +93,8 @@ Each note records one design decision: the problem, the options with their numbe
 - [bytes-on-the-wire](bytes-on-the-wire.md): A packet's overhead is counted as it is on the wire.
 - [new-ports](new-ports.md): A bridge's port is guarded from its first packet.
 - [snmp-rows](snmp-rows.md): When an SNMP row that says "down" is believed.
+- [relay](relay.md): Serving boxes that know only IGMP.
+- [relay-roofline](relay-roofline.md): What the relay costs.
 
 ## The site's speed
 
@@ -119,6 +129,8 @@ Each note records one design decision: the problem, the options with their numbe
 - [the-newest-ticket](the-newest-ticket.md): The ticket that was issued last decides a viewer's priority.
 - [undated-reports](undated-reports.md): What an undated web report may do.
 - [a-pass-for-reports](a-pass-for-reports.md): URLs carry a pass that can only report, in place of the ticket.
+- [probing-a-line](probing-a-line.md): Measuring a paced viewer's line.
+- [real-peers](real-peers.md): Against real peers.
 
 ## Operating
 
@@ -138,6 +150,8 @@ Each note records one design decision: the problem, the options with their numbe
 - [saying-what-is-delivered](saying-what-is-delivered.md): Status shows dark and refused viewers, and not only assignments.
 - [files-that-change-under-a-node](files-that-change-under-a-node.md): A node keeps its last good file, and raises an alarm.
 - [unusual-hosts](unusual-hosts.md): The choices for containers, odd names, small packets and locales.
+- [metrics-of-quality](metrics-of-quality.md): Where the metrics of quality come from.
+- [history](history.md): Keeping a week of history.
 
 ## Testing
 

@@ -39,6 +39,31 @@ So the cut now goes as rules for cohorts, and leaves before the owner applies it
 The old rehearsal had a stand-in controller that raised everyone at once after each round of cuts. A site that plans damps its own recovery for many seconds, so 300 cuts would have taken minutes.
 A switch in the planner would have rehearsed other code than runs. Instead the stand-in claims to have lost its history, and grants the site again with the ledger from before the cuts. That also rehearses an opening, which a standby would otherwise first run at a takeover.
 
+## Behind starved controllers
+
+`short-evening` at 600 sites, with each controller held to one core, halves every link and then has 36% of 400,000 viewers change channel. These are three runs of each path in turn, on one otherwise idle machine of 32 cores.
+
+| | Controllers plan (`25a43538`) | Sites plan (`716f96f6`) |
+|---|---|---|
+| Refused for overload | 179,428; 172,828; 214,300 | 0; 0; 0 |
+| Critical requests refused | 2,793; 2,721; 3,477 | 0; 0; 0 |
+| Admitted | 129,521; 135,671; 99,574 | 301,001; 301,068; 300,108 |
+| Joins' p50, ms | 242; 181; 462 | 164; 823; 525 |
+| Joins' p99, s | 7.6; 6.3; 11.4 | 2.3; 5.0; 3.8 |
+| A cut until the uplink fits, p50 in ms | 72; 54; 71 | 93; 110; 96 |
+| Time to fit, p99 in s | 1.37; 1.25; 1.36 | 1.04; 0.99; 1.10 |
+| `durable` findings | 189; 55; 340 | 0; 0; 0 |
+| `priority` findings | 5; 0; 1 | 1; 10; 4 |
+| Agents' cores | 3.9; 4.1; 4.1 | 4.9; 5.5; 5.4 |
+
+**The first such comparison was worse** (`143236e9`): 54, 28 and 88 `priority` findings, and those that I saw were from while the audience was being admitted. A site could have 256 records under way, so the queue that used to stand before the planner now stood behind it. Storing took up to 3.4 s, no measurement outlasted that, and nobody was raised.
+An owner now lets work gather so that about two appends are under way. A fixed window would also delay healthy sites, so gathering starts only once a receipt takes 50 ms. The findings that I saw since are all from the shortage.
+
+**Those that remain are open.** Each lowered a viewer that could have shared a higher group. My guess is that requests are planned without measurements while storing takes over 2 s; that is not traced. So a starved controller can still change an answer.
+The uplink also fits later than on the old path when 150 sites share an agent, which is not traced either.
+
+The old path refused 128,000 to 151,000 in the first comparison, and more in the second. The history, among other things, came to the controllers in between.
+
 ## What I expected wrongly
 
 I had set an hour aside for the first runs of the two sides together. The first 100 simulated seeds passed as they were. The time went into what seeds do not judge: answers to operators, and behaviour that only the old agent's tests knew of.

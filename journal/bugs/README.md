@@ -31,6 +31,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [budget-reported-failed-but-applied](budget-reported-failed-but-applied.md): `budget` reported a refusal, and the budget took effect.
 - [bursty-group-looks-drained](bursty-group-looks-drained.md): A group that came in bursts looked drained.
 - [change-after-a-restore-loses-later-channels](change-after-a-restore-loses-later-channels.md): A change of the network after a restore lost later channels, sites and devices.
+- [changes-that-a-site-has-missed](changes-that-a-site-has-missed.md): Changes that a site has missed.
 - [channel-change-lands-above-the-link](channel-change-lands-above-the-link.md): A change of channel landed far above the viewer's link.
 - [checker-misdates-slow-records](checker-misdates-slow-records.md): The checker misdated records behind a slow commit.
 - [claim-in-the-margin-blocks](claim-in-the-margin-blocks.md): A claim in the last 1% kept a lower priority waiting for good.
@@ -240,6 +241,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [restored-cluster-takes-unheard-site-for-empty](restored-cluster-takes-unheard-site-for-empty.md): A restored cluster took a site that had not reported for an empty one.
 - [restored-site-numbers-from-one-again](restored-site-numbers-from-one-again.md): After a restore without the site's table, running clients ignored their assignments.
 - [retired-key-viewer-is-lost](retired-key-viewer-is-lost.md): A viewer on a retired key could neither report nor leave.
+- [retired-ticket-kept-its-priority](retired-ticket-kept-its-priority.md): A ticket under a retired key kept its priority.
 - [reused-config-version-kills-both-agents](reused-config-version-kills-both-agents.md): One site's bad state stopped both agents.
 - [revoked-controller-collects-tokens](revoked-controller-collects-tokens.md): Commands sent their token to a revoked controller.
 - [revoked-controller-goes-on-answering](revoked-controller-goes-on-answering.md): A revoked controller went on answering.
@@ -319,6 +321,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [unchanged-budget-shown-as-pending](unchanged-budget-shown-as-pending.md): A call that changed no budget raised `budget_pending`.
 - [uncommitted-cut-parks-viewers](uncommitted-cut-parks-viewers.md): With one link between controllers down, a cut moved viewers and was never committed.
 - [unconfirmed-handoff-stops-the-picture](unconfirmed-handoff-stops-the-picture.md): A forwarder that stopped before confirming a handoff stopped the picture.
+- [undated-report-raises-a-neighbour](undated-report-raises-a-neighbour.md): An undated report raised another screen of its line.
 - [undated-web-reports-are-dropped-silently](undated-web-reports-are-dropped-silently.md): Undated web reports 4 s apart never counted.
 - [undo-after-a-restore-does-not-undo](undo-after-a-restore-does-not-undo.md): After a restore, the printed undo does not undo.
 - [undone-apply-still-rules](undone-apply-still-rules.md): An undone apply still overrules the sites (partly open).

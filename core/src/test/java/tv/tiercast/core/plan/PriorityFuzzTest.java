@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.Seeds;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.testing.KnownBug;
 
 /**
  * Small sites against a brute-force statement of the promises. {@code -Dseeds=N -Dseed=FIRST} plays others, on all cores;
@@ -54,6 +55,13 @@ class PriorityFuzzTest {
             })
     void rareStatesKeepThePromises(long seed) {
         assertThat(new FuzzedSite(FuzzMix.DEFAULT, seed, false, null).play()).isNotEmpty();
+    }
+
+    @Test
+    @KnownBug("a lower priority can rise into a new group that a waiting higher one is left out of")
+    void nobodyRisesBesideAHigherPriorityThatWaits() {
+        assertThat(Seeds.findings(396, 1, seed -> new FuzzedSite(FuzzMix.SILENCE, seed, false, null).play()))
+                .isEmpty();
     }
 
     /** The other planner keeps no survey, and runs the full solve on every record. */
