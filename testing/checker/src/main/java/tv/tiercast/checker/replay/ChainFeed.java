@@ -68,7 +68,7 @@ final class ChainFeed extends CommitFeed {
         openingVersion = snapshot.getVersion();
         log.forEach(this::carry);
         takeFallback();
-        if (site.isInGap() && mayHaveCutUnseen()) {
+        if (site.isInGap() && mayHaveCutUnseen(decision.getBudgetKbps())) {
             takeLowerings(snapshot);
         }
         open(decision);
@@ -86,9 +86,10 @@ final class ChainFeed extends CommitFeed {
     }
 
     /** The forwarder may have saved a cut in its last moment, which neither a watcher nor the controllers got. */
-    private boolean mayHaveCutUnseen() {
+    private boolean mayHaveCutUnseen(long openingKbps) {
         return site.caps().stream()
                 .anyMatch(cap -> cap.kbps() < site.table().assignedKbps()
+                        && cap.kbps() != openingKbps // the opening is judged by that one itself
                         && cap.fromUs() <= acceptedUs()
                         && cap.untilUs() >= undatedAfterUs()
                         && cap.untilUs() <= acceptedUs() + ReplayedSite.SETTLE_US);

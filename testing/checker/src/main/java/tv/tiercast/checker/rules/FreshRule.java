@@ -147,7 +147,10 @@ final class FreshRule implements PromiseRule {
         Place to = move.to();
         if (move.isDown()) {
             // An opening keeps a stored lowering if the forwarder may have delivered it and lost it.
-            boolean unsure = (site.sitesPlan() && step.bringsSnapshot() && site.isDoubted())
+            boolean unsure = (site.sitesPlan()
+                            && step.bringsSnapshot()
+                            && site.isDoubted()
+                            && !site.outages().locallyCalm(step.acceptedUs() - MendTimes.UNSURE_US, step.acceptedUs()))
                     || mends.isUnsureMend(step, site.outages());
             return to.isForLink() && !unsure;
         }

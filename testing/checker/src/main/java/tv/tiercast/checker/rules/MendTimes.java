@@ -7,7 +7,7 @@ import tv.tiercast.checker.replay.ReplayedSite;
 
 /** A mend keeps an expired lowering only if a fault has left the site unsure whether it installed it. */
 final class MendTimes {
-    private static final long UNSURE_US = 60_000_000;
+    static final long UNSURE_US = 60_000_000;
 
     private long mendedUs = Long.MIN_VALUE / 2;
     private long mendedBeforeUs = Long.MIN_VALUE / 2;

@@ -1,6 +1,8 @@
 package tv.tiercast.checker.rules;
 
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.replay.Catalog;
 import tv.tiercast.checker.replay.Check;
@@ -10,11 +12,15 @@ import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.checker.replay.PromiseRule;
 import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedViewer;
+import tv.tiercast.protocol.ledger.DeadTier;
 import tv.tiercast.protocol.ledger.SiteTiers;
 
-/** A group that brings nothing is as good as none. So the ledger must soon list the dead tiers, and keep viewers off them. */
+/**
+ * A group that brings nothing is as good as none. So the ledger must soon list the dead tiers, and keep viewers off them.
+ * The other rules take its word for which tiers are unavailable, so it may list no others. */
 final class TierRule implements PromiseRule {
     private final ReplayedSite site;
+    private final Set<DeadTier> everStopped = new HashSet<>();
     private @Nullable Catalog planned;
     private @Nullable SiteTiers real;
     private long realSinceUs;
@@ -26,6 +32,7 @@ final class TierRule implements PromiseRule {
     @Override
     public void onEncoders(SiteTiers tiers, long atUs) {
         real = tiers;
+        everStopped.addAll(tiers.getDeadList());
         realSinceUs = atUs;
     }
 
@@ -38,6 +45,7 @@ final class TierRule implements PromiseRule {
             if (Objects.equals(catalog, planned)) {
                 commit.placements().forEach(move -> check(move.viewer(), catalog, commit));
             } else {
+                checkListed(catalog.tiers(), commit.acceptedUs());
                 site.table().viewers().forEach(viewer -> check(viewer, catalog, commit));
             }
         }
@@ -65,6 +73,14 @@ final class TierRule implements PromiseRule {
                             + planned.tiers().getDeadCount() + " dead tiers, and " + real.getDeadCount()
                             + " have stopped");
             real = null;
+        }
+    }
+
+    /** No scenario disables a tier. */
+    private void checkListed(SiteTiers listed, long atUs) {
+        if (!everStopped.containsAll(listed.getDeadList()) || listed.getDisabledCount() > 0) {
+            site.report(
+                    Promise.PRIORITY, null, atUs, "the ledger withholds a tier that was neither stopped nor disabled");
         }
     }
 

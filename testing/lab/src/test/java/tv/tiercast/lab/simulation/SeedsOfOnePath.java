@@ -42,7 +42,8 @@ abstract class SeedsOfOnePath {
         "STEADY, 3",
         "CODECS, 10",
         "RENEWALS, 10",
-        "TIERS, 10"
+        "TIERS, 10",
+        "LINES, 10"
     })
     void theHarderMixesKeepEveryPromise(Mix mix, int seeds) {
         Campaign campaign = Campaign.run(mix, planning, 1, seeds, 2, (outcome, done) -> {});

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
+import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.Holding;
@@ -70,6 +71,26 @@ class StoppedTierRunTest {
                         }));
 
         assertThat(simulation.run().problems().toString()).contains("1 have stopped");
+    }
+
+    /** The other rules take the ledger's word for which tiers a viewer could have had. */
+    @ParameterizedTest
+    @EnumSource
+    void theCheckerCatchesAForwarderThatCallsALiveTierDead(Planning planning) {
+        String scenario = SCENARIO.substring(0, SCENARIO.indexOf("events:")).formatted(0);
+        Simulation simulation = new Simulation(Plot.of(1, scenario), planning, HistoryStore.inMemory());
+        new Tampering(simulation, scenario)
+                .frames(
+                        "forwarder",
+                        "agent",
+                        FromForwarder::newBuilder,
+                        frame -> frame.getEventsBuilderList().stream()
+                                .filter(event -> event.hasCounters())
+                                .forEach(event -> event.getCountersBuilder()
+                                        .getTiersBuilder()
+                                        .addDead(TierFacts.dead(1, 4_500))));
+
+        assertThat(simulation.run().problems().toString()).contains("was neither stopped nor disabled");
     }
 
     private static List<Integer> kbpsAt(Planning planning, String scenario, double... seconds) {
