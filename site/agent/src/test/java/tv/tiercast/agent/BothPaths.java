@@ -1,6 +1,7 @@
 package tv.tiercast.agent;
 
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterClassTemplateInvocationCallback;
 import org.junit.jupiter.api.extension.BeforeClassTemplateInvocationCallback;
@@ -16,6 +17,17 @@ final class BothPaths implements ClassTemplateInvocationContextProvider {
 
     static Planning present() {
         return PRESENT.get() == null ? Planning.usual() : PRESENT.get();
+    }
+
+    /** Makes a test's rigs on one path, for a bug that the other does not have. */
+    static <T> T on(Planning planning, Supplier<T> test) {
+        Planning before = PRESENT.get();
+        PRESENT.set(planning);
+        try {
+            return test.get();
+        } finally {
+            PRESENT.set(before);
+        }
     }
 
     @Override

@@ -163,7 +163,7 @@ class InheritedFactsTest {
     }
 
     private void assertHearsOfAMoveAfterATakeover() {
-        rig.controllers.declare(800);
+        rig.controllers.lower(1, 800);
         rig.agent.kill();
         rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
     }

@@ -82,6 +82,11 @@ final class KeepingControllers extends ScriptedControllers {
     }
 
     @Override
+    void lower(long viewer, int kbps) {
+        declare(kbps);
+    }
+
+    @Override
     void endCut(Reason reason) {
         declare(BUDGET_KBPS);
     }

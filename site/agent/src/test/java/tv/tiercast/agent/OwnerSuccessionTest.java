@@ -29,7 +29,7 @@ class OwnerSuccessionTest {
     void aThirdAgentReachesTheViewersWhenTheOtherTwoFailTogether() {
         rig.startStandby("third", THIRD);
         rig.run(100_000);
-        rig.controllers.declare(800);
+        rig.controllers.lower(1, 800);
         rig.agent.kill();
         second.kill();
         rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);

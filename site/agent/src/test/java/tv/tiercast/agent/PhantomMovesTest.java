@@ -28,7 +28,10 @@ class PhantomMovesTest {
         rig.agent.restart();
         rig.run(1_000);
         controllers.mendIfAsked(1, 800);
-        rig.run(7_000);
+        rig.run(1_000);
+        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(800);
+        assertThat(viewer.assignment.getKbps()).isEqualTo(800);
+        rig.run(6_000);
 
         assertThat(viewer.assignment.getNumber()).isEqualTo(controllers.ledger.number(0));
         assertThat(ceilingKbps()).isGreaterThan(800);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
@@ -92,6 +93,13 @@ class RestartsTest {
         }
         assertThat(rig.controllers.linkKbps()).isEqualTo(3_000);
         assertThat(rig.controllers.log).allMatch(record -> record.getBudget().getLinkKbps() <= 3_000);
+        if (rig.planning == Planning.AT_SITES) {
+            assertThat(rig.controllers.ledger.owner().getEpoch()).isEqualTo(2);
+            assertThat(rig.controllers.ledger.budget().getLinkMonitor()).contains("stopped");
+        } else {
+            assertThat(rig.controllers.mends).isNotEmpty().allMatch(mend -> mend.getLinkKbps() <= 3_000);
+            assertThat(rig.controllers.lastDigest.getLinkMonitor()).isEqualTo("stopped");
+        }
     }
 
     @Test
@@ -287,7 +295,8 @@ class RestartsTest {
         assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
         assertThat(rig.controllers.log)
                 .as("no expiry was asked for")
-                .filteredOn(record -> record.getThroughSeq() > 0)
-                .hasSize(2);
+                .map(record -> record.getThroughSeq())
+                .filteredOn(requests -> requests > 0)
+                .containsExactly(1L, rig.planning == Planning.AT_SITES ? 1L : 2L); // an opening counts from 0
     }
 }

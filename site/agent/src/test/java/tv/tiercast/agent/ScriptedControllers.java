@@ -191,6 +191,11 @@ class ScriptedControllers {
                 .build();
     }
 
+    /** Sets a move down on its way. Here it rests on a measurement; at a site that plans, only a cut outlives its owner. */
+    void lower(long viewer, int kbps) {
+        move(viewer, kbps, 0);
+    }
+
     /** Everyone goes back to {@link #JOIN_KBPS}. A site that plans finds its own reason, and its own time. */
     void endCut(Reason reason) {
         declare(BUDGET_KBPS);

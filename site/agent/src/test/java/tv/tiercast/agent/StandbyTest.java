@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Address;
@@ -55,7 +56,7 @@ class StandbyTest {
     @Test
     void aMovedViewerIsToldAtOnceButCalledOverInItsTurn() {
         rig.run(5_000);
-        rig.controllers.declare(800);
+        rig.controllers.lower(1, 800);
         rig.agent.kill();
 
         rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
@@ -118,8 +119,9 @@ class StandbyTest {
 
     @Test
     void aFaultThatBothAgentsShareChangesNoOwner() {
+        int epochsPerLostLink = rig.planning == Planning.AT_SITES ? 1 : 0; // for the owner's new opening
+        long epoch = 1;
         for (long lastsMs : new long[] {120, 170, 300, 800, 1_600, 2_900, 3_300, 8_000}) {
-
             rig.run(5_013);
             SimNetwork.Partition cut = cutOffBoth();
             rig.run(lastsMs);
@@ -131,18 +133,20 @@ class StandbyTest {
                 rig.run(lastsMs);
                 paused.forEach(Machine::resume);
                 rig.run(3_000);
-                assertThat(rig.controllers.grantees)
+                // A pause this long closes the link to the forwarder.
+                epoch += paused.contains(rig.forwarder) && lastsMs > 3_000 ? epochsPerLostLink : 0;
+                assertThat(epoch())
                         .as("after a pause of %s for %d ms", paused, lastsMs)
-                        .containsOnly(AgentRig.AGENT.toString());
+                        .isEqualTo(epoch);
             }
             rig.run(5_013);
             rig.forwarder.kill();
             rig.run(lastsMs);
             rig.forwarder.restart();
             rig.run(5_000);
-            assertThat(rig.controllers.grantees)
-                    .as("after faults of %d ms", lastsMs)
-                    .containsOnly(AgentRig.AGENT.toString());
+            epoch += epochsPerLostLink;
+            assertThat(epoch()).as("after faults of %d ms", lastsMs).isEqualTo(epoch);
+            assertThat(rig.controllers.grantees).containsOnly(AgentRig.AGENT.toString());
         }
     }
 
@@ -154,7 +158,7 @@ class StandbyTest {
         assertThat(epoch()).isEqualTo(2);
         assertThat(viewer.agent.getPort()).isEqualTo(STANDBY.port());
 
-        rig.controllers.declare(800);
+        rig.controllers.lower(1, 800);
         standby.powerLoss();
         rig.await("the move", 200 + LONGER_IF_SILENT_MS, () -> viewer.assignment.getKbps() == 800);
     }
@@ -409,7 +413,7 @@ class StandbyTest {
         viewer.checkIns.forEach(elsewhere::sendRaw);
         rig.run(10);
 
-        rig.controllers.declare(800);
+        rig.controllers.lower(1, 800);
         rig.agent.kill();
         rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
     }
@@ -420,7 +424,7 @@ class StandbyTest {
         old.checksIn = false;
         old.tune(5);
         rig.run(2_000);
-        rig.controllers.declare(800);
+        rig.controllers.lower(2, 800);
         rig.agent.kill();
 
         rig.await("the move", 200, () -> old.assignment.getKbps() == 800);

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.TicketTerm;
@@ -112,6 +113,12 @@ class TwoTicketsTest {
         rig.run(60_000);
 
         assertThat(priority()).isEqualTo(PREMIUM);
+        long openedIn = rig.controllers.log.stream()
+                .filter(record -> record.getOwner().getEpoch() == 2)
+                .findFirst()
+                .orElseThrow()
+                .getVersion();
+        assertThat(rig.controllers.ledger.number(0)).isEqualTo(rig.planning == Planning.AT_SITES ? openedIn : number);
         assertThat(rig.ratesHeld.get(1L)).isEqualTo(rates);
         assertThat(rig.controllers.log)
                 .filteredOn(record -> record.getVersion() > number)

@@ -49,7 +49,9 @@ class UplinkLossTest {
         expectNoLossFor(10_000);
 
         rig.setLoss(6, 10_000);
-        rig.await("its own loss, as another channel's explains nothing", 5_000, () -> lossPpm() > 0);
+        rig.controllers.settlesRequests = false; // so that no move ends the loss
+        rig.run(5_000);
+        assertThat(lossPpm()).as("another channel's loss explains nothing").isPositive();
     }
 
     @Test
