@@ -28,7 +28,8 @@ def declarations_bind_the_site(e):
         for d in calls:
             if d["state"] in ("in_force", "pending"):
                 end = min((n["sent"] for n in calls if n["sequence"] > d["sequence"]), default=math.inf)
-                first = d.get("binds_from", d["version"]) if d["version"] else math.inf  # `chain` judges the others
+                in_no_record = e.sites_plan and not d["version"]  # `chain` judges those
+                first = math.inf if in_no_record else d.get("binds_from", d["version"])
                 bound = [s for s in e.during(site, d["sent"], end) if s.version >= first]
                 if d["state"] == "in_force" and d["t"] < end:  # the slower of two copies may be answered later
                     bound += e.during(site, d["t"], end)
