@@ -31,6 +31,7 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.testing.KnownBug;
 
 /** What the history makes of a site's records. */
 class RecordedEventsTest {
@@ -112,6 +113,16 @@ class RecordedEventsTest {
         assertThat(storyOf(7))
                 .extracting(PastEvent::getAtMs, PastEvent::getKbps)
                 .containsExactly(tuple(START_MS, 2500L), tuple(START_MS + 30_000, 0L));
+    }
+
+    @Test
+    @KnownBug("a record counts as delivered unless its site is known to be away when it is committed")
+    void aCutBeforeTheControllersMissItsSiteMovesNobody() {
+        three.commit(0, cut());
+        three.cutOff.add(0);
+        three.pass(20);
+
+        assertThat(storyOf(7)).extracting(PastEvent::getKind).containsExactly(Kind.JOINED);
     }
 
     @Test
