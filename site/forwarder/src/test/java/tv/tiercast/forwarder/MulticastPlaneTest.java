@@ -714,6 +714,20 @@ class MulticastPlaneTest {
         assertThat(moments).filteredOn(moment -> moment.kbps().isEmpty()).hasSizeLessThan(80);
     }
 
+    @Test
+    @KnownBug("a stream that stalls during a forwarder's first leave is taken to have ended")
+    void behindASlowSwitchAStallDuringTheFirstLeaveOverfillsNothing() {
+        loseFastLeave(MEASURED);
+        device.leaveMs = 2_000;
+        play(0, place(1, 7, 4_500, REQUESTED));
+        device.mutedFromMs = rig.world.nowMs();
+        device.mutedUntilMs = device.mutedFromMs + 900;
+        commit(5_000, place(1, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofSeconds(4));
+
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
+    }
+
     /** A steady group is left, perhaps just as the uplink fails for a while. */
     private void tryTheSwitch(long leaveMs, long outageMs) {
         loseFastLeave(MEASURED);
