@@ -57,7 +57,8 @@ A switch in the planner would have rehearsed other code than runs. Instead the s
 | Agents' cores | 3.9; 4.1; 4.1 | 4.9; 5.5; 5.4 |
 
 **The first such comparison was worse** (`143236e9`): 54, 28 and 88 `priority` findings, and those that I saw were from while the audience was being admitted. A site could have 256 records under way, so the queue that used to stand before the planner now stood behind it. Storing took up to 3.4 s, no measurement outlasted that, and nobody was raised.
-An owner now lets work gather so that about two appends are under way. A fixed window would also delay healthy sites, so gathering starts only once a receipt takes 50 ms. The findings that I saw since are all from the shortage.
+An owner now lets work gather so that about two appends are under way. A fixed window would also delay healthy sites, so in the runs above gathering started once a receipt took 50 ms. The findings that I saw since are all from the shortage.
+That rule failed `SlowSyncTest`: behind a slow disk, a request that gathered missed a sync that would have taken it for free. Gathering now starts only when the leader's commits do not explain the wait. One run of that, on 24 cores, refused nothing for overload, and had a joins' p99 of 4.5 s and 9 `priority` findings.
 
 **Those that remain are open.** Each lowered a viewer that could have shared a higher group. My guess is that requests are planned without measurements while storing takes over 2 s; that is not traced. So a starved controller can still change an answer.
 The uplink also fits later than on the old path when 150 sites share an agent, which is not traced either.

@@ -271,6 +271,11 @@ final class PlanningTestAgent extends TestAgent implements SiteWorld {
     }
 
     @Override
+    public long commitMs() {
+        return 0;
+    }
+
+    @Override
     public long patienceMs(int bytes) {
         return 100;
     }

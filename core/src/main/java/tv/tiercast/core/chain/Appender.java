@@ -17,6 +17,9 @@ final class Appender {
     /** Controllers that take longer to answer are slow or busy. */
     private static final long PROMPT_MS = 50;
 
+    /** After so many in a row that no commit explains, the controllers count as busy until one is prompt again. */
+    private static final int LATE_RECEIPTS = 3;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private record Sending(long version, long atMs) {}
@@ -40,6 +43,7 @@ final class Appender {
     private long cutVersion;
     private long versionBeforeCut;
     private long lastTookMs;
+    private int lateReceipts;
     private long reportMs = NEVER;
     private long repeatMs = NEVER;
 
@@ -76,13 +80,12 @@ final class Appender {
      * many requests come. Their queues would otherwise grow until no measurement outlasts them, and nobody could be raised.
      */
     long gathersUntilMs() {
-        if (unanswered.isEmpty()) {
+        // A slow disk takes any number of appends in one sync, and one that gathered would only miss that sync.
+        if (unanswered.isEmpty() || lateReceipts < LATE_RECEIPTS) {
             return 0;
         }
         long waitedMs = unanswered.getLast().atMs - unanswered.getFirst().atMs;
-        return Math.max(waitedMs, lastTookMs) < PROMPT_MS
-                ? 0
-                : unanswered.getLast().atMs + Math.max(waitedMs, lastTookMs / 2);
+        return unanswered.getLast().atMs + Math.max(waitedMs, lastTookMs / 2);
     }
 
     /** Takes the step of the {@link #nextVersion}, which voids all that follow its parent. */
@@ -135,6 +138,9 @@ final class Appender {
             unstored.removeIf(step -> Steps.versionOf(step) <= storedVersion);
             while (!unanswered.isEmpty() && unanswered.getFirst().version <= storedVersion) {
                 lastTookMs = world.nowMs() - unanswered.removeFirst().atMs;
+            }
+            if (lastTookMs < PROMPT_MS || lateReceipts < LATE_RECEIPTS) {
+                lateReceipts = lastTookMs - world.commitMs() >= PROMPT_MS ? lateReceipts + 1 : 0;
             }
             repeatMs = world.nowMs() + patienceMs();
         }

@@ -68,6 +68,9 @@ public interface SiteWorld {
     /** How long a message of this size may go unanswered before it is sent again. */
     long patienceMs(int bytes);
 
+    /** The leader's slowest commit of late, by its own account. */
+    long commitMs();
+
     /** A moment of site time on the forwarder's clock. */
     long forwarderUs(long siteMs);
 

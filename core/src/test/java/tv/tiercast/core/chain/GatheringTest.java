@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.ledger.Priority;
 
@@ -25,6 +26,7 @@ class GatheringTest extends ScriptedChain {
     }
 
     private long recordsForJoins() {
+        IntStream.of(2, 3, 1).forEach(channel -> watch(tv, channel)); // the owner learns how long receipts take
         long before = planned().version();
         List<ModelViewer> viewers = new ArrayList<>();
         for (int i = 0; i < JOINS; i++) {

@@ -326,6 +326,11 @@ final class ModelAgent implements SiteWorld {
     }
 
     @Override
+    public long commitMs() {
+        return 0;
+    }
+
+    @Override
     public long patienceMs(int bytes) {
         return 50 + 4 * site.tripMs;
     }

@@ -145,7 +145,7 @@ public final class ShardRoute {
      * @param tooLate whether a record has lately expired all the same, as one does behind delays that come and go
      */
     public long surveyAheadMs(boolean tooLate) {
-        long commitMs = route == null ? 0 : route.link().presence(number).getCommitMs();
+        long commitMs = commitMs();
         long neededMs = storingMs() - SPARE_MS;
         // A record that the gate holds for a link's refit must outlast that commit too.
         long wantedMs = tooLate ? HARMLESS_AHEAD_MS : Math.min(HARMLESS_AHEAD_MS, neededMs + commitMs);
@@ -154,10 +154,11 @@ public final class ShardRoute {
 
     /** How long a record may take to be stored, there and back. */
     public long storingMs() {
-        return route == null
-                ? 0
-                : route.link().presence(number).getCommitMs()
-                        + route.link().echoes.roundTripMs();
+        return route == null ? 0 : commitMs() + route.link().echoes.roundTripMs();
+    }
+
+    public long commitMs() {
+        return route == null ? 0 : route.link().presence(number).getCommitMs();
     }
 
     public void answeredAfter(long waitMs) {

@@ -116,6 +116,11 @@ final class StewardsWorld implements SiteWorld {
     }
 
     @Override
+    public long commitMs() {
+        return site.shard().commitMs();
+    }
+
+    @Override
     public long patienceMs(int bytes) {
         return site.courier.patienceMs(bytes);
     }
