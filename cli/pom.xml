@@ -8,7 +8,7 @@
     <version>0.6.0</version>
   </parent>
   <artifactId>tiercast-cli</artifactId>
-  <description>The command line and the release archive.</description>
+  <description>The command line, the release archive and the Debian package.</description>
   <dependencies>
     <dependency>
       <groupId>tv.tiercast</groupId>
@@ -95,7 +95,7 @@
     </plugins>
   </build>
   <profiles>
-    <!-- The release archive, which ./tiercast's quick build leaves out. -->
+    <!-- The release archive and the Debian package, which ./tiercast's quick build leaves out. -->
     <profile>
       <id>release</id>
       <activation>
@@ -122,6 +122,59 @@
                   <descriptors>
                     <descriptor>src/dist/release.xml</descriptor>
                   </descriptors>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <groupId>org.vafer</groupId>
+            <artifactId>jdeb</artifactId>
+            <version>1.14</version>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals>
+                  <goal>jdeb</goal>
+                </goals>
+                <configuration>
+                  <deb>${project.build.directory}/tiercast_${project.version}_all.deb</deb>
+                  <controlDir>${project.basedir}/src/dist/deb</controlDir>
+                  <attach>false</attach>
+                  <dataSet>
+                    <data>
+                      <type>archive</type>
+                      <src>${project.build.directory}/tiercast-${project.version}.tar.gz</src>
+                      <mapper>
+                        <type>perm</type>
+                        <strip>1</strip>
+                        <prefix>/opt/tiercast</prefix>
+                        <user>root</user>
+                        <group>root</group>
+                      </mapper>
+                    </data>
+                    <data>
+                      <type>directory</type>
+                      <src>${project.basedir}/src/dist/systemd</src>
+                      <mapper>
+                        <type>perm</type>
+                        <prefix>/lib/systemd/system</prefix>
+                      </mapper>
+                    </data>
+                    <data>
+                      <type>directory</type>
+                      <src>${project.basedir}/src/dist/sbin</src>
+                      <mapper>
+                        <type>perm</type>
+                        <prefix>/usr/sbin</prefix>
+                        <filemode>755</filemode>
+                      </mapper>
+                    </data>
+                    <data>
+                      <type>link</type>
+                      <linkName>/usr/bin/tiercast</linkName>
+                      <linkTarget>/opt/tiercast/bin/tiercast</linkTarget>
+                    </data>
+                  </dataSet>
                 </configuration>
               </execution>
             </executions>

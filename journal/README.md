@@ -3,30 +3,52 @@
 Each note records one design decision: the problem, the options with their numbers, and why one won. A note describes the code as it was when the note was written.
 [The manual](../README.md#manual) describes the present, and [its architecture page](../docs/architecture.md#working-on-the-code) leads to the internals.
 
+## Key decisions
+
+Read these first. They shaped the product most.
+
+- [the-site-writes-its-records](the-site-writes-its-records.md): Each site plans, and the controllers only keep its log; the options, the rules and what their checks found.
+- [the-switch-over](the-switch-over.md): Both ways of planning were measured from one build, and where the winner is worse.
+- [planner](planner.md): A knapsack is solved level by level, and an exact search checks each cut.
+- [entitlement-and-fit](entitlement-and-fit.md): What a viewer is entitled to is decided apart from who gets it, so no pass edits a finished plan.
+- [promise-conflicts](promise-conflicts.md): How the planner settles promises that pull against each other.
+- [site-fallback](site-fallback.md): A site refits a link cut by itself; the options that lost, and where its time goes.
+- [damping](damping.md): A viewer's link is damped with four reports and its past moves, since averages would break the 5 s rule.
+- [replication-library](replication-library.md): MicroRaft is driven as a step machine, with our own timers and storage.
+- [succession](succession.md): Replicas agree on a successor, in place of waiting a random time.
+- [replication-bugs](replication-bugs.md): No replica trusts its disk at a start, and what random faults found in that rule.
+- [generations](generations.md): One design serves restores and recoveries.
+- [standby](standby.md): A standby meets the owner at the forwarder, and takes over from there.
+- [key-frames](key-frames.md): Tiers are switched at key frames that the forwarder foretells, even if they are not in step.
+- [relay](relay.md): How boxes that know only IGMP get one unbroken stream, and the ways that lost.
+- [runtime](runtime.md): Nodes reach the world through one interface, which is real or simulated.
+- [checker](checker.md): The checker takes the forwarder's deliveries as the truth.
+- [the-chain-at-full-size](the-chain-at-full-size.md): What two million viewers found that one machine could not.
+- [runs-of-0.6.0](runs-of-0.6.0.md): Every run of 0.6.0, and where it is worse than its baselines.
+
 ## Where decisions are made
 
-- [the-site-writes-its-records](the-site-writes-its-records.md): Each site is to plan, and the controllers only keep its log; the options, the rules and what their checks found.
-- [the-agent-plans](the-agent-plans.md): Putting the planner into the agent.
-- [controllers-keep-the-log](controllers-keep-the-log.md): Controllers keep the log.
-- [checking-the-chain](checking-the-chain.md): Checking the chain.
-- [the-agents-tests-on-the-chain](the-agents-tests-on-the-chain.md): The agent's tests on the chain.
+- [site-as-sequencer](site-as-sequencer.md): Letting each site order its own records was built, measured and dropped.
+- [the-agent-plans](the-agent-plans.md): How the planner was fitted to the agent's clocks, standbys and lanes.
+- [controllers-keep-the-log](controllers-keep-the-log.md): Controllers store the sites' records, and answer the API without measurements.
+- [voids-behind-installs](voids-behind-installs.md): A void follows the last record that was sent, so a cut waits for fewer syncs.
+- [the-review-after-a-cut](the-review-after-a-cut.md): The review waits a second or so, which keeps its moves out of the storm.
+- [a-standbys-cut](a-standbys-cut.md): A standby makes a cut after 50 ms without its owner's pulse.
+- [backlog-at-the-sites](backlog-at-the-sites.md): Behind busy controllers, work waits at the sites and not in the log.
+- [judging-an-aged-record-again](judging-an-aged-record-again.md): Checking a late record against newer reports was built, measured and dropped.
+- [reading-the-switch-over](reading-the-switch-over.md): A second reading found limits that were really bugs.
 
 ## Planning and promises
 
-- [planner](planner.md): A knapsack is solved level by level, and an exact search checks each cut.
-- [entitlement-and-fit](entitlement-and-fit.md): What a viewer is entitled to is decided apart from who gets it, so no pass edits a finished plan.
 - [one-thing-per-record](one-thing-per-record.md): While the budget binds, a record does only one thing.
 - [refusals-in-a-shortage](refusals-in-a-shortage.md): Why so many requests are refused in a deep shortage, and in what order.
 - [judging-a-draft](judging-a-draft.md): A finished draft is checked against the claims and made again, in place of two guesses.
 - [the-age-of-a-claim](the-age-of-a-claim.md): Why the agent, and not the leader, times a silent viewer's claim.
 - [rare-claims](rare-claims.md): Three rare faults in claims, and a request that was never settled.
-- [site-fallback](site-fallback.md): A site refits a link cut by itself; the options that lost, and where its time goes.
 - [planning-a-fallback](planning-a-fallback.md): A fallback plans for cohorts, and costs about the moves of the central plan.
 - [rules-for-cohorts](rules-for-cohorts.md): A fallback is sent and saved as rules, and what each change gained at large sites.
 - [planner-speed](planner-speed.md): A cut was made cheaper without changing its decisions.
 - [cheaper-admissions](cheaper-admissions.md): An index of claims makes a request under a binding budget a third cheaper.
-- [promise-conflicts](promise-conflicts.md): How the planner settles promises that pull against each other.
-- [damping](damping.md): A viewer's link is damped with four reports and its past moves, since averages would break the 5 s rule.
 - [uplink-damping](uplink-damping.md): A site's hold grows when its uplink flaps.
 - [score-model](score-model.md): The score's formula was checked against ratings, and kept.
 - [what-the-site-holds](what-the-site-holds.md): When the ledger and the site disagree, the controllers plan from what the site holds.
@@ -36,20 +58,21 @@ Each note records one design decision: the problem, the options with their numbe
 - [changes-that-park](changes-that-park.md): The site's ledger puts off whatever part of a change would park a viewer.
 - [refusals-keep-the-survey](refusals-keep-the-survey.md): A record that moves nobody costs the planner nothing, which ends a loop of overload.
 - [one-order-for-a-source](one-order-for-a-source.md): A source's withdrawals and readings share one order.
-- [dead-tiers](dead-tiers.md): Leaving a tier that is dead.
-- [lines-as-a-constraint](lines-as-a-constraint.md): A line as a constraint of the planner.
-- [planning-on-cohorts](planning-on-cohorts.md): Planning on cohorts.
-- [priced-rides](priced-rides.md): Putting a price on rides.
+- [dead-tiers](dead-tiers.md): A dead lowest tier stays an option, so leaving it is an ordinary raise.
+- [lines-as-a-constraint](lines-as-a-constraint.md): The planner keeps to a line's rate, in place of dividing it beforehand.
+- [planning-on-cohorts](planning-on-cohorts.md): Viewers that no rule tells apart are planned as one.
+- [priced-rides](priced-rides.md): A little uplink buys riders their own groups, which closed half of the gap in lost picture.
+- [channel-priority-and-reserve](channel-priority-and-reserve.md): A channel's rules are part of the catalog, and each site writes their sum into its ledger.
+- [joins-that-park](joins-that-park.md): An operator may let high priorities side with promise 4 against promise 3.
+- [emergency-broadcast](emergency-broadcast.md): One record changes everyone's channel, and a cut-off site can end it.
+- [planned-work](planned-work.md): A planned budget is a source of its own, and is fitted before it starts.
+- [shared-links](shared-links.md): Sites behind one link are granted groups and room, in place of shares.
 
 ## Controllers and replication
 
-- [replication-library](replication-library.md): MicroRaft is driven as a step machine, with our own timers and storage.
-- [succession](succession.md): Replicas agree on a successor, in place of waiting a random time.
-- [site-as-sequencer](site-as-sequencer.md): Letting each site order its own records was built, measured and dropped.
 - [record-pipeline](record-pipeline.md): How a controller batches and orders its planning.
 - [sharing-a-commit](sharing-a-commit.md): A leader's shards share a thread until it is crowded, and where a controller's CPU goes.
 - [log-layout](log-layout.md): All shards share one log, so one sync serves them all.
-- [replication-bugs](replication-bugs.md): No replica trusts its disk at a start, and what random faults found in that rule.
 - [absent-replica](absent-replica.md): Two replicas pledge to ignore an absent third, so that either can restart.
 - [two-lost-disks](two-lost-disks.md): Empty replicas vote only on the operator's word, and what a recovery loses.
 - [voting-while-loading](voting-while-loading.md): A restarted controller votes before it has its state.
@@ -66,6 +89,11 @@ Each note records one design decision: the problem, the options with their numbe
 - [token-lease](token-lease.md): A controller holds the tokens on a lease, so a revocation can wait it out.
 - [abandoned-calls](abandoned-calls.md): A call that nobody waits for is not carried out.
 - [older-releases](older-releases.md): What was deleted that served only older nodes, and how those are refused.
+- [patience-with-a-peer](patience-with-a-peer.md): Six rules turned load into changes of leader, and what replaced them.
+- [a-cold-controller](a-cold-controller.md): A restarted controller leads nothing for 20 s, and why the goals for a failover are still missed.
+- [a-quicker-restart](a-quicker-restart.md): Calm shards save their snapshots sooner, and where the rest of a restart goes.
+- [storing-while-starved](storing-while-starved.md): A controller that is short of CPU puts storing ahead of all else.
+- [joining-declarations](joining-declarations.md): Lost declarations are joined with the controllers', and not played again.
 
 ## The site
 
@@ -75,12 +103,10 @@ Each note records one design decision: the problem, the options with their numbe
 - [noticing-a-cut-off](noticing-a-cut-off.md): A site holds requests back early, and refuses them later.
 - [requests-across-restarts](requests-across-restarts.md): An agent never carries out a request that was made under another.
 - [remembering-leaves](remembering-leaves.md): The ledger keeps the keys of recent leaves, so any agent gives a retry the same answer.
-- [standby](standby.md): A standby meets the owner at the forwarder, and takes over from there.
 - [several-agent-failures](several-agent-failures.md): Viewers check in with every standby, and silence carries over takeovers.
 - [takeover-calls](takeover-calls.md): A new owner calls waiting viewers first, and a standby fits an operator's cut.
 - [overload-is-no-failure](overload-is-no-failure.md): Why busy agents lost their sites, and what patience with them costs.
 - [old-claims](old-claims.md): Why an agent of 0.1.0 cannot be refused at its claim, and what it may no longer take.
-- [key-frames](key-frames.md): Tiers are switched at key frames that the forwarder foretells, even if they are not in step.
 - [linux-bridge](linux-bridge.md): Steering a Linux bridge, and why its timer does not end a handoff.
 - [real-network](real-network.md): A bridge is right by default: the router port, other multicast, IGMPv2 and firewalls.
 - [lease](lease.md): Echoes of the agent's own time, by link and by UDP, let a site fall back under loss.
@@ -93,8 +119,10 @@ Each note records one design decision: the problem, the options with their numbe
 - [bytes-on-the-wire](bytes-on-the-wire.md): A packet's overhead is counted as it is on the wire.
 - [new-ports](new-ports.md): A bridge's port is guarded from its first packet.
 - [snmp-rows](snmp-rows.md): When an SNMP row that says "down" is believed.
-- [relay](relay.md): Serving boxes that know only IGMP.
 - [relay-roofline](relay-roofline.md): What the relay costs.
+- [reading-its-own-uplink](reading-its-own-uplink.md): The forwarder reads its uplink, so the usual site needs no monitor.
+- [switch-drivers](switch-drivers.md): Other switches are steered through a program that only swaps groups.
+- [observing](observing.md): A trial reads the bridge's own table and asks the real agent, so it changes nothing.
 
 ## The site's speed
 
@@ -111,6 +139,10 @@ Each note records one design decision: the problem, the options with their numbe
 - [a-sites-memory](a-sites-memory.md): Small and large nodes have different JVM options.
 - [starting-a-node](starting-a-node.md): Compiler options, the class archive, and what is left of the cold start.
 - [real-time-and-spinning](real-time-and-spinning.md): Why real-time threads hung a node, and what ordinary priority costs.
+- [cuts-first](cuts-first.md): A lane plans nothing while a cut waits for the forwarder.
+- [an-agents-lane-under-load](an-agents-lane-under-load.md): Where an agent's CPU goes at full size, and three goals that were missed.
+- [a-crowd-renews](a-crowd-renews.md): Renewals share a record, and what else shortened a mass wake.
+- [where-a-takeovers-time-goes](where-a-takeovers-time-goes.md): What each change to a takeover gains by itself.
 
 ## Viewers
 
@@ -129,8 +161,9 @@ Each note records one design decision: the problem, the options with their numbe
 - [the-newest-ticket](the-newest-ticket.md): The ticket that was issued last decides a viewer's priority.
 - [undated-reports](undated-reports.md): What an undated web report may do.
 - [a-pass-for-reports](a-pass-for-reports.md): URLs carry a pass that can only report, in place of the ticket.
-- [probing-a-line](probing-a-line.md): Measuring a paced viewer's line.
-- [real-peers](real-peers.md): Against real peers.
+- [probing-a-line](probing-a-line.md): A paced viewer measures its line, in place of trying tiers blindly.
+- [real-peers](real-peers.md): Tiercast was run against hls.js and a plain IGMP bridge.
+- [phones](phones.md): The relay serves players that know only HTTP, and the agent checks their tickets.
 
 ## Operating
 
@@ -151,15 +184,18 @@ Each note records one design decision: the problem, the options with their numbe
 - [files-that-change-under-a-node](files-that-change-under-a-node.md): A node keeps its last good file, and raises an alarm.
 - [unusual-hosts](unusual-hosts.md): The choices for containers, odd names, small packets and locales.
 - [metrics-of-quality](metrics-of-quality.md): Where the metrics of quality come from.
-- [history](history.md): Keeping a week of history.
+- [history](history.md): Controllers keep a week of history in Parquet files.
+- [packages](packages.md): The agent judges packages and stops, and tickets are issued in bulk.
+- [ports-from-the-centre](ports-from-the-centre.md): A site's ports table lies beside its ledger in the shard.
+- [enrolment](enrolment.md): Each controller has an issuer, so that sites can get and renew their own certificates.
+- [one-command-for-a-site](one-command-for-a-site.md): One supervisor starts a site's nodes, which outlive it.
+- [upgrading-a-fleet](upgrading-a-fleet.md): The Ansible role is built for cut-off sites and interrupted runs.
 
 ## Testing
 
-- [runtime](runtime.md): Nodes reach the world through one interface, which is real or simulated.
 - [simulator](simulator.md): The real nodes run under one seed.
 - [rare-faults-made-frequent](rare-faults-made-frequent.md): The mixes `unheard` and `stalls`, and the versions that found nothing.
 - [testing-upgrades](testing-upgrades.md): Earlier releases write the fixtures, and a script follows the changelog under load.
-- [checker](checker.md): The checker takes the forwarder's deliveries as the truth.
 - [passed-over](passed-over.md): Priority is judged for every record, viewer and better tier.
 - [unread-reports](unread-reports.md): The checker learns of dropped reports from the kernel's counters, viewer by viewer.
 - [checking-the-fallback](checking-the-fallback.md): How a lawful fallback is told from a broken promise, and the faults that this found.
@@ -176,6 +212,10 @@ Each note records one design decision: the problem, the options with their numbe
 - [library-contracts](library-contracts.md): What reading the code against its libraries and formats found.
 - [quick-ci](quick-ci.md): Every test class runs on cores and in a network of its own.
 - [limits](limits.md): Cases that no design can mend have tests of what does hold.
+- [checking-the-chain](checking-the-chain.md): Each rule of the checker got a successor for sites that plan.
+- [checking-one-path](checking-one-path.md): Allowances that had outlived their reason were taken out.
+- [the-agents-tests-on-the-chain](the-agents-tests-on-the-chain.md): The agent's tests ran on both ways of planning until one was deleted.
+- [the-labs-cost](the-labs-cost.md): What the lab's viewers cost, and when a run is no measurement.
 
 ## Bugs
 
@@ -186,7 +226,6 @@ Each note records one design decision: the problem, the options with their numbe
 - [checker-allowances](checker-allowances.md): What the checker still allows, and why.
 - [confirmed-settings](confirmed-settings.md): Answering only from confirmed settings.
 - [forced-choices](forced-choices.md): Three known issues that the requirements ask for.
-- [generations](generations.md): One design for restore and recovery.
 - [joining-catalogs](joining-catalogs.md): What sites hand back, in any order.
 - [late-bytes-in-the-simulator](late-bytes-in-the-simulator.md): Late bytes in the simulated network.
 - [one-home-for-a-reading](one-home-for-a-reading.md): One home for a link's reading.
@@ -195,8 +234,6 @@ Each note records one design decision: the problem, the options with their numbe
 - [testing-the-fixes](testing-the-fixes.md): What testing the fixes found.
 - [two-seeds-left-open](two-seeds-left-open.md): Three seeds that were left open.
 - [what-a-successor-knows](what-a-successor-knows.md): What a successor knows of a viewer.
-
-The bugs, by name:
 
 ## Past runs
 
@@ -211,3 +248,4 @@ The bugs, by name:
 - [comparison-runs](comparison-runs.md): The full comparison with the alternatives, on synthetic and recorded links.
 - [review](review.md): A newcomer's run and a design review.
 - [findings-of-0.4.0](findings-of-0.4.0.md): The wrong answers that were known when 0.4.0 was released.
+- [published-for-0.5.0](published-for-0.5.0.md): The figures that the manual of 0.5.0 gave.

@@ -106,3 +106,9 @@ new JVM, about half of it in SnakeYAML and the rest spread thin; they are expect
 | `status` took the first answer, which could come from the one controller that is cut off. It now prefers one with a quorum. | Reading the client again |
 | A hedged attempt that lost its race threw after the client had closed. | A stack trace in a passing test's output |
 | `tiercast site ''` printed another site: the empty path was the list's, whose answer happened to parse. | Trying odd arguments against the demo |
+
+## At 6,000 sites, on too few cores
+
+One run of `tools/time-commands.sh FOLDER 333 2`, with three tries of each call, had three cold controllers, 2 million synthetic viewers and the caller on six cores. A build shared them for its second half, and it was stopped before most commands had been timed. So it only ranks the calls, and nothing was changed for it.
+Trivial reads took 0.1 to 0.3 s with `curl`'s start, and the eleven console pages 1.1 to 2.6 s. The slowest reads were `/v1/events` (5.1 s), a controller's `safe-to-restart` (3.6), `/v1/channels` (2.6), the report (2.4) and `/metrics` (2.0).
+`whatif all` failed, saying that a site had no leader with a quorum. That build [took a stalled shard for unserved](storing-while-starved.md#what-lost), which is the likely cause.

@@ -8,7 +8,7 @@
 - A viewer who turned to the channel between the preview and the change was parked.
 - A site was removed after it had admitted a viewer, because the check read a view of the fleet that is reused for 250 ms.
 
-The settings and the sites' ledgers are separate logs, so no check at the time of the change can close the window. [Previewing every site](bugs/k48-sampled-preview-parks-viewer.md) had only narrowed it.
+The settings and the sites' ledgers are separate logs, so no check at the time of the change can close the window. [Previewing every site](bugs/sampled-preview-parks-viewer.md) had only narrowed it.
 Removing a channel is also just one way to take a picture. The others are removing a device, changing codecs on either side, lowering `max_groups`, withdrawing a lowest tier at a full site, lowering the uplink or the TV share, and removing the site.
 
 ## The design
@@ -33,6 +33,8 @@ A model tester showed three faults on real processes, before the release.
 - After a restore, a catalog that a later hand-back replaced was not kept, so a site could not hold it over. It is now kept like an operator's.
 
 The simulation then found that [a restore brought withdrawn tiers back](bugs/restore-revives-withdrawn-tiers.md).
+
+Once sites planned their own records, the counts trailed an admission by up to 200 ms, and a site with a viewer could be removed again. The site kept its viewer, as designed. The check now also takes a copy of each site that looks empty, which waits for its owner (`SiteRemovalIT`).
 
 ## Options that lost
 

@@ -1,6 +1,6 @@
 # What the checker still allows, and why
 
-A model that fixed nothing in the product went through the allowances (K63 to K69). It kept the histories of 543 seeds of eight mixes, and judged them again with each allowance removed or narrowed. That costs seconds, where playing them takes minutes.
+A model that fixed nothing in the product went through the allowances. It kept the histories of 543 seeds of eight mixes, and judged them again with each allowance removed or narrowed. That costs seconds, where playing them takes minutes.
 The narrower forms found no bug of the product. So few seeds miss rare cases, so an excuse with a real ground was tied to evidence of that ground, and not just deleted.
 
 ## Narrowed
@@ -22,8 +22,8 @@ The narrower forms found no bug of the product. So few seeds miss rare cases, so
 - **A mend behind a snapshot gives an undelivered request any tier.** "A join or channel change without one is the only guess", and this is that guess.
 - **The first mend after a fault keeps an expired lowering.** The site may have installed it, and "no viewer goes above the tier in its last assignment that the site installed without a fresh measurement, in a mend or a restore either".
 - **The last 1%.** A site "may leave up to 1% of the budget unspent rather than raise a viewer".
-- **A viewer whose leave was refused is unmeasured** (K68). The lab's leaver really sends no more reports, and "without a fresh measurement" its ceiling "is the present tier".
-- **An admission that was never delivered may be refused** (K69). Promise 1 is about "an acknowledged tier assignment". The viewer hears one final answer, and the outside check demands that the "refusal has a reason and no effect".
+- **A viewer whose leave was refused is unmeasured**. The lab's leaver really sends no more reports, and "without a fresh measurement" its ceiling "is the present tier".
+- **An admission that was never delivered may be refused**. Promise 1 is about "an acknowledged tier assignment". The viewer hears one final answer, and the outside check demands that the "refusal has a reason and no effect".
 - **Times to recover.** A fault "may cost time, but never a right answer". The simulation passes with 5 s for the 8 s after an agent's fault, and with 2 s for the 4 s of a restarted agent. Both stay, since a real JVM must start in them. With 2 s for the 5 s after which a pending budget binds, default seed 48 fails just after a restore.
 
 ## Kept, as limits of the checker
@@ -46,5 +46,5 @@ The `codecs` mix puts some tiers in H.264, which is all that tablets then play. 
 
 ## The rolling upgrade
 
-`tools/rolling-upgrade.sh` drops late raises for 10 s after the restart of a site's node (K65). All its sites share those nodes, and the checker gives a fault that it knows of its length plus 8 s. A viewer that stays low is reported again after that.
+`tools/rolling-upgrade.sh` drops late raises for 10 s after the restart of a site's node. All its sites share those nodes, and the checker gives a fault that it knows of its length plus 8 s. A viewer that stays low is reported again after that.
 So this is no wider than the checker's own allowance, and it stays. We tried to see whether the script passes without it, but three cores were too few for its timetable.

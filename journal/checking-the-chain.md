@@ -24,8 +24,7 @@ It skipped snapshots, and every takeover is now one. It took a version's leap fo
 | `RecordWatch`: one version, one record; no leader learns a ledger from a site. | `ChainWatch`: one step for a version, one owner for an epoch, one set of declarations for a revision. No grant lacks what was acknowledged, and no receipt says `HISTORY_LOST` or `UNFIT_STEP`. |
 | A late record is dated by its own time of day (`57c70cbe`, `bd0dc547`). | Taken back. It is dated by the faults, plus half the scenario's round trip, since it now travels both ways. |
 
-`MendFeed`, `RecordDates`, `MendTimes` and `RecordWatch` serve only the old path. The other uses of `Commit.Kind.MEND` are single conditions, which the compiler finds once the constant is gone.
-The history's format is still 1. Its header says who plans.
+The old path's side of this table [has since been deleted](checking-one-path.md).
 
 ## How to judge an opening after a forwarder's restart
 

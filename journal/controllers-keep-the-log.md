@@ -35,7 +35,14 @@ And the promises say that two old disks lose only what no site had heard of, whi
 3. **Seal each declaration,** over the fields that a budget never changes. This was chosen. Each hello and claim names the table's declarations, and the leader merges those that are genuine and newer.
    A replica sends no revision while it knows of one, or a later revision of the other history would end the cut first. After a restore no seal is asked for until the site's grant, since the keys may be lost too.
 
-A declaration from 0.5.0, or one whose ticket key has been retired, has no seal that counts. Two old disks can still lose it.
+That left a declaration from 0.5.0, or one whose ticket key had been retired, without a seal that counts. Believing retired keys would have been one line, but a key is retired because it may have leaked.
+A key that never changes has the same fault, with no remedy. So a leader now seals anew, in a revision, whatever the newest key has not sealed. Adding a key thus costs one record at each site that has declarations.
+While the log's last owner is one that 0.5.0 named, no seal is asked for, which is that release's own trust and ends with the first grant. A site must be in touch once between a key's successor being added and the loss.
+
+The first merge was also wrong, as a model tester showed with a restore. Only the newer rows were handed back, but the merge takes its input for the site's whole budget. An old withdrawal then looked unheard and ended a live reading,
+and a reading that had ended kept its turn, so it was left out and came back. After a restore the whole list is now merged. Otherwise our own copy stands in for each row that we have too, since a seal does not show whether a row has ended.
+The same tester found that a returning site could bring back an old reading with nothing lost, since a token's sequences start anew after another token's reading. Ordering all readings by time would have let one wrong clock lose a later one at a restore.
+So a reading notes when another token last pushed, and nothing from before that is taken back. Every case of `LostDeclarationsTest` failed before these changes.
 
 ## Wrong guesses
 
@@ -53,6 +60,25 @@ Every site was connected 22 s after the new controllers were started, and 15 s a
 `handoff`, `never_dropped` and `fresh` had no findings. The run proves no more than that: the checker knows one path at a time, and was not told of the restarts.
 It had 2,924 findings of `durable`, 4 of `budget` and 44 of `priority`. Those that it printed were records of 0.5.0 without a parent, or fell while the controllers were being replaced. I did not trace the rest.
 
-## Left open
+## Deleting the other path
 
-A frame is parsed before any limit for a site applies, so an agent can still make its own controller's link thread parse 64 MiB, as in 0.5.0.
+`425f1c60` deleted the planning controller, so its parent is the last commit that has it. Each base class took in its one subclass: `KeepingShard` is now part of `ShardStateMachine`, and `EntryWriter` is `ShardLeader` and `WriteTurns`.
+`SiteLog.inherit` is all that applies earlier releases' entries. Four known bugs ended with the old code. They came from mends, from the leader's estimate of the site's clock, and twice from taking a committed move for delivered.
+
+`22fe970c` deleted the [reduced shares](slow-controllers.md) and the grades of [warmth](controller-warm-up.md), which kept planning away from slow or new controllers. I did not measure a slow controller without them.
+
+## Limits before parsing
+
+The first limits applied to parsed messages, and to each link. Three tests showed what that missed: an empty row takes two bytes and becomes 200, each new link had a new allowance, and openings under one grant were not counted.
+
+A frame is now only cut apart, and each message is charged to its site before it is read. A scan that builds nothing then weighs it, at 16 bytes or more for each row. These are ranges of three warm runs in turn, in one JVM with 2 GB of heap:
+
+| Frame | Parsed at once | Weighed first |
+|---|---|---|
+| One row, 71 bytes | 0.4-1.4 µs | 0.8-1.0 µs |
+| 100,000 rows, 2.4 MB | 12-17 ms | 19-26 ms |
+| 4 million empty rows, 8 MB | 490-580 ms, and 830 MB allocated | Refused in 11-37 ms |
+| 30 million empty rows, 60 MB (one run) | Out of memory | Refused in 0.07 ms |
+
+A lower limit on a frame's length lost on the third row, since the largest sound step has 7 MiB. Closing a link that floods lost because it carries the agent's other sites.
+What is left is the transport, which buffers a whole frame on each link, and counts no agent's links.

@@ -19,7 +19,12 @@ The goal was a picture within 500 ms and one key-frame interval, with no move fo
 A viewer that reports only what it receives is offered no trial while nothing arrives, so it would never have left a dead lowest tier. Its link filter now steps through the living tiers alone.
 The first draft did that for all viewers, and would have raised one whose reports showed no room.
 
-*Removing* a lowest tier from the network still raises its viewers unmeasured. A holdover could keep them on it, but its encoder has usually gone with it, so that would trade a broken promise for a dark screen. It has an expected-failure test.
+*Removing* a lowest tier from the network used to raise its viewers unmeasured. It is now treated like [a change that parks](changes-that-park.md): the API refuses it while the tier has viewers, and a site that gets one at the last moment keeps the channel as it was (`PutOffChangeTest`). A stream that keeps its address and only gets a higher rate is no move.
+We weighed accepting the change, and keeping just that tier at each site as a disabled one. Its encoder may have gone with it, so viewers would be dark with nobody asked, and a holdover costs each record a pass over the ledger for as long as one weak line stays.
+With `--allow-parking` the viewers still go up without a report. Their group no longer exists, so the only other place is the slate, from which they would resume on that same tier at once.
+
+We then built the holdover for that case too, as the commit "Try keeping a watched lowest tier despite leave to park". Nobody went up unmeasured. But when the same change also moved the channel to new addresses, one weak line kept the site on the old ones, and the operator had no way left to end that.
+Those streams may be gone, so it trades a guess for a dark screen. The guess is also the very move that any fresh report would lead to, since the lowest tier is always an option. It was taken back, and the bug stays open. `PutOffChangeTest` has both cases.
 
 A disabled tier is an entry in the catalog, with its expiry. It so reaches the sites, and comes back after a restore, by the ways that exist. Each site drops it by the clock, so the expiry needs no write. The price is a version of the network for each call, of which eight are kept for rollback.
 

@@ -36,7 +36,7 @@ A disk that stalled would also stop heartbeats and keep handoffs past their 2 s.
   queued calls and running checkpoints, and one that a checkpoint missed would lose its table. One lane bounds the gain at about a sixth.
 - **A second log for fallbacks,** so that none waits for a sync that is under way. It would gain half a sync at most, and only when the disk is busy. Recovery would have to merge two logs, and 0.3.0 could not read them.
   A checkpoint comes once in 16 MiB, and in steps of 64 KiB, but a site of 50,000 is one step of about 1.5 MB.
-- **Planning at the forwarder** would remove two of a cut's three hops, or about 1.4 of a lone site's 4.4 ms. But only the agent knows whether the site [may fall back](../docs/fallback.md#when-a-site-falls-back), so it would have to keep granting a permit. This is the largest gain that is left.
+- **Planning at the forwarder** would remove two of a cut's three hops, or about 1.4 of a lone site's 4.4 ms. But only the agent knows whether the site [may fall back](../docs/planner.md#the-site-fallback), so it would have to keep granting a permit. This is the largest gain that is left.
 
 ## Where the CPU stands
 

@@ -15,7 +15,7 @@ sees the table and the kernel's byte counts, but not the waits.
 
 ## What went wrong
 
-Each was found in decoded frames, and each now has a test in `MulticastPlaneTest`.
+Each was found in decoded frames, and each now has a test in `KeyFrameMovesTest`.
 
 | Seen | Cause | Now |
 |---|---|---|

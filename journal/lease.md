@@ -2,7 +2,7 @@
 
 ## The problem
 
-A site may [fall back](../docs/fallback.md) only within 500 ms of hearing a controller. A cut link loses packets, and one lost segment stalls a TCP link
+A site may [fall back](../docs/planner.md#the-site-fallback) only within 500 ms of hearing a controller. A cut link loses packets, and one lost segment stalls a TCP link
 for 200 ms or more. Under 30% loss, three links were all silent for over 500 ms 1.7% of the time.
 
 Two more faults had the same root. An owner that heard nothing for 150 ms complained, and its standby took the site although it shared the loss. And the outside
@@ -43,5 +43,5 @@ The first run also had three `priority` findings, and the others none. Of 39,518
 ## What remains
 
 - Requests still cross by TCP, and wait for seconds under such loss.
-- We listed as a bug (K33) that a site does not fall back once all three links have stalled for 1.5 s. That is not so today, as `LeaseTest.datagramsAloneKeepTheLeaseWhenTheLinksHaveStalledForSeconds` shows. The probes end with their links, after 10 s of silence, and the site then keeps its assignments.
+- We listed as a bug that a site does not fall back once all three links have stalled for 1.5 s. That is not so today, as `LeaseTest.datagramsAloneKeepTheLeaseWhenTheLinksHaveStalledForSeconds` shows. The probes end with their links, after 10 s of silence, and the site then keeps its assignments.
 - An owner that hears the controllers but is not heard is not replaced while its standby's links keep stalling.

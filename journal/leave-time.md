@@ -47,7 +47,7 @@ Each takes the absence of something for proof, as silence did, and none could be
 
 ## Tests
 
-Three cases of `MulticastPlaneTest` have lost their marks. The older cases of bursts run with the default, and wait 20 ms longer for the new channel. The two that bound the time without packets give the switch's true figure, and that bound no longer grows with the bursts.
+Three cases of `DrainingGroupsTest` have lost their marks. The older cases of bursts run with the default, and wait 20 ms longer for the new channel. The two that bound the time without packets give the switch's true figure, and that bound no longer grows with the bursts.
 `tools/rechecks/bridge-swap-meets-key-frame.py` gives the last two rows above.
 
 ## The second choice: measure it after all
@@ -74,3 +74,8 @@ Without any flag, behind a Linux bridge with fast leave, a site's first swap los
 
 Six swaps among scene cuts vary with where the moves fall. In nine runs, two missed no key frame, and the others missed one or two, at 15 to 52 pictures each. One run with `--leave-ms 0` missed two, and one of 0.5.0 missed one.
 One of the nine, on a busy machine, also had a gap of 162 pictures and 37 wrong ones. Its logs were not kept, and three further runs did not show it, so its cause is unknown.
+
+## Remembering a slow switch
+
+A stall during the first leave was a risk at every start. The stay is now saved beside the tiers' skews, so it is one only at the first leave on a new disk. Fast leave is not saved, since trusting it after the switch was changed would overfill the uplink.
+That very first leave is a limit: a fast switch and a stalled stream behind a slow one send the same packets until it is too late. Waiting there would darken a viewer for 3 s at every new site, to spare a coincidence.

@@ -7,7 +7,7 @@ Its test now shows how far the harm goes, or what ends it. Keeping the expected 
 
 | Limit | Why it has no fix | What the test holds |
 |---|---|---|
-| A lost fallback | Every copy is gone. [Committing first](bugs/k1-fallback-lost.md) left a site 6 s above its link. | The viewer keeps a group, and is told which once it speaks. |
+| A lost fallback | Every copy is gone. [Committing first](bugs/fallback-lost.md) left a site 6 s above its link. | The viewer keeps a group, and is told which once it speaks. |
 | Two old disks | No byte that survives differs from a history without the write. | One old disk loses nothing, and a damaged last write is never read. |
 | A recovery or a restore | The same. | What a site heard stays, and the rest can be repeated. |
 | A forwarder's old disk | It looks like a long power cut, after which the table must be delivered. | The owner's return ends the excess. |
@@ -15,7 +15,7 @@ Its test now shows how far the harm goes, or what ends it. Keeping the expected 
 | A viewer behind a NAT | Only the viewer can open it. | It keeps its session, and an agent at the old address redirects it. |
 | `max_groups` lowers an equal | It follows from the objective. Forbidding it cost 0.9% of viewers their goal. | No higher priority is lowered so. |
 | A retry under a new agent | An agent that is cut off saves nothing, and memory is finite. | A refusal stays one, and has no effect. |
-| A CMCD player on a narrow link | One that catches up sends the same calls. [A fix](bugs/k54-narrow-link-starves-a-cmcd-player.md) lowered healthy players. | It is lowered below 500 ms of buffer. |
+| A CMCD player on a narrow link | One that catches up sends the same calls. [A fix](bugs/narrow-link-starves-a-cmcd-player.md) lowered healthy players. | It is lowered below 500 ms of buffer. |
 | Endless scene cuts | They cannot be foretold. | The swap comes after 4.4 s. |
 | Open groups and gradual refresh | Those pictures need both streams. | Only the leaning B-frames are lost, and only one refresh is wrong. |
 | A revocation that has not arrived | No message has reached the profile or the forwarder. | It holds from when one does. |

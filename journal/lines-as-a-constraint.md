@@ -65,6 +65,13 @@ The rule found one fault in 530 seeds. A survey had left out lines on which nobo
 
 ## Limits
 
-- A request is held to what its mates leave by the agent, not by the planner. One that crosses a raise can overfill a line until the next survey.
+- On a line without a stated rate, only the agent holds a request to what its mates leave. One that crosses a raise can overfill it until the next survey. A request is a guess there in any case.
 - If the budget has room for a raise but not also for the mate's lower group, the mate is lowered for nothing. Its hold-down then spaces the tries.
 - `compare` knows no ports, and its optimum lends no room in a shortage. A run's share at goal takes no account of ports either.
+
+## Requests between surveys
+
+A survey's ceilings fit the channels that the screens had then, and it lists only the lines that those could overfill. A screen that had shared its mate's group therefore had no limit at all. After a change of channel, the next review raised it on that old ceiling.
+A request now carries each of its ports that has a rate, with all their screens. The planner holds the asker to what its own ledger leaves, which includes raises that are not yet delivered. It also checks raises against those ports until a survey has seen the request (`AskedPorts`, `RatedPortTest`).
+
+Two other ways lost on reading. Setting the asker's old link state aside does not cover its mates' raises, and makes every newcomer unable to ride up for half a second. Listing every rated port in every survey misses a screen that joins, and costs a message for each home twice a second.

@@ -28,3 +28,10 @@ The list had been there for that. Now the link stays open and repeats only the r
 
 With the data of 0.5.0, `ReleasedDataIT` said that a restore had lost a parked viewer's `rationed` mark. Polling showed that the mark is restored, and lapses 15 s later, as a silent viewer's claim should.
 The test had spent those 15 s waiting for another site's `stamp`, which 0.5.0 was the first to store. A stamp names the last record, and an adoption is a new record, so it is renewed with the version. The test reported only its last failure; it now reports all.
+
+## Controllers of 0.5.0 were still let in
+
+Once sites planned, the changelog said that the two releases do not mix, but only the site protocol had a new number. We upgraded one of three real controllers, as the manual of 0.5.0 has operators do.
+It joined, and after 20 s led its shards again. Its first entry stopped both old controllers within 0.1 s of each other, and they had that entry on their disks. Our first try had upgraded a controller that led no site in use, and showed nothing.
+
+The peers' protocol now has a new number too, which both sides check, so the list of refused releases is deleted. In the same trial the old two kept serving, the new one could be put back on 0.5.0, and upgrading all three in turn lost no budget.

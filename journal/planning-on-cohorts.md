@@ -63,6 +63,21 @@ Three of the four agreed once the old planner sorted its seats so, and the story
 `CohortsTest` holds crowded sites against a twin without cohorts. By comparing records alone it missed seven of nine planted faults, since a stale cohort seldom changes the next decision. So it also checks a roster slot by slot, which catches four of those.
 Two others drop the notes of changed claims, which today always come with a changed link or a move. The last miscounts the moves of a regrouping.
 
+## Two surveys fewer
+
+A request surveyed the channel that it entered twice, and the next record surveyed both its channels again. A channel that a viewer has only left cannot have changed since, so both repeats went (`6d66390f`).
+These are means in µs from `SiteSizeBenchmark`, for 50,000 changes at half of need, with each change switched off in turn. Each size has the options that its agent would have, so the large site runs under ZGC. All rows made the same decisions.
+
+| | 667 | 50,000 | KB allocated at 50,000 |
+|---|---|---|---|
+| With both | 33, 42, 28 | 98, 77, 88 | 17.5 |
+| The channel that was left is surveyed again | 35, 35, 33 | 111, 91, 113 | 19.5 |
+| The channel that was entered is surveyed twice | 35, 40, 34 | 98, 111, 118 | 17.7 |
+
+The large site gains about a sixth from each, and the small site's gain is lost in the noise. **On this machine both goals are missed,** though the medians were 19 to 29 and 45 to 63.
+Its other 28 cores were busy and share the last cache. The build from before these changes took 38 and 43, and 94, in runs of their own, so we put the distance from the table above down to the machine and the collector. We did not separate those two.
+At 50,000, going through a channel's cohorts takes 29%, mostly in waiting for memory, menus take 20 and claims 13. At 667, menus take 18%, claims 11 and offers about 20, and no method takes over 4.
+
 ## Left
 
 A review still looks at every cohort and makes several menus for each channel. At 50,000 viewers that is 6 to 25 ms in one piece, the most where many have loss. After a void the roster reads every slot again, and a short site is reviewed, in 11 to 31 ms.

@@ -43,3 +43,11 @@ No kernel function had over 3%, and look-ups of routes and devices were among th
 
 The first 11 s of the video demo on four busy cores, p99 in ms, run in turn: 59, 87 and 86 for 0.5.0; 60, 66 and 103 now without a box; 75, 58 and 78 with one. The noise hides any difference.
 The newer runs had no standby agent, which a scenario with boxes cannot have.
+
+## Once sites planned for themselves
+
+These ran on three busy cores. With the cut at 5 s, p99 was 74, 92, 110 and 114 ms without a box, and 93, 119, 106 and 165 with one, in turn. That looked worse, and I suspected the relay's warm-up on shared cores.
+With the cut at 18 s it was 93, 83 and 136 without, and 73, 143 and 116 with. So the box's run was slower in four pairs of seven, and by 16 ms in the mean, while runs of one kind differ by 60 or more. Only idle cores can settle it.
+
+The site of 667 boxes took 1.19 to 1.22 cores for both relays, but the head-end then managed only 88 to 93% of its load.
+A channel change was 0.76, 0.82 and 0.89 s sooner than on a plain bridge for ffmpeg, GStreamer and VLC, and about 0.3 s later if the site did not carry the tier.

@@ -68,3 +68,21 @@ A box that is refused at its first join gets the tracks of some other channel at
 ## Traps in testing
 
 Players in one network stack hear each other's lines. GStreamer binds to every address, so each test channel needs a UDP port of its own. ffmpeg's RTP reader missed the first key frame in the one trial with RTP, and so had no quick start.
+
+## What each player showed in 0.6.0
+
+These come from `tools/boxes/measure.py` on four cores of a busy AMD EPYC, with key frames 2 s apart.
+
+| | ffmpeg | GStreamer | VLC |
+|---|---|---|---|
+| Pictures lost in a planned move, with room for both tiers | 0 | 0 | 0 |
+| The same between two picture sizes | 0 | 0 | 31 |
+| Mean seconds to moving pictures, on a plain bridge | 1.44 | 2.86 | 3.03 |
+| Through the relay | 0.51 | 1.89 | 2.00 |
+| If the site did not carry the tier | 1.74 | 3.17 | 3.36 |
+| Longest still in seconds, when the relay is killed | 0.21 | 0.17 | 0.18 |
+| When it hangs | 0.70 | 0.70 | 0.78 |
+| When it restarts with no standby | 4.6 | 2.8 | 4.3 |
+
+For 667 boxes at 6 Mbit/s on 240 groups, the serving relay takes 1.0 core and 1.7 GB, and the standby 0.3 cores. A takeover then takes 1 s.
+If the ports lack `tx-udp-segmentation`, that is 1.3 cores and 1.3 s, and about all that one relay can send.

@@ -86,4 +86,4 @@ The last was [built later](remembering-leaves.md), which mends the first and fou
 
 A retry of a request older than the viewer's last 8, or than its last admission under an earlier agent, is answered
 `PENDING` with `TOO_OLD`. A refusal that an earlier agent made by itself comes back with another reason.
-Those of the controllers are [kept in the ledger](bugs/k45-retry-changes-reason.md).
+Those of the controllers are [kept in the ledger](bugs/retry-changes-reason.md).

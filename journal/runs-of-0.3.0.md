@@ -1,6 +1,6 @@
 # Version 0.3.0 at full peak
 
-[The manual](../docs/performance.md#speed) has the method and the headline. This note has every run, and what we could and could not learn from them.
+[The manual](published-for-0.5.0.md#speed) has the method and the headline. This note has every run, and what we could and could not learn from them.
 The new build is `2000236a` and the old one `d211962`. Each is judged by its own checker, and the old one's is milder. The fixes that followed `2000236a` were not timed.
 
 ## The machines

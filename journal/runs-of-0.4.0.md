@@ -1,6 +1,6 @@
 # The runs of 0.4.0
 
-[The manual](../docs/performance.md#speed) has the headline. This note has the rest, and says where the release is worse than the last.
+[The manual](published-for-0.5.0.md#speed) has the headline. This note has the rest, and says where the release is worse than the last.
 
 The new build is `e651b657` on the fleet. Two fixes followed, which the independent check called for: `2d07f301` shortens the patience with a late pulse from 2 s to 1.7, and `c772a91a` concerns overrides.
 The storms on the quiet machine ran just before those, and the small cases after. The old build is `5c7a680c` with the lab's changes `318eeec7`, `910ee438` and `684d761f`. It lacks `50d4fddd`, since it has no real-time threads, and `f2b0928f`.

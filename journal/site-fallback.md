@@ -7,7 +7,7 @@ when the failure left no majority for a moment. A queue of 5 ms overflows after 
 
 ## The design
 
-The agent lays a fallback over the committed table, and the leader takes it in by a mend. [The manual](../docs/fallback.md) has the steps. These were the choices
+The agent lays a fallback over the committed table, and the leader takes it in by a mend. [The manual](../docs/planner.md#the-site-fallback) has the steps. These were the choices
 within it. Those marked "on paper" were not built.
 
 | Choice | Other option | Why |

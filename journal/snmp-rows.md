@@ -16,3 +16,5 @@ The same rule covers a walk. A second true failure counts one poll and one searc
 With `stable_indexes: true`, a row that still bears its name is believed at once, with no request beyond the poll. `tools/rechecks/snmp-cut-waits-where-rows-are-sparse.py` then measured 0.3 and 0.4 s. A name that has gone is searched for as before. It is off by default because a false cut parks viewers, while a late one only delays their move.
 
 A move into another interface's row, which RFC 2863 forbids without a restart, is found only by the next walk. Finding it sooner means reading every name before each cut.
+
+The default's 9 s is thus a limit of what the device tells. Its test now shows that the cut counts after one search of the gaps.

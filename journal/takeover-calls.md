@@ -39,6 +39,20 @@ did not trace. The goal for requests, 1,000 ms, is met. The operator's goal of 2
 
 A moved viewer now stays unmeasured until the round reaches it, like any other: up to 10 s on a lane of 50,000. In these runs, 5 to 7% of all reports went unread.
 
+## Calls paced by their Hellos
+
+A fixed 5,000 calls a second left the last viewers of a large lane unmeasured for 10 s, and each request of theirs first waited 120 ms for a check-in. A lane now keeps 250 calls unanswered at a time, and gives one up after 50 ms. Viewers that are away therefore go at the old pace, and the others as fast as the lane welcomes them.
+`LargeTakeoverTest` has 12,000 over within 2 s. On real processes, an agent with 25 sites and 17,000 viewers was killed, with the builds in turn on eight busy cores. The lab ran 108 to 262 ms late at p99, so only the comparison counts.
+
+| Joins at its sites in the next 2 s, ms | Fixed pace | Paced by Hellos |
+|---|---|---|
+| p50 | 475; 275; 197 | 548; 585; 535 |
+| p99 | 2,047; 2,411; 2,212 | 1,396; 1,459; 1,400 |
+| Longest | 3,373; 3,148; 2,898 | 1,557; 1,537; 1,449 |
+
+The median is worse, since the same Hellos now come in a shorter time. In a profile of the fixed pace, the standby's compiler took more CPU than its lane in the first 1.5 s. With two sites on the lane, the p99 was 158 ms before the change.
+Sharing one clock between a site's agents would spare the Hello, but released clients say it after every redirect, so that was not built. [A call now carries the Welcome](where-a-takeovers-time-goes.md), and a quota has replaced this window.
+
 ## Where the CPU goes
 
 `perf` on 120 sites with 80,000 viewers and no storm, for each half of them:

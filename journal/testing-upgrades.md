@@ -35,6 +35,23 @@ The three breaches came after the roll-back, at sites within 1.3% of their budge
 holds only the new controllers' plans to that promise. No viewer lost its place, but pictures do stop while a forwarder restarts, because one of 0.2.0 steers no bridge.
 In the second run, five 3 s cuts during the restore were never fitted, since old agents do not fall back.
 
+## From 0.5.0 to sites that plan
+
+The shell script, changed for the new steps, dropped nobody, but the lab's checker reported 4,009 breaches of `durable` and 4 of `priority`. It describes only five of a kind. Those of `durable` were records of 0.5.0, which have no parent.
+The four were raises that fell due while the controllers were being restored, of which the checker had not been told. Teaching it a release that is gone would have kept the old rules alive, so the script was deleted.
+
+The independent check has the parts `upgrade` and `restarts` in its place. It starts its own nodes, so it knows of each stop. For the spans of 0.5.0 it forgets the log, and judges tables, counters and what viewers heard. From each site's first opening it judges everything.
+With 2,080 viewers and nodes started as they ship, a run took 233 s on four cores and was starved. With 800, the first compiler alone and no rehearsals, it takes 108 s. CI builds 0.5.0 from the history, since its distribution is too large to commit.
+
+- **A forwarder cannot go back on its own disk.** 0.5.0 reads a cut in rules for cohorts as a budget without moves, calls the log damaged and drops that site. Its agents refilled it, so the way back now starts it on an empty folder, while the new agents still run.
+- **A forwarder of 0.5.0 ignores `chained`,** so an owner that woke could raise viewers from a standby's cut to its own. But it ends a fallback only for records that lead past the fallback's number, which one record never does. The owner now sends it the first record alone, in the same frame.
+  That record may be the empty one for a voided version, and a crash can leave the table there. An opening then took the voided record for delivered, until it compared the two.
+- The other way was a fence at the next epoch behind each fallback. It was not built, since it also shuts out that standby's second cut until there is a quorum.
+- **The first opening delivered a cut that had ended,** as a model tester found. The design took each viewer's lower tier in the table and in the log of 0.5.0, which commits refits for a site that has no agent. The exception for that release was simply deleted:
+  a forwarder that has run all along has all that anyone heard, under either release. After its restart the lower tier still counts, since nothing shows whether the cut was delivered.
+- 10,000 fresh seeds of the chain's fuzzer, a quarter of them beside an old forwarder, had three findings of one kind, which needs no old forwarder. An agent told of an unsaved cut as soon as a restarted forwarder called its own, older table saved.
+- With no backup at all, `init` on the old keys is enough for viewers and budgets. I had expected the sites to wait for a catalog as new as their tables'.
+
 ## A newcomer's traps
 
 - Maven keeps the generated class of a message that a `.proto` has lost, and it no longer compiles. `./tiercast` now drops the generated code of a module whose `.proto` files have changed.

@@ -14,7 +14,7 @@ Three separate sets of patches had been tried before this design, and they undid
 
 ## The design
 
-[The internals](../docs/internals/site.md#the-mend) have the rules. The question carries the table, the link's reading and the uplink's hold. The leader works out a *span* of
+`docs/internals/site.md` at `8b644f3f` has the rules. The question carries the table, the link's reading and the uplink's hold. The leader works out a *span* of
 versions that the site may have installed last, which is one version if the table is witnessed. Everything else follows from the span: whom to list, where each viewer
 starts, and how high an unmeasured one may go. So the planner has one kind of mend where it had three, and the agent has one `TableTrust` where it had three flags and a timer.
 

@@ -27,12 +27,12 @@ message names that clock, and is dated on it:
   key and lock the viewer out.
 
 **Expiry and rotation never take a picture away.** A lapsed ticket may report and leave, but not join or change channel.
-A retired key may have leaked, so it is [kept only for the members that still use it](bugs/k50-retired-key-and-restart.md).
+A retired key may have leaked, so it is [kept only for the members that still use it](bugs/retired-key-and-restart.md).
 
 ## Limits
 
 Datagrams are not encrypted. Someone on the path who races a copy ahead of a datagram gets that viewer's assignments
-[until the original comes](bugs/k61-raced-copy.md). Web players send the whole ticket, so they need TLS.
+[until the original comes](bugs/raced-copy.md). Web players send the whole ticket, so they need TLS.
 
 ## How it is tested
 

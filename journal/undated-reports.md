@@ -29,4 +29,6 @@ Only one that nothing can time is taken as new. Ignoring those too would leave a
 
 **Sockets without `after`.** A new agent took ten reports without a session for a sleeper, and told idle pages of an expiry that never was. The guess is deleted. We did not make `after` compulsory, since the manual's own hello has none, and a page that never sleeps gains nothing by it.
 
-**Tests.** In `WebPlayersTest`, `anUndatedReportThatMayHaveWaitedAtAProxyLowersButDoesNotRaise` replaces an expected failure whose proxy added no header, and `aTuneThatWasHeldUpIsPlacedWithinItsBandwidth` one that demanded the guess. `tools/rechecks/report-that-waited-at-a-proxy.py` uses the real proxy.
+**Tests.** In `WebReportsTest`, `anUndatedReportThatMayHaveWaitedAtAProxyLowersButDoesNotRaise` replaces an expected failure whose proxy added no header, and `aTuneThatWasHeldUpIsPlacedWithinItsBandwidth` one that demanded the guess. `tools/rechecks/report-that-waited-at-a-proxy.py` uses the real proxy.
+
+The wait that no agent can see was for a while stated as a limit. Its script sent the same bytes at the same times as a prompt player, so only refusing every undated raise could have passed it. It breaks promise 5 all the same, so [a second reading](reading-the-switch-over.md) put the script and the known issue back.

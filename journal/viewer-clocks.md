@@ -52,7 +52,10 @@ and they looked prompt. So after a sleep no report counts until its viewer has t
 
 - A client that is not told of a sleep, and meets a *new* agent within a second of waking, dates its last measurement anew.
   The agent cannot tell that from a join. `Viewer` and the examples notice sleeps; the client of 0.1.0 does not.
-- A slew can hide as much age as a viewer's steady delay, up to a second.
+- A clock that gains just as fast as its path slows shows no change of lateness, and can hide up to a second. Planning at the site was expected to absorb that, but the
+  installer still lets a record use the whole 5 s. Dating every report earlier by a twelfth of the time since its viewer was told the clock, up to
+  a second, would cover it. It takes a second of every viewer's window, and one whose reports stay late was no longer followed down, so it was left out.
+- Reports that take 3 s leave 0.9 s of the window, which the allowance for slew uses up between readings. A reading takes as long as a report, so more of them would not do.
 - A sleep that stops the wall clock too, as a paused virtual machine's may, is not noticed for records already in a socket.
 - The checker dates deliveries by the forwarder's clock, so no seed slews or stops that one.
 
@@ -61,3 +64,10 @@ and they looked prompt. So after a sleep no report counts until its viewer has t
 When a spell of late reports ends, the agent doubts each viewer's clock, and dates its reports ever earlier until it says Hello. Those Hellos were asked for
 at the 500 a second meant for viewers that are still congested, so a lane of 30,000 stayed unmeasured for up to a minute. We had blamed shedding. Doubted viewers are now
 recalled at the usual 10,000 a second. On `late-reports.yaml` with one agent, one run each, findings of `priority` fell from 2,460 to none.
+
+## A slew behind a steady delay
+
+A report under a second late counted as in step, so a fast clock could eat up a delay of 0.9 s unseen. We had rejected summing the falls in lateness, since jitter makes that sum drift upwards. It drifts far less if rises are taken off again, and if each step counts only up to what a slew could do since the last report: a spike then leaves 88 ms, however often it comes.
+Reports are dated earlier by that sum. Past half a second the viewer is asked for a new reading, at the slow pace of late viewers. It fits in spare bits of the viewer's row (`ClockSyncTest`).
+
+A raise that a slow disk delivers late was in the same list, but is no wrong answer. It was accepted in time, and once it is on the disk a restart would deliver it too. Its test now shows that the viewer hears of it only with its delivery.

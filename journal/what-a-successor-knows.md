@@ -11,7 +11,7 @@ The rule that came of it is that **an inherited fact may be used to reach a view
 | The ticket's secret | Briefs and check-ins, whichever came last | None | It asks for a Hello when the viewer next writes. |
 | The ticket's priority | Only from the viewer, once it is the owner | The same | The ledger's stands. |
 | That priority, under an override | The note | The note | The inherited ticket's, or else the ledger's. |
-| The ticket's `port` | With the secret | From the Hello | It matters only with measurements, which come with the ticket. |
+| The ticket's `port` | With the secret | The table, until a Hello | Its neighbours on the port are raised into its room. |
 | The address | Check-ins and briefs, both kept | None | The viewer is stranded, and does not expire. |
 | Where it is stranded | Briefs | The note | The ledger's former address. |
 | How long it has been silent | Briefs | The note | The count starts again, so expiry is late. |
@@ -22,5 +22,9 @@ The rule that came of it is that **an inherited fact may be used to reach a view
 
 The bugs have their own entries: [tickets](bugs/takeover-undoes-renewal.md), [addresses](bugs/takeover-calls-old-address.md), [the socket](bugs/dual-stack-standby-loses-viewer.md),
 [stranded viewers](bugs/stranded-viewer-expires.md), [sleepers](bugs/sleeper-never-finds-moved-agent.md), [planned moves](bugs/moved-site-forgets-hold-downs.md) and [the note](bugs/cleared-override-stays.md).
+
+We first took the port to matter only with measurements. But a silent screen still loads its line: after the restart of an only agent, a port of 10 Mbit/s was given 12.
+The port is now in the ledger, with the ticket's term. The note lost, because it holds only some 3,000 ports, is written whole at each change, and is not saved in one step with a join.
+A snapshot carries at most 1 MiB of ports, so that the largest opening still fits a log entry. The others are recorded again when their viewers speak.
 
 Every new field is one that 0.4.0 ignores, and whose absence means what 0.4.0 did.

@@ -2,7 +2,6 @@
 name: demo-video
 data_plane: linux
 boxes: 1
-agents_per_site: 1
 duration_s: 40
 sites: {count: 1, viewers: 12, spread: 0, uplink_mbps: 100}
 channels: {count: 12, zipf: 0}

@@ -1,4 +1,4 @@
-# The storm at full peak: 2 million viewers, 60 sites cut at once, a deciding controller killed mid-move.
+# The storm at full peak: 2 million viewers, 60 sites cut at once, a leading controller killed mid-move.
 name: peak-storm
 duration_s: 60
 round_trip_ms: 10

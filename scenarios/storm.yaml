@@ -1,4 +1,4 @@
-# 60 sites and 40,000 viewers are cut to 30% of their need, and a deciding controller is killed mid-move.
+# 60 sites and 40,000 viewers are cut to 30% of their need, and a leading controller is killed mid-move.
 name: evening-storm
 duration_s: 70
 round_trip_ms: 10

@@ -4,47 +4,60 @@
 #
 # Usage: tools/controller-load.sh NEW_FOLDER [SCENARIO]
 #   CONTROLLER_OPTS  extra JVM options for the controllers
-#   CONTROLLERS_UP   2 kills one controller before measuring (default 3)
+#   CONTROLLERS      how many there are (default 3), with four shards for each
+#   CONTROLLERS_UP   one fewer kills a controller before measuring
 #   PLAY_OPTS        extra options for the sites, such as --lanes 3000 --standbys 1
+#   CONTROLLER_CORES cores for each controller (default 4)
 #   SITE_CORES       cores for the sites (default 4)
+#   SITE_HEAP        their heap (default 6g), and SITE_OPTS their extra JVM options
 #   FIRST_CORE       the first of the 16 cores (default 0); it also shifts the ports
 set -eu
 root=$(cd "$(dirname "$0")/.." && pwd)
 out=$1
 scenario=${2:-$root/scenarios/controller-load.yaml}
+count=${CONTROLLERS:-3}
 core=${FIRST_CORE:-0}
 port=$((23100 + 10 * core))
 "$root/tiercast" --version > /dev/null
 tiercast=$root/cli/target/tiercast/bin/tiercast
 
-# Replaces the calling subshell with Tiercast, on the nth group of four cores.
+# Replaces the calling subshell with Tiercast, on the nth group of cores.
 pinned() {
-  exec taskset -c "$((core + 4 * $1))-$((core + 4 * $1 + ($1 == 3 ? ${SITE_CORES:-4} : 4) - 1))" "$tiercast" "${@:2}"
+  local each=${CONTROLLER_CORES:-4}
+  exec taskset -c "$((core + each * $1))-$((core + each * $1 + ($1 == count ? ${SITE_CORES:-4} : each) - 1))" "$tiercast" "${@:2}"
 }
 
 cpu_ticks() {
-  for pid in "${pids[@]}"; do cat "/proc/$pid/stat"; done | awk '{sum += $14 + $15} END {print sum}'
+  for pid in "$@"; do cat "/proc/$pid/stat" 2> /dev/null; done | awk '{sum += $14 + $15} END {print sum + 0}'
 }
 
-# Prints the controllers' cores over the next five seconds.
+# Prints the controllers' cores, and the sites' in brackets, over the next five seconds.
 cores() {
-  local before
-  before=$(cpu_ticks)
+  local before sites_before
+  before=$(cpu_ticks "${pids[@]}")
+  sites_before=$(cpu_ticks "$sites")
   sleep 5
-  awk -v ticks=$(($(cpu_ticks) - before)) 'BEGIN {printf " %.2f", ticks / 500}'
+  awk -v ticks=$(($(cpu_ticks "${pids[@]}") - before)) -v own=$(($(cpu_ticks "$sites") - sites_before)) \
+    'BEGIN {if (own > 0) printf " %.2f (%.2f)", ticks / 500, own / 500}'
 }
+
+founders=() listeners=()
+for ((i = 0; i < count; i++)); do
+  founders+=("--controller=127.0.0.1:$((port + 3 * i))")
+  listeners+=("--controller=127.0.0.1:$((port + 3 * i + 1))")
+done
 
 mkdir "$out"
-"$tiercast" keys create "$out/keys" --controller=127.0.0.1:{$port,$((port + 3)),$((port + 6))} > /dev/null
+"$tiercast" keys create "$out/keys" "${founders[@]}" > /dev/null
 "$tiercast" keys enrol "$out/keys" agent sites --sites all > /dev/null
-for i in 0 1 2; do
-  "$tiercast" synthetic init "$scenario" --keys "$out/keys/controller-$i" --data "$out/data-$i" &
+for ((i = 0; i < count; i++)); do
+  "$tiercast" synthetic init "$scenario" --keys "$out/keys/controller-$i" --data "$out/data-$i" --shards $((4 * count)) &
 done
 wait
 
 pids=()
 trap 'kill $(jobs -p) 2> /dev/null' EXIT
-for i in 0 1 2; do
+for ((i = 0; i < count; i++)); do
   TIERCAST_JAVA_OPTS="-Xlog:safepoint:file=$out/pauses-$i.log:timemillis ${CONTROLLER_OPTS:-}" \
     pinned $i controller --keys "$out/keys/controller-$i" --data "$out/data-$i" > "$out/controller-$i.log" 2>&1 &
   pids+=($!)
@@ -52,13 +65,13 @@ done
 sleep 7
 
 # shellcheck disable=SC2086 # the extra options are a list of words
-TIERCAST_JAVA_OPTS="-XX:-UseParallelGC -XX:+UseZGC -Xms4g -Xmx4g -XX:+AlwaysPreTouch" \
+TIERCAST_JAVA_OPTS="-XX:-UseParallelGC -XX:+UseZGC -Xms${SITE_HEAP:-6g} -Xmx${SITE_HEAP:-6g} ${SITE_OPTS:-} -XX:+AlwaysPreTouch" \
   pinned 3 synthetic play "$scenario" --keys "$out/keys/sites" --cluster "$out/keys/cluster.json" --settle-s 12 ${PLAY_OPTS:-} \
-  --controller=127.0.0.1:{$((port + 1)),$((port + 4)),$((port + 7))} > "$out/figures.json" 2> "$out/sites.log" &
+  "${listeners[@]}" > "$out/figures.json" 2> "$out/sites.log" &
 sites=$!
 await() { until grep -qs "$1" "$out/sites.log"; do kill -0 $sites; sleep 0.1; done; }
 await joined
-if [ "${CONTROLLERS_UP:-3}" = 2 ]; then
+if [ "${CONTROLLERS_UP:-$count}" -lt "$count" ]; then
   kill -9 "${pids[2]}"
   unset 'pids[2]'
 fi

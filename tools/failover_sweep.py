@@ -42,7 +42,7 @@ def main():
         print(f"  - {{at_s: {at:g}, do: budget, {cut}, for_s: 3}}")
         if options.fault != "none":
             offset = (-10 + (10 + options.latest_ms) * storm / max(1, options.storms - 1)) / 1000
-            # A controller decides for a third of the sites. Neighbouring sites have different agents, so they take turns.
+            # A controller leads a third of the sites. Neighbouring sites have different agents, so they take turns.
             turn = storm + storm // 3 if options.fault == "mixed" else storm
             node = f"controller-{turn % 3}" if options.node == "controller" else f"agent-of-site-{first + storm % options.cut}"
             print(f"  - {{at_s: {at + offset:.4f}, do: {spelled.get(fault, fault)}, node: {node}, for_s: 1}}")

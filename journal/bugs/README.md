@@ -73,6 +73,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [export-to-full-disk-succeeds](export-to-full-disk-succeeds.md): Commands exited with 0 when their output could not be written.
 - [failed-sync-read-as-saved](failed-sync-read-as-saved.md): Bytes whose sync had failed were read back as saved.
 - [failed-trials-never-back-off](failed-trials-never-back-off.md): A seldom reporter's failed trials never back off.
+- [fallback-lost](fallback-lost.md): A fallback that viewers have heard can be lost.
 - [fallback-reuses-a-lost-number](fallback-reuses-a-lost-number.md): A fallback reused the number of a lost one.
 - [fenced-standbys-ledger-adopted](fenced-standbys-ledger-adopted.md): After a restore, an older ledger could be adopted for good.
 - [findings-of-fresh-seeds](findings-of-fresh-seeds.md): Rare findings of the simulation that were traced and left.
@@ -100,22 +101,6 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [jitter-never-raises](jitter-never-raises.md): Readings that wobbled kept a recovered site low, and later rises put off earlier ones.
 - [join-after-a-pause-ignores-report](join-after-a-pause-ignores-report.md): A join after a minute's pause ignored its own report.
 - [join-commits-an-invalid-network](join-commits-an-invalid-network.md): A join commits a network that no operator could apply.
-- [k1-fallback-lost](k1-fallback-lost.md): A fallback that viewers have heard can be lost.
-- [k14-sparse-reports-lose-room](k14-sparse-reports-lose-room.md): A join took the room of a viewer whose reports were sparse.
-- [k2-two-old-disks-lose-a-budget](k2-two-old-disks-lose-a-budget.md): Two old disks lost decisions silently.
-- [k27-unheard-site-does-not-refuse](k27-unheard-site-does-not-refuse.md): A site that hears its controllers, but is not heard, did not refuse.
-- [k28-nobody-stands-in](k28-nobody-stands-in.md): Nobody stood in when the forwarder died just before the owner.
-- [k4-recover-loses-settings](k4-recover-loses-settings.md): A recovery lost settings that the sites knew.
-- [k40-leader-dies-during-move](k40-leader-dies-during-move.md): A shard that loses its leader while it is moved.
-- [k45-retry-changes-reason](k45-retry-changes-reason.md): A retry got another reason from the next agent.
-- [k47-remade-token-inherits-sequence](k47-remade-token-inherits-sequence.md): A token that was made again inherited its name's sequence.
-- [k48-sampled-preview-parks-viewer](k48-sampled-preview-parks-viewer.md): `config apply` parked viewers at sites that its preview had not looked at.
-- [k5-restore-after-agents-restart](k5-restore-after-agents-restart.md): A restore lost newer channels and sites.
-- [k50-retired-key-and-restart](k50-retired-key-and-restart.md): A restart ended the sessions of members on a retired key.
-- [k54-narrow-link-starves-a-cmcd-player](k54-narrow-link-starves-a-cmcd-player.md): A CMCD player on a link a little too narrow was lowered only once it starved.
-- [k6-restore-revives-keys-and-viewers](k6-restore-revives-keys-and-viewers.md): A restore brought back retired ticket keys and revoked viewers.
-- [k61-raced-copy](k61-raced-copy.md): A raced copy of a datagram drew a viewer's assignments away.
-- [k9-roll-back-skips-fallback](k9-roll-back-skips-fallback.md): A roll-back to 0.3.0 skips a standing fallback.
 - [large-agent-on-the-default-heap](large-agent-on-the-default-heap.md): An agent with many sites and the default heap stalls.
 - [large-backup-cannot-be-restored](large-backup-cannot-be-restored.md): A large backup could not be restored.
 - [large-lane-unmeasured-after-takeover](large-lane-unmeasured-after-takeover.md): A large lane's viewers go unmeasured after a takeover.
@@ -123,6 +108,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [late-site-removes-a-watched-channel](late-site-removes-a-watched-channel.md): A late site's hand-back removes a confirmed, watched channel.
 - [late-web-report-raises](late-web-report-raises.md): An undated web report raised a viewer, however late it came.
 - [later-restore-revokes-kept-token](later-restore-revokes-kept-token.md): A token that one restore kept was revoked by the next.
+- [leader-dies-during-move](leader-dies-during-move.md): A shard that loses its leader while it is moved.
 - [leaver-rejoins-a-full-site](leaver-rejoins-a-full-site.md): A viewer that had just left could join a full site again.
 - [left-above-its-link](left-above-its-link.md): A viewer stayed above its link though a lower tier had room.
 - [listed-controller-stops-expiries](listed-controller-stops-expiries.md): Nothing expired between `cluster add` and the newcomer's start.
@@ -153,10 +139,12 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [moved-site-forgets-hold-downs](moved-site-forgets-hold-downs.md): Moving a large site lost its hold-downs.
 - [moved-site-loses-its-keys](moved-site-loses-its-keys.md): A site that moves to another forwarder loses the keys that only it had.
 - [name-of-two-agents-strands-viewers](name-of-two-agents-strands-viewers.md): A look-up took viewers away from a healthy owner.
+- [narrow-link-starves-a-cmcd-player](narrow-link-starves-a-cmcd-player.md): A CMCD player on a link a little too narrow was lowered only once it starved.
 - [nat-hides-the-new-owner](nat-hides-the-new-owner.md): A viewer behind a NAT does not hear a new owner.
 - [new-agent-prolongs-a-claim](new-agent-prolongs-a-claim.md): A change of agent prolongs a silent viewer's claim.
 - [new-key-ticket-is-not-genuine](new-key-ticket-is-not-genuine.md): A cut-off agent called a ticket under a new key not genuine.
 - [new-port-is-unguarded](new-port-is-unguarded.md): A new port is unguarded until the next survey.
+- [nobody-stands-in](nobody-stands-in.md): Nobody stood in when the forwarder died just before the owner.
 - [odd-address-kills-every-controller](odd-address-kills-every-controller.md): An odd address stopped the controllers for good.
 - [offloaded-bridge-goes-unnoticed](offloaded-bridge-goes-unnoticed.md): An offloaded bridge was not detected.
 - [old-disk-drops-stopped-monitors-reading](old-disk-drops-stopped-monitors-reading.md): An old forwarder disk ended a stopped monitor's reading.
@@ -197,11 +185,13 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [python-example-dies-offline](python-example-dies-offline.md): The Python example died when its box had no address.
 - [python-example-looks-up-too-late](python-example-looks-up-too-late.md): The Python example looked a silent agent up only every 20 s.
 - [python-example-stalls-without-name-server](python-example-stalls-without-name-server.md): The Python example stood still while the name server was silent.
+- [raced-copy](raced-copy.md): A raced copy of a datagram drew a viewer's assignments away.
 - [raised-inside-a-first-hold](raised-inside-a-first-hold.md): Viewers were raised inside a first hold.
 - [raised-share-misses-standing-reading](raised-share-misses-standing-reading.md): A raised share missed a standing reading after a restart.
 - [reading-keeps-old-tv-share](reading-keeps-old-tv-share.md): A standing link reading kept the old `tv_share`.
 - [reboot-loses-a-later-key](reboot-loses-a-later-key.md): After a restore, a reboot with the agent first lost the later ticket key.
 - [recover-forks-ledger](recover-forks-ledger.md): A recovery forked a site's ledger.
+- [recover-loses-settings](recover-loses-settings.md): A recovery lost settings that the sites knew.
 - [recover-parks-viewers](recover-parks-viewers.md): A recovery parked the viewers of a newer channel.
 - [recovery-forgets-its-generation](recovery-forgets-its-generation.md): A recovery's generation was lost if every controller died.
 - [redirect-makes-an-old-report-fresh](redirect-makes-an-old-report-fresh.md): A redirect made an old undated report fresh.
@@ -210,6 +200,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [refused-budget-takes-effect](refused-budget-takes-effect.md): A refused declaration took effect after a change of leader.
 - [refused-withdrawal-takes-effect](refused-withdrawal-takes-effect.md): A refused withdrawal took effect.
 - [region-cut-misses-sites](region-cut-misses-sites.md): A region's cut missed sites whose region differed in punctuation.
+- [remade-token-inherits-sequence](remade-token-inherits-sequence.md): A token that was made again inherited its name's sequence.
 - [remove-leaves-two-controllers](remove-leaves-two-controllers.md): `cluster remove` could leave two controllers.
 - [removed-controllers-number-given-again](removed-controllers-number-given-again.md): A removed controller's number was given again.
 - [removed-device-wedges-fallen-site](removed-device-wedges-fallen-site.md): Removing a device wedged a site that had fallen back.
@@ -224,10 +215,12 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [request-that-fits-expires-an-audience](request-that-fits-expires-an-audience.md): A request that fitted ended an absent audience's sessions.
 - [restart-ends-a-slow-viewers-claim](restart-ends-a-slow-viewers-claim.md): A restart of the agent ends the claim of a viewer that reports seldom.
 - [restless-site-refuses-for-an-unmet-claim](restless-site-refuses-for-an-unmet-claim.md): A restless site refused joins for a claim that it never met.
+- [restore-after-agents-restart](restore-after-agents-restart.md): A restore lost newer channels and sites.
 - [restore-after-key-rotation-parks-viewers](restore-after-key-rotation-parks-viewers.md): A restore refused the catalog after a rotation of ticket keys.
 - [restore-drops-repeated-revocation](restore-drops-repeated-revocation.md): A revocation after a restore was dropped when the site returned.
 - [restore-loses-confirmed-withdrawal](restore-loses-confirmed-withdrawal.md): A restored cluster dropped a withdrawal that it had confirmed.
 - [restore-reorders-two-tokens-readings](restore-reorders-two-tokens-readings.md): A restore brings back an older reading if two tokens have pushed for one source.
+- [restore-revives-keys-and-viewers](restore-revives-keys-and-viewers.md): A restore brought back retired ticket keys and revoked viewers.
 - [restore-revives-withdrawn-budget](restore-revives-withdrawn-budget.md): A restore brought back a cut that had been withdrawn.
 - [restore-revives-withdrawn-reading](restore-revives-withdrawn-reading.md): A reading that was withdrawn after a restore came back.
 - [restore-revives-withdrawn-tiers](restore-revives-withdrawn-tiers.md): A restore brought withdrawn tiers back.
@@ -240,8 +233,10 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [restored-cluster-says-not-watching](restored-cluster-says-not-watching.md): A restored cluster called a watching viewer `not_watching`.
 - [restored-cluster-takes-unheard-site-for-empty](restored-cluster-takes-unheard-site-for-empty.md): A restored cluster took a site that had not reported for an empty one.
 - [restored-site-numbers-from-one-again](restored-site-numbers-from-one-again.md): After a restore without the site's table, running clients ignored their assignments.
+- [retired-key-and-restart](retired-key-and-restart.md): A restart ended the sessions of members on a retired key.
 - [retired-key-viewer-is-lost](retired-key-viewer-is-lost.md): A viewer on a retired key could neither report nor leave.
 - [retired-ticket-kept-its-priority](retired-ticket-kept-its-priority.md): A ticket under a retired key kept its priority.
+- [retry-changes-reason](retry-changes-reason.md): A retry got another reason from the next agent.
 - [reused-config-version-kills-both-agents](reused-config-version-kills-both-agents.md): One site's bad state stopped both agents.
 - [revoked-controller-collects-tokens](revoked-controller-collects-tokens.md): Commands sent their token to a revoked controller.
 - [revoked-controller-goes-on-answering](revoked-controller-goes-on-answering.md): A revoked controller went on answering.
@@ -249,11 +244,13 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [revoked-token-at-cut-off-controller](revoked-token-at-cut-off-controller.md): A revoked token still reads at a controller that has not heard of it.
 - [revoked-token-finishes-held-call](revoked-token-finishes-held-call.md): A revoked token finished a call that it had held open.
 - [revoked-viewer-still-joins](revoked-viewer-still-joins.md): Overrides were confirmed before the site had them.
+- [roll-back-skips-fallback](roll-back-skips-fallback.md): A roll-back to 0.3.0 skips a standing fallback.
 - [rollback-is-not-what-was-shown](rollback-is-not-what-was-shown.md): A rollback gives something other than its preview.
 - [room-taken-from-a-lossy-viewer](room-taken-from-a-lossy-viewer.md): A lower priority took the room of a viewer that had been lowered for loss.
 - [rounded-mtp-strands-a-paced-player](rounded-mtp-strands-a-paced-player.md): A rounded `mtp` kept a paced player on its lowest tier.
 - [run-passes-though-nobody-is-raised](run-passes-though-nobody-is-raised.md): The checker passed a run in which half of the viewers were never raised.
 - [safe-to-restart-on-old-news](safe-to-restart-on-old-news.md): The API called a restart safe on news that was 3 s old.
+- [sampled-preview-parks-viewer](sampled-preview-parks-viewer.md): `config apply` parked viewers at sites that its preview had not looked at.
 - [saved-rules-darken-newer-ports](saved-rules-darken-newer-ports.md): Loading a saved ruleset darkened every port that was added since.
 - [screens-past-32-escape-their-line](screens-past-32-escape-their-line.md): Screens past the 32nd escaped their line.
 - [seal-doubles-a-commit](seal-doubles-a-commit.md): A commit took an extra sync wherever a log file ended.
@@ -279,6 +276,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [slow-leader-shows-as-no-quorum](slow-leader-shows-as-no-quorum.md): A slow leader showed as a lost quorum.
 - [slow-round-trip-raises-nobody](slow-round-trip-raises-nobody.md): Behind a round trip of 1.2 s nobody was ever raised.
 - [slow-uploads-hang-the-agent](slow-uploads-hang-the-agent.md): Unfinished uploads hung the agent.
+- [small-finds-after-the-switch-over](small-finds-after-the-switch-over.md): Four small wrong answers after the switch-over.
 - [snmp-cut-waits-for-a-walk](snmp-cut-waits-for-a-walk.md): A cut that SNMP had shown waited for a walk of every name.
 - [snmp-cut-waits-where-rows-are-sparse](snmp-cut-waits-where-rows-are-sparse.md): A cut that SNMP shows takes 9 s where the rows have gaps.
 - [snmp-move-among-sparse-rows-is-a-cut](snmp-move-among-sparse-rows-is-a-cut.md): An uplink that moved among sparse SNMP rows counted as cut.
@@ -286,6 +284,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [snmp-sixteen-members-too-big](snmp-sixteen-members-too-big.md): Sixteen interfaces did not fit one answer.
 - [socket-hears-of-expiry-that-never-was](socket-hears-of-expiry-that-never-was.md): A socket player that never watched heard that its session had expired.
 - [socket-misses-expiry](socket-misses-expiry.md): A socket was never told that its session had expired.
+- [sparse-reports-lose-room](sparse-reports-lose-room.md): A join took the room of a viewer whose reports were sparse.
 - [stale-reading-after-partition](stale-reading-after-partition.md): A link reading that was 13 s old parked viewers.
 - [stale-standby-overspends](stale-standby-overspends.md): A standby put a table from before a cut on an empty forwarder.
 - [stale-standby-revives-withdrawn-reading](stale-standby-revives-withdrawn-reading.md): A stale standby handed back a withdrawn reading.
@@ -296,6 +295,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [standby-never-names-the-owner-to-a-browser](standby-never-names-the-owner-to-a-browser.md): A standby never named the owner to a web player.
 - [starved-controllers](starved-controllers.md): Starved controllers are slow, and agents made that worse.
 - [step-to-an-unplayable-tier](step-to-an-unplayable-tier.md): A viewer with sparse reports stayed below a tier that it cannot play.
+- [stopped-viewers-join-is-refused-afterwards](stopped-viewers-join-is-refused-afterwards.md): A new agent refused a join that a stopped viewer had been admitted by.
 - [stranded-viewer-expires](stranded-viewer-expires.md): Stranded viewers expired once the new owner had restarted.
 - [stray-marks-between-a-rows-numbers](stray-marks-between-a-rows-numbers.md): Stray quotation marks between a row's numbers still swallowed it.
 - [superseded-cut-falls-back](superseded-cut-falls-back.md): A site fell back for a cut that was answered `superseded`.
@@ -317,6 +317,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [tune-after-a-pause-loses-its-report](tune-after-a-pause-loses-its-report.md): A tune after a pause loses the bandwidth that it carries.
 - [tv-share-change-parks-unpreviewed](tv-share-change-parks-unpreviewed.md): `config apply` parked viewers after a preview that moved nobody.
 - [two-late-raises](two-late-raises.md): Two late raises whose fixes had lacked tests.
+- [two-old-disks-lose-a-budget](two-old-disks-lose-a-budget.md): Two old disks lost decisions silently.
 - [two-tickets-flap-a-neighbour](two-tickets-flap-a-neighbour.md): Two tickets made a neighbour's picture come and go.
 - [unchanged-budget-shown-as-pending](unchanged-budget-shown-as-pending.md): A call that changed no budget raised `budget_pending`.
 - [uncommitted-cut-parks-viewers](uncommitted-cut-parks-viewers.md): With one link between controllers down, a cut moved viewers and was never committed.
@@ -326,6 +327,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [undo-after-a-restore-does-not-undo](undo-after-a-restore-does-not-undo.md): After a restore, the printed undo does not undo.
 - [undone-apply-still-rules](undone-apply-still-rules.md): An undone apply still overrules the sites (partly open).
 - [uneven-shared-loss-lowers-seldom-reporters](uneven-shared-loss-lowers-seldom-reporters.md): Shared loss that varies lowers viewers that seldom report.
+- [unheard-site-does-not-refuse](unheard-site-does-not-refuse.md): A site that hears its controllers, but is not heard, did not refuse.
 - [unheard-site-has-no-stand-in](unheard-site-has-no-stand-in.md): Nobody stood in at a site that heard but was not heard.
 - [unhosted-site-looks-ok](unhosted-site-looks-ok.md): A site that its forwarder no longer hosts showed as `ok`.
 - [unnumbered-withdrawal-misses-a-cut](unnumbered-withdrawal-misses-a-cut.md): A withdrawal without a sequence does not stop a cut that is on its way.

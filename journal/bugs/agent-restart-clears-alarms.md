@@ -18,7 +18,7 @@ A restarted agent at first still waited the 60 s that a new site gets before `no
 
 **A rolling restart still forgot it,** as the model tester `desk3` showed (`no-standby-becomes-advice.py`). A standby that never owned the site is written down only with the next claim, and restarted controllers had not heard it. They now learn of it from the owner's own alarm (`StatusDataTest.controllersThatNeverHeardAStandbyLearnOfItFromTheOwner`).
 
-**So did a stop of the owner and all controllers at once.** The model helper `absence` confirmed that on real processes: the alarm came back after about 50 s, as advice.
+**So did a stop of the owner and all controllers at once.** Another model confirmed that on real processes: the alarm came back after about 50 s, as advice.
 The fact lived in the ledger's owner, and agents take any record with an owner for a new grant, so only a claim could write it. Now the leader commits `Budget.lost_standby` when the owner raises the alarm, and the next claim takes it from there. The same script gets the warning back after 5 s.
 
 Committing it when a standby is first heard would also cover a standby that dies together with all the others. But it would add a record at the start of every healthy site, for an alarm that had never been raised. So that case gives advice, until the standby has been seen again.

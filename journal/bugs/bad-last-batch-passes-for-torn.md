@@ -1,6 +1,6 @@
 # A bad byte in a log's last batch passed for a torn write
 
-**Found by** the project's own records (K2).
+**Found by** the project's own records.
 
 **How it showed.** A lone controller confirmed a budget and was killed. With one bit of its last batch flipped, it started without the budget and said nothing. In a cluster the same made a damaged disk count as an old one.
 

@@ -16,4 +16,4 @@ Fixing the silence at the leave, as the tester proposed, would have mended only 
 
 **What is left.** A group that is left before two of its bursts were seen gets the site's median. Gaps of over 1 s are not learnt: the wait for a drain is bounded by 3 s, and such a stream needs a second's buffer on every link.
 
-**Tests.** `MulticastPlaneTest.aBurstyGroupAmongPacedOnesCountsUntilItHasDrained` (five of nine cases failed before) and `aGroupThatDrainsInRareBurstsCountsAgainstTheLink`, which has lost its mark. `oneLongSilenceIsNotTakenForTheGapBetweenBursts` guards the cost. `aGroupWhoseBurstsAreOverASecondApartCountsAgainstTheLink` is expected to fail, and passes if `LONGEST_GAP_US` is raised. Its first draft passed by mistake: the idle link had closed, and the test's `commit` took the last install's answer for this one's. It now checks the version.
+**Tests.** `DrainingGroupsTest.aBurstyGroupAmongPacedOnesCountsUntilItHasDrained` (five of nine cases failed before) and `aGroupThatDrainsInRareBurstsCountsAgainstTheLink`, which has lost its mark. `oneLongSilenceIsNotTakenForTheGapBetweenBursts` guards the cost. `aGroupWhoseBurstsAreOverASecondApartCountsAgainstTheLink` is expected to fail, and passes if `LONGEST_GAP_US` is raised. Its first draft passed by mistake: the idle link had closed, and the test's `commit` took the last install's answer for this one's. It now checks the version.

@@ -12,4 +12,4 @@ The tester proposed adding the entry only after the 100 ms, which would leave no
 
 **Cost.** A viewer that misses such a scene cut loses the pictures from 1.7 s to the next key frame.
 
-**Tests.** `MulticastPlaneTest.aKeyFrameThatIsDueWhileTheViewerIsToldBeginsNoHandoff` and `aTierIsNotTakenBackOnceItHasBroughtAKeyFrame`. The tester's script then lost none of 944 pictures.
+**Tests.** `KeyFrameMovesTest.aKeyFrameThatIsDueWhileTheViewerIsToldBeginsNoHandoff` and `aTierIsNotTakenBackOnceItHasBroughtAKeyFrame`. The tester's script then lost none of 944 pictures.

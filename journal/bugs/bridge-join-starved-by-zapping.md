@@ -10,6 +10,6 @@
 
 The tester proposed to serve first only those that have waited for one drain. That bounds the wait at two drains, and needs two orders. It would also have missed a second way to starve, which showed when I tried to prove the bound: a group that was wanted again while it drained was rejoined at once, outside the queue. One viewer that flips between two channels thus held the room of both for ever. Such a group now takes its turn too.
 
-**Test.** `MulticastPlaneTest.aJoinWaitsForOneDrainHoweverOthersChangeChannel`, with a neighbour that goes round two channels, and round many.
+**Test.** `DrainingGroupsTest.aJoinWaitsForOneDrainHoweverOthersChangeChannel`, with a neighbour that goes round two channels, and round many.
 
 **Cost.** A high priority's join can wait behind a lower one's, for one drain at most. Going straight back to a channel at a full site may wait too.

@@ -16,6 +16,6 @@ That version also let one stall of an even stream, which makes one longer gap, h
 
 **What is left.** Scene cuts may go on, and a receiver gives the old tier up after 4.6 s. So a swap that has met no full gap in 4.4 s is made then, and freezes the picture until the next key frame. With the script's mix, in which six gaps of ten end at a scene cut, I reckon that to be one swap in six. Waiting longer would need new receivers first, as those of 0.4.0 would go dark, and would keep a viewer on a tier that its link cannot carry.
 
-**Tests.** `MulticastPlaneTest.withSceneCutsASwapWaitsForAKeyFrameThatIsSureToCome` and `aHandoffCatchesASceneCut`. `aSwapAmongEndlessSceneCutsComesJustBeforeOne` is expected to fail.
+**Tests.** `KeyFrameMovesTest.withSceneCutsASwapWaitsForAKeyFrameThatIsSureToCome` and `aHandoffCatchesASceneCut`. `aSwapAmongEndlessSceneCutsComesJustBeforeOne` is expected to fail.
 
 **Cost.** A swap among scene cuts takes up to 4.4 s, where it took about 1 s.

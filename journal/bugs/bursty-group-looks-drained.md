@@ -1,6 +1,6 @@
 # A group that came in bursts looked drained
 
-**Found by** the project's own records (K34).
+**Found by** the project's own records.
 
 **How it showed.** Behind a switch without fast leave, a channel change put 7,000 kbit/s on a link of 5,000 for 2 s.
 
@@ -16,7 +16,7 @@ The test that showed the bug shared a limit of 15 ms without packets with the te
 
 **What is left.** Gaps of over 250 ms and the leave of a new group [were mended later](bridge-forgets-a-draining-groups-bursts.md). A stream above its declared rate still only raises an alarm. The site cannot mend that by dropping, as the packets have crossed the uplink by then, and planning by measured rates would be a new feature.
 
-**Tests.** `MulticastPlaneTest.aGroupThatDrainsInBurstsCountsAgainstTheLink`, `aSitesFirstLeaveAllowsForBurstsToo` and `aSwapOfATierThatComesInBurstsStillMeetsItsKeyFrame`.
+**Tests.** `DrainingGroupsTest.aGroupThatDrainsInBurstsCountsAgainstTheLink`, `aSitesFirstLeaveAllowsForBurstsToo` and `aSwapOfATierThatComesInBurstsStillMeetsItsKeyFrame`.
 
 `aStreamAboveItsDeclaredRateDoesNotKeepTheSiteOverItsBudget` shows what is left, and is expected to fail. It has 7,000 kbit/s on a link of 5,000.
 

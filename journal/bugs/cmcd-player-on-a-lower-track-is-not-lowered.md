@@ -24,3 +24,4 @@ We leave such a player on its tier. It plays well, and the site spends at most a
 **How it ended.** The catalog now names each tier's track, in `track_kbps`, and a manifest fills that in. One number was not enough: dash.js names a track without its sound and Shaka with it, and in HLS a player may use the average rate or the peak.
 A rule of "below its own track" would have lowered one kind of player or missed the other, so a tier has a list, and a call must match an entry within 1 kbit/s. The highest match at or below the viewer's tier wins, so a rate that two tiers share lowers nobody.
 A call that matches nothing, or a tier that names no track, is judged with the old allowance.
+For a catalog that names no tracks, that is a limit of what the agent is told, by the two ladders above. `CmcdTest` now shows that such a call lowers nobody.

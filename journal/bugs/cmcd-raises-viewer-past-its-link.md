@@ -1,6 +1,6 @@
 # A CMCD player was raised far past its link
 
-**Found by** the `clients` tester of the last round's first session, a model.
+**Found by** the `clients` tester, a model.
 
 **How it showed.** dash.js on a link of 2,000 kbit/s was raised by trials to 7,800, while it played the track of 1,850.
 

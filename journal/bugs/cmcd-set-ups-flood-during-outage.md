@@ -1,6 +1,6 @@
 # The CMCD set-ups made ever more calls while the agent was away
 
-**Found by** the `clients` tester of the last round's first session, a model.
+**Found by** the `clients` tester, a model.
 
 **How it showed.** One dash.js player went from 1 call a second to 137 in 140 s.
 

@@ -1,6 +1,6 @@
 # A cut-off controller confirmed a budget that had been lifted
 
-**Found by** the `core` tester of the last round's first session, a model.
+**Found by** the `core` tester, a model.
 
 **How it showed.** A declaration was sent again under its `sequence`, to a controller that had been cut off since before the source lifted it. The answer was `in_force` with a budget of 1,000 kbit/s, at a site whose budget was 90,000.
 

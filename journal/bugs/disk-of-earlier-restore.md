@@ -1,6 +1,6 @@
 # A disk from an earlier restore of the same backup replaced the cluster's settings
 
-**Found by** the `operator` tester of the last round's first session, a model.
+**Found by** the `operator` tester, a model.
 
 **How it showed.** One backup was restored twice. A controller then started on its disk from the first restore, and the two healthy ones took its settings. A confirmed token and a viewer's revocation vanished.
 

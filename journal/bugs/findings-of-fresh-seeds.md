@@ -34,6 +34,15 @@ None of those records' 27 moves bears a ceiling, so the planner had no usable li
 
 Both tests stopped failing after unrelated changes, and neither bug had gone. Half of 32 other timings still showed the second, so its test now plays twelve. None of 169 showed the first, so `SlowLeaderTest` now plays its cause without a simulation.
 
-## One of the planner's fuzzer, not traced
+## One of the planner's fuzzer
 
 `FuzzCampaign 396 1 silence` fails with "a lower priority rose beside it", as it did before the planner had cohorts. A `basic` viewer goes from 1,002 to 3,713 kbit/s as its channel is regrouped, in a record that opens a group which a `standard` viewer could have joined and does not.
+
+**Cause.** A critical viewer's link fell, and the fit put a premium viewer on 3,713, with the basic one riding along so that its own group could close. The review in the same record then granted the premium viewer 4,824. That left the rider alone on a group that nobody had been granted, which a fit spares as mere waste while there is room.
+The judge of drafts saw it, and barred the basic rank. But a bar only stops offers, and this was none, so the third draft stood.
+
+**Fix.** Before a draft is judged, a channel with a group of nothing but such riders is regrouped (`LoneRiders`). Barring the rank above as well would also have ended it, but would hold up the premium viewer for the rider's sake. The seed stays in `PriorityFuzzTest`.
+
+Fresh seeds then showed a second way to such a group, in 2 of 9,000 (`rides` 88100541 and `wobble` 88100670). Where devices play different tiers, the cheapest set that serves two viewers can be one group above both. The fit chose that, and a higher priority's step no longer fitted without lowering those who had gained.
+Regrouping cannot help, since it is the cheapest set already. So when a barred rank still opens a group of riders, and the record spends uplink, those riders are capped below it until the next survey, as on a full line, and the draft is made again.
+After that, 15,000 other seeds of the five mixes had no finding in 5.7 million records.

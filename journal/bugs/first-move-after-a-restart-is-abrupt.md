@@ -10,7 +10,7 @@
 
 **Not tried.** Showing the reloaded table to the plane first would deliver an old disk's table, which the wait is there to prevent. The plane would have to learn from the switch's entries what each viewer has.
 
-**Test.** `MulticastPlaneTest.aMoveInTheFirstInstallAfterARestartWaitsToo`, which is expected to fail.
+**Test.** `KeyFrameMovesTest.aMoveInTheFirstInstallAfterARestartWaitsToo`, which is expected to fail.
 
 **How it ended.** The switch's entries alone do not say which screen has a group, nor its channel or rate, and the disk's table alone may be old. So the plane starts a viewer in the group that the disk recalls only if its port still has that entry.
 The first table is then a move like any other, and a cut in it still waits for nothing. A test of that cut showed that a group which was left at the start counted at an unknown rate, so its successor waited 58 ms; it now keeps the recalled rate.

@@ -1,6 +1,6 @@
 # `gone` put out controllers that were serving
 
-**Found by** the `core` and `operator` testers of the last round's first session, both models.
+**Found by** the `core` and `operator` testers, both models.
 
 - With only the link between controllers 0 and 1 down, 0 gave 1 up, and 1 stopped for good while it led a shard.
 - A cut-off controller answered `gone` with 503, kept the word, and spread it when the partition ended.

@@ -1,6 +1,6 @@
 # `access grant --profile` made a token and then lost it
 
-**Found by** the lead of the last round's first session, a model, who passed it on.
+**Found by** a model.
 
 **How it showed.** With a path that could not be written, the command failed, but the token existed, nobody had it, and its name was taken.
 

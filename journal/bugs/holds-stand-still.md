@@ -1,6 +1,6 @@
 # Room was kept for over 10 s after an agent's clock stood still
 
-**Found by** the simulation (seed 3038001855; K13). An agent's clock stood still for 9.2 s, and a lower priority was then refused for room that should have been free.
+**Found by** the simulation (seed 3038001855). An agent's clock stood still for 9.2 s, and a lower priority was then refused for room that should have been free.
 
 **Cause.** The holds' clock is tied to the leader's estimate of site time, and never goes back. Five seconds after the agent woke, the leader set its estimate back by 9.2 s, and the holds' clock stood still for as long. The uplink's hold and the reviews were late by as much.
 

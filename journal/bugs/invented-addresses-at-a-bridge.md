@@ -1,6 +1,6 @@
 # Invented addresses at a site that steers video
 
-**Found by** the project's own records (K53).
+**Found by** the project's own records.
 
 **How it showed.** One tier without an address cost such a site the whole channel. Viewers who were on it when the forwarder first got `--bridge` stayed there, with no picture and no word.
 

@@ -1,7 +1,7 @@
 # Readings that wobbled kept a recovered site low, and later rises put off earlier ones
 
 **Found by** the `record` tester, a model (`jitter-never-raises.py`). A poller reported 42,000 and 41,900 kbit/s in turn, far above the load, and `critical` viewers stayed low for good.
-The project's own records had the second half, which the tester also showed (`k16-later-rise-restarts-the-wait.py`): a raise took 50 s where 36 are allowed.
+The project's own records had the second half, which the tester also showed (`later-rise-restarts-the-wait.py`): a raise took 50 s where 36 are allowed.
 
 **Cause.** `UplinkDamper` took any fall during a shortage for a cut. While cuts kept coming, it followed only a rise to 1.5 times as much. The viewers that it held low were the shortage, so the state fed itself.
 It also remembered only one waiting rise. Those behind it were timed from the newest, so each new rise restarted their wait.

@@ -1,6 +1,6 @@
 # An agent with many sites and the default heap stalls
 
-**Found by** the project's own records (K39), from [one run with 110 takeovers](../a-sites-memory.md#why-large-nodes-have-other-options). **It is open, and its cause is not proven.**
+**Found by** the project's own records, from [one run with 110 takeovers](../a-sites-memory.md#why-large-nodes-have-other-options). **It is open, and its cause is not proven.**
 
 **What we tried.** We ran 120 sites and 30,000 viewers, with the four agents on `site.options` and the collector's log on. All eleven processes shared four cores, which was all that we had.
 
@@ -13,6 +13,6 @@
 
 **A lead.** `HeapLimit` collects through `System.gc()`, after which Shenandoah gives back the empty regions above 36 MB. A large node then takes those pages again in every cycle, and [a page's first use is slow in a virtual machine](../controller-gc.md). `-XX:-ShenandoahUncommit` would test that. We did not change it: it would make every small site's spike at the start permanent, and a starved run cannot show that it helps. It needs a machine with idle cores and 80,000 viewers.
 
-The other parts of K39 were not attempted: the restarted agent's 1.8 s, the follower in a cold start, and dials at 6,000 links.
+The other parts were not attempted: the restarted agent's 1.8 s, the follower in a cold start, and dials at 6,000 links.
 
 **Test.** None. The manual tells nodes with over 3,000 viewers to set `-Xms`.

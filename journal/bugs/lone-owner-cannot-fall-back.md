@@ -19,3 +19,17 @@ It brings the reused number back. The standby leaves, and the owner sees that. T
 **What the doubt buys.** Less than it seems. The viewer that heard the lost fallback is on a group that is not sent in either case, until the controllers answer. The bar only keeps one number from naming two assignments. By the code, an owner that has never seen a second agent has no doubt, so a site's very first standby can still cause that; we did not play it.
 
 **Tests.** `FallbackSafeguardsTest.anOwnerWhoseStandbyHasLeftMakesOneAfterTheForwardersRestart` is expected to fail. `noFallbackReusesTheNumberOfOneByAStandbyThatCameBackUnseen` fails with the reverted fix.
+
+**Once sites planned.** With one writer this was expected to go, but a standby's fallback still uses numbers that the owner may never hear of. Ruling a standby out by the last roster (`hadStandby =` for `|=` in `SiteRecords`) was tried again, with the same result: the first test passed, and in the second, number 1026 named two assignments.
+
+Padding a doubting owner's fallback past a standby's numbers was looked at again, since agents of two releases no longer mix. It fails at the forwarder, which takes only fallback records that cut the budget below the load. A running forwarder of 0.5.0 has that rule too.
+
+**Skipping the numbers with ordinary records.** That objection holds only for a `Fallback`. An agent without a tenure can install records, as it does at a broadcast's end, and any forwarder lets those skip versions. We built it twice, and both passed the two tests above.
+
+| The commit | Why it lost |
+|---|---|
+| "Try skipping a standby's numbers before a fallback" installs 384 empty records, and then falls back as usual. | 9 of 300 `fallback` seeds failed, since the table rests on a void version for a moment. Three checkers would have needed an excuse. |
+| "Let an owner's cut leap a standby's numbers" makes one early cut, with a version past all that a standby can have used. | It changed no checker, and came up 362 times in 800 seeds of the chain's fuzzer and 33 times in 700 of the simulation, with no finding. Then seed 288 of `disks` had a replaced owner cut its own outdated table, on a forwarder's old disk. |
+
+So the doubt does more than guard a number. A standby that can have fallen back can also have taken over, and a record ends the forwarder's own doubt of that table, which lacks the successor's admissions.
+Barring an owner that has been told of its successor left seed 288 failing, and without a quorum nobody need tell it. `OpeningTest.aReplacedOwnerThatHasNotHeardOfThatCutsNothingOnItsOldTable` is that history. To the owner it looks just like this bug's, so we kept the late cut rather than the wrong one.

@@ -16,7 +16,7 @@ For its first 3 s, a new flow is taken to pause at least as long as the median o
 
 **What is left.** A group that is left before it has paused twice, for the first time since the forwarder started, gets only the site's median. Up to its next burst, its counters are those of an even stream behind a switch with fast leave. Only waiting tells them apart, which would add over 1 s to each quick change of channel at a full site, so it was not built. A pause of under 75 ms between long bursts is seen only if a close watch meets it.
 
-**Tests.** `MulticastPlaneTest.aGroupWithLongBurstsCountsUntilItHasDrainedAtEveryVisit` and `aNewGroupIsTakenToPauseLikeTheSitesOthers`; all ten cases failed before. `twoStallsAreForgottenOnceTheStreamHasRunEvenly` guards the cost. `aNewGroupThatAlonePausesCountsAgainstTheLink` is expected to fail.
+**Tests.** `DrainingGroupsTest.aGroupWithLongBurstsCountsUntilItHasDrainedAtEveryVisit` and `aNewGroupIsTakenToPauseLikeTheSitesOthers`; all ten cases failed before. `twoStallsAreForgottenOnceTheStreamHasRunEvenly` guards the cost. `aNewGroupThatAlonePausesCountsAgainstTheLink` is expected to fail.
 
 **A further cost, which is open.** The model tester `edge-fixes4` showed that flows which were left just after two stalls keep those stalls for good, since their clocks stand still. They stay in the median, so each quick change among new channels at a full site waited 1.08 s, where it had waited 0.1 s.
 Taking the median of joined flows alone would end that. But a lone viewer that surfs among bursty channels would then have no median, and overfill the uplink again. A dark second is the lesser harm, so the fix stays. `theStallsOfAGroupThatWasLeftDelayNoOther` is expected to fail.

@@ -32,3 +32,7 @@ So running ones are listed too, and a rise of under 5% makes no record.
 
 **What is still left.** A disk that is older than a monitor looks like one that has seen its withdrawal, while the ledger has not. Reviving a withdrawn reading seemed the worse error, so any disk with readings ignores the list (`LinkReadingsTest.anOldDiskGetsASecondStoppedMonitorsReadingBack` is expected to fail).
 Telling them apart needs the forwarder's stamp of its readings in the ledger, which is simple once the site writes its own records.
+
+**How it ended, for an old disk.** Each reading now bears the time at which the forwarder first heard that figure, on its disk and in the ledger, and the disk has the time of the last withdrawal. The ledger's reading counts if it is later than what the disk has for that monitor, or than the withdrawal where it has nothing.
+That one rule replaces the two guesses by which a disk with any memory ignored the ledger's list. A single stamp for all readings lost on paper, since a running monitor raises it before the agent has compared. The dates ride on records that are made anyway.
+The expected failure passes, and `KnownReadingTest` has the agent's side. A forwarder of 0.5.0 dates nothing, so beside it a withdrawal that the ledger has missed binds until the site is open.

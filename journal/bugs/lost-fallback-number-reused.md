@@ -1,6 +1,6 @@
 # A record reused the number of a lost fallback
 
-**Found by** the `fallback` mix (K8). A new agent has long skipped such numbers, so the entry stood as a doubt. We looked for an agent that trusts its table and can still have missed a fallback, and found one.
+**Found by** the `fallback` mix. A new agent has long skipped such numbers, so the entry stood as a doubt. We looked for an agent that trusts its table and can still have missed a fallback, and found one.
 
 **How it showed.** The owner is out of touch with the forwarder and the viewers for a moment, so the standby makes a fallback and tells them. The standby and the forwarder's disk are then lost. The owner puts its table back, and the next record has the fallback's number. The viewer ignores it, and listens to a group that is no longer delivered.
 

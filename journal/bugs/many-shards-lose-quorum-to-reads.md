@@ -1,6 +1,6 @@
 # With many shards, reads raised a false `no_quorum`
 
-**Found by** the `core` and `clients` testers of the last round's first session, both models. With 400 shards and 22 look-ups of a viewer at once, within the limit of 24, statuses showed `no_quorum` and backups failed.
+**Found by** the `core` and `clients` testers, both models. With 400 shards and 22 look-ups of a viewer at once, within the limit of 24, statuses showed `no_quorum` and backups failed.
 With 1,024 shards, 10 of 63 withdrawals were `unknown`.
 
 **Cause.** A look-up asks every shard. All kinds of call shared 4,096 open queries, and a sweep took "too many open queries" for a shard that did not answer.

@@ -1,11 +1,17 @@
 # A mend guesses what a lost table held
 
-**Found by** the project's own records (K32). It is open.
+**Found by** the project's own records. It is open.
 
 **How it shows.** A site loses its newest table and all its agents. The mend takes back a rise that was delivered but not yet confirmed, and carries out an ended cut that was never delivered. Those viewers stay low until they are measured.
 
-**Why it has no fix.** The controllers hold the same bytes whether or not the last records were installed, as with [a lost fallback](k1-fallback-lost.md). The mend takes the lower of the two answers, which raises nobody unmeasured.
+**Why it has no fix.** The controllers hold the same bytes whether or not the last records were installed, as with [a lost fallback](fallback-lost.md). The mend takes the lower of the two answers, which raises nobody unmeasured.
 
 Another message does not close the gap. An install and the controllers' knowledge of it are on two machines, so one comes first. If the site delivers first, the loss can come before its report. If it first announces that it will, the loss can come before it delivers. Either way two histories, one with the install and one without, leave the same bytes at the controllers and none at the site. Only the viewers differ, and a viewer that reports is measured, which ends the guess anyway. The guess matters only for those that say nothing.
 
 **Tests.** `MendTest.aLostTableIsMendedToARiseThatOnlyTheSiteKnewToBeInstalled` and `aLostTableIsNotMendedDownToAnEndedCutThatWasNeverInstalled` are expected to fail. The tests beside them demand the lower answer for the other history, so both cannot pass.
+
+**On the chain.** An opening makes the same two guesses, so the bug did not go with the mends. Its expected failures are now in `OpeningTest`.
+
+We tried trusting a reloaded table that is no older than the log's base, and of the same epoch, since an old disk must then be from the last 200 ms of activity. The ended cut and the join that parks both passed.
+But at a quiet site such a disk can be hours old, and it then lost an admission that its viewer had heard (`anOldTableLosesNoAdmission`, and the fuzzer's mix `lone`). Carrying out a stored record gives what would have happened had it come a moment sooner, so that stays the lesser harm.
+The last raises have the mirror fault: keeping them would deliver unmeasured a raise that was only stored (`aRaiseInTheLogIsNotDeliveredUnmeasured`).

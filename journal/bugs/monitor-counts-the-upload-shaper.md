@@ -1,6 +1,6 @@
 # A site that uploaded more than it watched had the wrong shaper counted
 
-**Found by** the project's own records (K58), and by the model tester `network` for the unknown speed.
+**Found by** the project's own records, and by the model tester `network` for the unknown speed.
 
 **Cause.** TV's direction was guessed from the byte counters alone.
 

@@ -9,7 +9,7 @@ After a restore, so do all tickets of a key that was made after the backup, whil
 
 **Rejected on reading.** The controllers could send their retired keys. But the new agent would not know who holds them, so after each move a leaked key could report or leave for any member that had not yet spoken. It would not bring the lost key back either.
 
-**The design,** by the model helper `keys`. The owner sends the key part of its note to every replica, which keeps it in memory and passes it to the next owner. That one takes it only if it is newer than its own forwarder's note.
+**The design.** The owner sends the key part of its note to every replica, which keeps it in memory and passes it to the next owner. That one takes it only if it is newer than its own forwarder's note.
 It adds to the protocol and moves secrets along a new path.
 
 **How it ended.** That design was built in 0.6.0, as `KeyHandover` in the agent and `KeyNotes` in the controller. The note has the live keys too, so that a key which is retired while the old owner is dead still reaches the new one.

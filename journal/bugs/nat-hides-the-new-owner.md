@@ -1,6 +1,6 @@
 # A viewer behind a NAT does not hear a new owner
 
-**Found by** the project's own records (K44). It is open.
+**Found by** the project's own records. It is open.
 
 **How it shows.** The owner dies, and another agent delivers a move. A viewer behind a NAT that has never written to that agent does not hear of it. Either its client does not check in, or the agent started only after the site's only one had died.
 

@@ -19,3 +19,7 @@ Any carried count has this fault for a viewer that is slow enough. A sound fix m
 **Tests.** Two in `LapsedClaimsTest`, which are expected to fail.
 
 **How it ended.** It is a stated limit, which raises others late and answers nothing wrongly. A count that is carried over a restart can still run out while a live viewer finds its new agent, so we did not bring it back. The two expected failures are now tests of the bounds.
+
+**The takeover was mended later.** A standby now hears when a silence begins and ends. Each briefing, once a second, says how much time the owner has counted, and the standby adds that to every running silence. So an outage still counts for nothing, and the standby is behind by a second at most.
+That takes two briefs for a silence, where steps of 5 s took four and steps of 1 s would take sixteen. While briefs are waiting the time is dropped, since one of them may end a silence.
+The restart of an only agent stays open, for the reason above: its viewers need seconds to find it again.

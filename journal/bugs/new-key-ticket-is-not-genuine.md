@@ -8,7 +8,7 @@
 
 **Fix.** A key id above all that the site has gets 503. A socket keeps one visit, whose ticket is replaced on the lane only once the new one is accepted.
 
-**Test.** `WebPlayersTest.aKeyThatTheSiteHasNotHeardOfIsNoForgeryAndCostsASocketNothing`.
+**Test.** `WebSocketsTest.aKeyThatTheSiteHasNotHeardOfIsNoForgeryAndCostsASocketNothing`.
 
 **Cost.** Another cluster's ticket with a higher key id, or a made-up one, at first got 503 for ever. It now gets 401 from the owner once the leader has left its key out
 for 30 s after it was shown (`AwaitedKeys`). The count is for each ticket, so that a made-up one cannot spoil the next real key. Time without word from the leader does not count.

@@ -1,6 +1,6 @@
 # A new port is unguarded until the next survey
 
-**Found by** the project's own records (K57). It is open: a fix was landed, and undone within the hour.
+**Found by** the project's own records. It is open: a fix was landed, and undone within the hour.
 
 **How it shows.** For up to a second, or for as long as the forwarder is stopped, a port with a new name can join any group, draw it over the uplink, and send into its neighbours' groups. A query from it makes the bridge ignore its table, which raises an alarm.
 

@@ -1,6 +1,6 @@
 # An offloaded bridge was not detected
 
-**Found by** the project's own records (K57). The fault has never been seen, and is known only from how the kernel works.
+**Found by** the project's own records. The fault has never been seen, and is known only from how the kernel works.
 
 **Cause.** A switch chip that offloads a bridge bypasses the forwarder's filter and counters, and the forwarder did not look for one.
 

@@ -1,6 +1,6 @@
 # A forwarder with an old disk delivers above a budget that is in force
 
-**Found by** the project's own records (K24). The model tester `record` showed it on real processes. It is mended while an agent is in reach, and **open without one**.
+**Found by** the project's own records. The model tester `record` showed it on real processes. It is mended while an agent is in reach, and **open without one**.
 
 **How it shows.** A cut is in force. The forwarder restarts on a copy of its disk from before the cut, while its agent is paused. It delivers the old table until an agent reaches it.
 

@@ -17,5 +17,5 @@ Such a viewer may start above its link, until its reports lower it. By the two r
 **Cost.** A join from a menu opens a new connection, with a TLS handshake. A socket whose player has left is pinged every second.
 
 **Tests.** `WebPlayersTest.aTuneThatWasHeldUpIsPlacedWithoutItsBandwidth`, `aTuneFromAMenuIsMeasured` and `UndatedReportsTest.aSocketIsPingedAgainOnceItsPlayerHasLeft` all failed before.
-`WebPlayersTest.aTuneOfAWatcherThatHasStoppedReportingIsMeasured` shows what stays, and is expected to fail.
+`WebReportsTest.aTuneOfAWatcherThatHasStoppedReportingIsMeasured` shows what stays, and is expected to fail.
 On a real cluster the tester's script passes in both cases, and so does the earlier script of a tune from a menu.

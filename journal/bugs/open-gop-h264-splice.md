@@ -1,6 +1,6 @@
 # A move between open-GOP H.264 tiers showed wrong pictures
 
-**Found by** the project's own records (K55 and K66). The failing input had been taken out of `DecodedSpliceIT`, and a decoder's warning let through.
+**Found by** the project's own records. The failing input had been taken out of `DecodedSpliceIT`, and a decoder's warning let through.
 
 **Cause.** An open group begins with an ordinary picture, so the decoder went on counting from the other encoder's pictures, and kept them as references.
 

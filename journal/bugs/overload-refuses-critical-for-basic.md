@@ -1,6 +1,6 @@
 # Under overload, critical joins were refused while basic viewers were served
 
-**Found by** the `clients` tester of the last round's first session, a model. At a site of 30,000 basic viewers that made 3,000 channel changes a second, 15 of 20 critical joins were refused as `OVERLOAD`, though they cost nothing.
+**Found by** the `clients` tester, a model. At a site of 30,000 basic viewers that made 3,000 channel changes a second, 15 of 20 critical joins were refused as `OVERLOAD`, though they cost nothing.
 
 **Cause.** Three queues shed load without a look at priority: the agent's limit of 20,000, its line for the 4,096 places under way, and the leader's refusal of a site's whole backlog.
 

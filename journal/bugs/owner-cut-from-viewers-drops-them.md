@@ -1,6 +1,6 @@
 # An owner that its viewers could not reach dropped them all
 
-**Found by** the `core` tester of the last round's first session, a model (`owner-cut-from-viewers-drops-them.py`).
+**Found by** the `core` tester, a model (`owner-cut-from-viewers-drops-them.py`).
 
 **How it showed.** Datagrams between the viewers and the owner were dropped. After 262 s all 20 were expired and dark, though the standby had answered each one's check-in all along.
 

@@ -28,7 +28,7 @@ The first version could end a handoff between reading the count and checking tha
 
 It used to leave all paused time out. It must still bear a paused forwarder's silence, but any delivery or counters that show a handoff older than 2 s are now a violation.
 
-**Tests.** `MulticastPlaneTest.aHandoffEndsInTimeWhileTheForwarderIsPausedOrDead`, `KernelStateIT`'s story `theKernelEndsAHandoffOnceTheNewGroupFlows`, `ForwarderTest.aPausedForwarderEndsOverdueHandoffsFirstAndCountsNothingPastTheirDeadline`, and `CheckerTest.aForwarderThatWakesEndsOverdueHandoffsBeforeAllElse`.
+**Tests.** `KeyFrameMovesTest.aHandoffEndsInTimeWhileTheForwarderIsPausedOrDead`, `KernelStateIT`'s story `theKernelEndsAHandoffOnceTheNewGroupFlows`, `ForwarderTest.aPausedForwarderEndsOverdueHandoffsFirstAndCountsNothingPastTheirDeadline`, and `CheckerTest.aForwarderThatWakesEndsOverdueHandoffsBeforeAllElse`.
 
 On the running cluster, judged by packets, a line carried two groups for 1.87 s through a pause of 5 s, and for 1.88 s through a kill, and was never silent for over 0.03 s.
 

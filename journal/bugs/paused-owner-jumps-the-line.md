@@ -1,6 +1,6 @@
 # A replaced owner went to the head of the standbys' line
 
-**Found by** the `core` tester of the last round's first session, a model (`paused-owner-jumps-the-line.py`).
+**Found by** the `core` tester, a model (`paused-owner-jumps-the-line.py`).
 
 **How it showed.** An agent that had just stalled got the sites back before one that had been healthy all along, against the manual.
 

@@ -10,7 +10,7 @@ It ended when [the planner got lines as a constraint](../lines-as-a-constraint.m
 
 **A silent viewer's claim outlasts its 15 s** by up to 5 s after a takeover, and by 15 s after a lone agent's restart, since the count lives in the agent's memory. `LapsedClaimsTest.aClaimLapsesAsSoonWithATakeoverAsWithout` and `aRestartedAgentGoesOnFromItsCount` are expected to fail. No fix was tried.
 
-**A refused change of channel that added no uplink** (K18, the independent check's seed 5111846) is still untraced. That run's record was not kept. `AdmissionTest.aChangeIntoAnOpenGroupIsNeverRefused` looked for it among random cuts and requests of all priorities, with fast links and one kind of device, and passes.
+**A refused change of channel that added no uplink** (the independent check's seed 5111846) is still untraced. That run's record was not kept. `AdmissionTest.aChangeIntoAnOpenGroupIsNeverRefused` looked for it among random cuts and requests of all priorities, with fast links and one kind of device, and passes.
 
 Kept room after an agent's sleep, and reversals under surfing, have been fixed since: see [the first](holds-stand-still.md) and [the second](surfing-reversals.md).
 

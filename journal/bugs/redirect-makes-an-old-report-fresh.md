@@ -12,4 +12,4 @@ Such a tune still [caps its own placement](tune-after-a-pause-loses-its-report.m
 
 **Cost.** An agent of 0.4.0 ignores the argument. The time that a player takes to follow the redirect is not seen, like any time before it connects. A player that reuses `Location` for later reports makes them look older.
 
-**Test.** `WebPlayersTest.aRedirectPassesOnHowLongAnUndatedReportMayHaveWaited`, and the tester's script on a real cluster.
+**Test.** `WebReportsTest.aRedirectPassesOnHowLongAnUndatedReportMayHaveWaited`, and the tester's script on a real cluster.

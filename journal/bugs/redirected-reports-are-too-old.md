@@ -12,4 +12,4 @@ CMCD calls take the same path, and the test has a case for them. A WebSocket is 
 
 **Cost.** A player that never learns the owner's URL opens a connection to the standby for each call, with a handshake if it uses TLS.
 
-**Tests.** `WebPlayersTest.thePauseBetweenTwoRedirectedReportsIsNotTakenForAWait` failed before. `aRedirectPassesOnHowLongAnUndatedReportMayHaveWaited` had the bug built in: its report was fresh, and only the connection had been idle. It now holds the report's last byte up for the same 4.1 s.
+**Tests.** `WebReportsTest.thePauseBetweenTwoRedirectedReportsIsNotTakenForAWait` failed before. `aRedirectPassesOnHowLongAnUndatedReportMayHaveWaited` had the bug built in: its report was fresh, and only the connection had been idle. It now holds the report's last byte up for the same 4.1 s.

@@ -1,6 +1,6 @@
 # The redundancy alert named the healthy controllers too
 
-**Found by** the `operator` tester of the last round's first session, a model. With controller 2 cut off and still scraped, `TiercastLostRedundancy` fired for all three. Its runbook says to restart or replace the one that is named.
+**Found by** the `operator` tester, a model. With controller 2 cut off and still scraped, `TiercastLostRedundancy` fired for all three. Its runbook says to restart or replace the one that is named.
 
 **Cause.** The rule took the worst of all controllers' views, and one that is cut off hears nobody.
 

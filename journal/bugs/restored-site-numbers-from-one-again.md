@@ -1,6 +1,6 @@
 # After a restore without the site's table, running clients ignored their assignments
 
-**Found by** the `operator` tester of the last round's first session, a model.
+**Found by** the `operator` tester, a model.
 
 **How it showed.** A one-machine installation lost its disk, and was restored. A set-top box that held assignment 103 changed channel, was admitted under number 3, and dropped that as old.
 

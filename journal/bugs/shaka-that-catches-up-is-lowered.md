@@ -1,6 +1,6 @@
 # A healthy player that caught up with the live edge was lowered
 
-**Found by** the model tester `player-fixes3`. It came with [the rule for a draining buffer](k54-narrow-link-starves-a-cmcd-player.md), and was in no release.
+**Found by** the model tester `player-fixes3`. It came with [the rule for a draining buffer](narrow-link-starves-a-cmcd-player.md), and was in no release.
 
 **How it showed.** Real Shaka, with the set-up of 0.4.0, was paused for 4 s on loopback. It then played a tenth faster for half a minute, and was lowered from 3,000 to 2,000 kbit/s.
 A scripted player was also lowered after one seek, when its reports came every 1.02 s and its segments every 2 s.

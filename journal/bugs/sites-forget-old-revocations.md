@@ -17,6 +17,6 @@ Sites could keep the marks of the *live* tokens, of which there are at most 200,
 
 - With marks alone, no fix is possible. They are random, so a note of bounded size cannot tell ever more revoked ones from live ones. Once it has forgotten a token, two histories give the restored cluster the same input: the token was revoked long ago, or it was granted where this site never heard of it.
 - A floor by creation time guesses between those two. It takes a restored token for revoked if it is older than the newest forgotten one and is missing from the site's list of live tokens. That also hits a token granted under a clock that was behind while the site was away, and one granted during a roll-back to 0.4.0, which neither dates tokens nor keeps such a list.
-- Runs under a random prefix for each leader never guess, and are the only sound idea that we have. They move the bound from 500 revocations to some hundreds of terms with grants, and do nothing for the unnumbered tokens of 0.4.0. They change the settings, the sealed note and the hand-back, and would leave the bug open, so we did not risk them in the last session.
+- Runs under a random prefix for each leader never guess, and are the only sound idea that we have. They move the bound from 500 revocations to some hundreds of terms with grants, and do nothing for the unnumbered tokens of 0.4.0. They change the settings, the sealed note and the hand-back, and would leave the bug open, so we did not risk them just before a release.
 
 **Test.** `RevokedTokensTest`, which is expected to fail.

@@ -16,11 +16,11 @@ Two ways out were weighed again, and not built. The ledger could save who has ex
 data of 0.4.0 has no such list, and a bounded list forgets, after which the two pages are alike again. Or the guess could leave out its reason. But the idle page would still hear `ended`, and a sleeper that joins again only on `expired` would stay dark.
 A page ends the doubt by sending `after`, as the example does.
 
-**Tests.** `WebPlayersTest.aSocketThatNeverWatchedHearsOfNoEnd` and `aSocketThatOnlyReportsIsToldOfAnEndThatANewAgentMayHaveMissed`, and
+**Tests.** `WebSocketsTest.aSocketThatNeverWatchedHearsOfNoEnd` and `aSocketThatOnlyReportsIsToldOfAnEndThatANewAgentMayHaveMissed`, and
 `ConnectedViewerTest.aPlayerThatDoesNotSayWhatItHoldsHearsOfAnExpiryLongPast`. They replace the last part of `aPlayerWhoseSessionIsForgottenHearsThatItHasEnded`, which expected the bug.
 
 **Cost.** Up to 4 MB for a site. After a restart of all its agents, a sleeper without `after` is told 10 s later.
 
-`WebPlayersTest.aSocketThatNeverWatchedHearsOfNoEndFromANewAgent` shows what stays, and is expected to fail. It cannot pass together with the test of the sleeper.
+`WebSocketsTest.aSocketThatNeverWatchedHearsOfNoEndFromANewAgent` shows what stays, and is expected to fail. It cannot pass together with the test of the sleeper.
 
 **How it ended.** The guess after ten reports [is deleted](../undated-reports.md), with the test that demanded it.

@@ -10,6 +10,6 @@
 
 The tester proposed to answer every hello of a non-member with `ended`. That would greet every new player with the end of a session that it never had, before its first tune. Waiting for a report limits that to a player that reports without a session, for which `ended` is true.
 
-**Test.** `WebPlayersTest.aPlayerWhoseSessionIsForgottenHearsThatItHasEnded`.
+**Test.** `WebSocketsTest.aPlayerWhoseSessionIsForgottenHearsThatItHasEnded`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A stand-in named no standby
 
-**Found by** the `core` tester of the last round's first session, a model (`stand-in-names-no-standby.py`).
+**Found by** the `core` tester, a model (`stand-in-names-no-standby.py`).
 
 **How it showed.** At a cut-off site the owner died, a replacement was started at a new address, and then the stand-in died too. No request was answered, though the replacement was well.
 

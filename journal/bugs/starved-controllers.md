@@ -1,6 +1,6 @@
 # Starved controllers are slow, and agents made that worse
 
-**Found by** the model tester `stress` (`starved-controllers-break-priority.py`; K11, K31, K37, K38). Three controllers share one core for 40 ms in every 440. Fallbacks then take over 5 s to reach the ledger, and raises are late. **That is still so.**
+**Found by** the model tester `stress` (`starved-controllers-break-priority.py`). Three controllers share one core for 40 ms in every 440. Fallbacks then take over 5 s to reach the ledger, and raises are late. **That is still so.**
 
 **A wrong guess.** We had blamed `ShardInbox`, where a question waits behind older messages. Prints on real processes showed that the questions had not even been read from their sockets, for up to 30 s, and that a commit took 4 s before the cut began.
 In 36 s the three processes had 3.3 s of CPU. In one run the pulses' real-time threads took 1.4 s of that, the lab's calls to the API 1.0 s, and the shards 0.36 s. No order of the shards' work fits a commit into 5 s there.
@@ -26,3 +26,6 @@ The other came 50 ms after a fallback's answer, when the leader had no measureme
 **Not tried.** Two million viewers, and a site of 50,000, need more than the four cores that we had.
 
 **How the lead ended.** A real-time reader does spin on Netty's task queue. [Loops now have another](../real-time-and-spinning.md).
+
+**Once sites planned.** Three runs of the script had no `durable` finding, where one of 0.5.0 had 12. They had 5, 541 and 957 of `priority`, and all that were printed were late raises. I took the standstill for a fault of the chain, but 0.5.0 stood still as well:
+joins took 15 to 19 s at the median, and 10 s there. The script leaves the three controllers 0.09 of a core between them.

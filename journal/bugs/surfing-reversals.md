@@ -1,6 +1,6 @@
 # Surfing in a deep shortage reversed viewers too often
 
-**Found by** the project's own runs (K35). At a fifth of the need, with a change of channel every 10 s, viewers made about 44 reversals an hour, where 36 are allowed.
+**Found by** the project's own runs. At a fifth of the need, with a change of channel every 10 s, viewers made about 44 reversals an hour, where 36 are allowed.
 
 **A wrong guess.** Both meters also counted a move that was opposite to one on the viewer's last channel, though the requirement says "on the same channel". With that put right, 20 sites gave 35.8 and the bug seemed gone. But the first 8 of them gave 42.3.
 

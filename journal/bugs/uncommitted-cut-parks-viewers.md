@@ -1,6 +1,6 @@
 # With one link between controllers down, a cut moved viewers and was never committed
 
-**Found by** the `core` tester of the last round's first session, a model.
+**Found by** the `core` tester, a model.
 
 **How it showed.** The link between a site's leader and one follower was down, and a cut went to that follower. The site fell back and parked a viewer, the old budget returned 40 ms later, and the answer was `unknown`.
 

@@ -10,7 +10,7 @@
 
 **Cost.** A handoff's new group comes 1 ms later.
 
-**Tests.** `MulticastPlaneTest.aHandoffReachesThePortOnlyOnceItIsConfirmed` and `GroupReceiverTest`.
+**Tests.** `KeyFrameMovesTest.aHandoffReachesThePortOnlyOnceItIsConfirmed` and `GroupReceiverTest`.
 
 **How it ended.** The timer is gone. `Link.afterWriting` says when the kernel has the confirmation, and only then is the port changed. If that never comes, the handoff runs out and becomes a swap. A power loss can still take what the kernel had, but it takes the bridge too.
 The old test asked that the agent had *received* the confirmation, which held only because the simulated link took under 1 ms. It now kills the forwarder as the port changes, and asks that the confirmation still arrives. It fails if the port is changed at once,

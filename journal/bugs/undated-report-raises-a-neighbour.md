@@ -8,4 +8,4 @@
 
 **Fix.** A screen whose filter may hold such a report shows no room for a raise on its line, or for another's request. Its reports still count for keeping tiers, since a neighbour's weak Wi-Fi would otherwise lower a wired player behind a proxy. We rejected that option on reading.
 
-**Test.** `WebPlayersTest.aReportThroughAProxyRaisesAnotherScreenOfItsLineOnlyIfItIsDated`, whose undated case failed before. No test covers the part for requests.
+**Test.** `WebReportsTest.aReportThroughAProxyRaisesAnotherScreenOfItsLineOnlyIfItIsDated`, whose undated case failed before. No test covers the part for requests.

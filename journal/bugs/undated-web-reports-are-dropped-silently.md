@@ -18,7 +18,7 @@ Closing a connection once it has idled was rejected: that races with the client 
 A new connection's bound now starts where the kernel says that its caller can first have sent, so it covers the handshake's last round trip and a wait in the queue of a paused agent.
 With that, CMCD calls could be given the same bound, which they had lacked.
 
-**Tests.** `UndatedReportsTest`, and in `WebPlayersTest` `aPlayerThatReportsSeldomAndUndatedIsMeasuredOnAKeptConnection` and `aCmcdCallOnAnIdleConnectionMayBeOldAndItsPlayerIsToldSo`.
+**Tests.** `UndatedReportsTest`, and in `WebReportsTest` `aPlayerThatReportsSeldomAndUndatedIsMeasuredOnAKeptConnection` and `aCmcdCallOnAnIdleConnectionMayBeOldAndItsPlayerIsToldSo`.
 The handshake's share is untested, because the test machine has no `netem`.
 
 **Cost.** A player that reports seldom and undated, CMCD by the segment included, opens a connection for each call. An undated socket costs one or two pings a second.

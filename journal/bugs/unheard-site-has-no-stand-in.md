@@ -4,7 +4,7 @@
 
 **How it showed.** With only the way to the controllers blocked, the owner was killed. A viewer's request had no answer for 9 s. With both ways cut, it had one at once.
 
-**Cause.** [The fix for such a site](k27-unheard-site-does-not-refuse.md) taught the owner, but not the standby, that it is cut off. The standby went on claiming the site from controllers that could not hear it.
+**Cause.** [The fix for such a site](unheard-site-does-not-refuse.md) taught the owner, but not the standby, that it is cut off. The standby went on claiming the site from controllers that could not hear it.
 
 **Fix.** `Hearing.isCutOff` has the same test.
 

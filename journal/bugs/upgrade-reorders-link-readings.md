@@ -1,6 +1,6 @@
 # After an upgrade, an older link reading replaced a newer one
 
-**Found by** the model tester `ops4`, in two ways. Both came with [the fix for a remade token](k47-remade-token-inherits-sequence.md).
+**Found by** the model tester `ops4`, in two ways. Both came with [the fix for a remade token](remade-token-inherits-sequence.md).
 
 **How it showed.** A poller's reading number 6, of 5 Mbit/s, was in force under 0.4.0. After the upgrade, a late retry of number 5, of 50 Mbit/s, was answered `in_force`.
 And a restore of the backup from the upgrade's first step put that backup's reading in the place of a newer one, or revived a withdrawn one.

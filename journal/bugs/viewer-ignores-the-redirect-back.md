@@ -1,6 +1,6 @@
 # A viewer that followed its agent's name away from the owner never came back
 
-**Found by** reading, as a lead that reached the last round's fixers. It was confirmed by unit tests, and not on a real cluster.
+**Found by** reading, as a lead. It was confirmed by unit tests, and not on a real cluster.
 
 **How it showed.** The agent's name moves to a machine that is neither the owner nor a named standby, and the viewer then loses 2 s of datagrams. The Java and Python clients moved there. That agent sent them back, they ignored it, and their reports and requests reached nobody.
 

@@ -13,7 +13,7 @@ A standby tells a viewer of its moves while the owner calls that viewer silent: 
 
 **Cost.** After a power cut in a building, its sessions and groups stay until some viewer has been heard for 260 s. That can refuse honest joins, and [cannot be mended](switched-off-audience-keeps-its-room.md).
 
-**What is left.** Up to four viewers of an only agent still expire. A move in the first 20 s of such a fault waits for the viewer's next check-in. A viewer behind a NAT that has written to no living agent cannot be reached by any, and neither can one whose address no living agent has learnt (K44). Only the viewer can end that, by checking in or by resolving its agent's name again, and the library does both.
+**What is left.** Up to four viewers of an only agent still expire. A move in the first 20 s of such a fault waits for the viewer's next check-in. A viewer behind a NAT that has written to no living agent cannot be reached by any, and neither can one whose address no living agent has learnt. Only the viewer can end that, by checking in or by resolving its agent's name again, and the library does both.
 
 **Tests.** `StrandedViewersTest.anAudienceThatCannotReachItsOnlyAgentOutlastsThatAndItsRestart`, `viewersThatAreSwitchedOffOneByOneAllExpire` and `aViewerThatReachesOnlyTheStandbyHearsOfItsMoves`.
 

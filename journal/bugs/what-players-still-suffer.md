@@ -3,7 +3,7 @@
 All were found by the project's own records. Each has a test that is expected to fail.
 
 **A link that is a little too narrow.** A CMCD player that keeps its tier's track on such a link is lowered only once its buffer is under 0.5 s. Each of its calls is also that of a paced stream on a wide link, which must lower nobody.
-[Watching the buffer's trend](k54-narrow-link-starves-a-cmcd-player.md) was built and undone, because [a player that catches up](shaka-that-catches-up-is-lowered.md) shows the same trend.
+[Watching the buffer's trend](narrow-link-starves-a-cmcd-player.md) was built and undone, because [a player that catches up](shaka-that-catches-up-is-lowered.md) shows the same trend.
 A player that steps down by itself, as hls.js, dash.js and Shaka do, is [lowered](cmcd-raises-viewer-past-its-link.md). The test is `CmcdTest.aPlayerOnALinkALittleTooNarrowIsLoweredBeforeItStarves`.
 
 **A slew behind a short delay.** The agent sees only a report's delay less its viewer's lead. A lead that grows behind a steady delay of under 1 s gives the same stamps as a path that gets quicker.

@@ -12,4 +12,6 @@
 
 **Test.** `StatusDataTest.aRaiseThatADeadForwarderCannotMakeIsNotShownAsMade`. **Cost.** Up to four copies of such a site's ledger at each replica.
 
-**Still open.** The copies are only in memory. The model tester `agent-fixes4` restarted the only controller while the forwarder was down, and the counts then included the pending raise. `why` did add its caveat. `DeadForwarderCountsTest` shows it as an expected failure.
+**Open in 0.5.0.** The copies are only in memory. The model tester `agent-fixes4` restarted the only controller while the forwarder was down, and the counts then included the pending raise. `why` did add its caveat. `DeadForwarderCountsTest` showed it as an expected failure.
+
+**How it ended.** The log now says what was delivered, and [queries count only that](../controllers-keep-the-log.md). The test passes.

@@ -1,6 +1,6 @@
 # Tickets expired by the agent's own clock
 
-**Found by** the `core` tester of the last round's first session, a model (`wrong-agent-clock-judges-tickets.py`).
+**Found by** the `core` tester, a model (`wrong-agent-clock-judges-tickets.py`).
 
 **How it showed.** With the agent two hours fast, a new `critical` ticket was refused and a renewal ignored. Two hours slow, an expired ticket was admitted. The manual asks for right clocks only on controllers.
 

@@ -9,7 +9,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tiercast-relay</artifactId>
-  <description>Speaks for set-top boxes that know only IGMP, and sends each one continuous stream.</description>
+  <description>Speaks for set-top boxes that know only IGMP and players that know only HTTP, and sends each one continuous stream.</description>
   <dependencies>
     <dependency>
       <groupId>tv.tiercast</groupId>
@@ -20,6 +20,10 @@
       <groupId>tv.tiercast</groupId>
       <artifactId>tiercast-forwarder</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
     </dependency>
     <dependency>
       <groupId>tv.tiercast</groupId>

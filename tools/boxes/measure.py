@@ -18,7 +18,7 @@ from pathlib import Path
 from statistics import mean
 
 from network import Site, await_that, box_group, box_port, enter_own_network, host_of, ip, tier_group
-from players import KINDS, Player
+from players import KINDS, Player, box_player
 from video import broadcast, encode
 
 TIERS_KBPS = (500, 1500)
@@ -35,7 +35,7 @@ def open_site(options: argparse.Namespace, lines: int, channels: int, tiers_kbps
 
 
 def seat_players(site: Site, rung: int) -> list[Player]:
-    players = [Player(KINDS[line % len(KINDS)], line, box_group(line), box_port(line), site.folder) for line in range(1, site.lines + 1)]
+    players = [box_player(KINDS[line % len(KINDS)], line, box_group(line), box_port(line), site.folder) for line in range(1, site.lines + 1)]
     await_that("all play", lambda: all(each.shows(rung, pictures=100) for each in players))
     return players
 
@@ -66,7 +66,7 @@ def zap(options: argparse.Namespace) -> None:
         for kind in KINDS:
             for way, (line, group, port) in ways.items():
                 time.sleep((2 * number / options.rounds - time.monotonic()) % 2)  # all ways start at the same places between key frames
-                player = Player(kind, line, group, port, site.folder)
+                player = box_player(kind, line, group, port, site.folder)
                 await_that("it plays", lambda: player.shows(0))
                 taken.setdefault((kind, way), []).append([each for each in player.shown if each.rung == 0][4].at_s - player.started_s)
                 player.stop()
@@ -94,9 +94,13 @@ def death(options: argparse.Namespace) -> None:
 
 
 def join(line: int, channel: int) -> socket.socket:
+    return join_group(line, box_group(channel))
+
+
+def join_group(line: int, group: str) -> socket.socket:
     """A box that reads nothing. The kernel answers queries for it."""
     box = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-    box.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, socket.inet_aton(box_group(channel)) + socket.inet_aton(host_of(line)))
+    box.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, socket.inet_aton(group) + socket.inet_aton(host_of(line)))
     return box
 
 
@@ -107,6 +111,7 @@ def readings(site: Site) -> dict[str, float]:
     found["head-end and bridges cores"] = time.process_time()
     links = {row.split(":")[0].strip(): row.split(":")[1].split() for row in Path("/proc/net/dev").read_text().splitlines()[2:]}
     found["uplink Mbit/s"] = int(links["up0"][0]) * 8e-6
+    found["loopback Mbit/s"] = int(links["lo"][0]) * 8e-6
     found["boxes Mbit/s"] = sum(int(row[0]) for name, row in links.items() if name.startswith("tv")) * 8e-6
     found["boxes packets/s"] = sum(int(row[1]) for name, row in links.items() if name.startswith("tv"))
     return found
@@ -123,14 +128,14 @@ def load(options: argparse.Namespace) -> None:
     for line, channel in zip(range(2, site.lines + 1), tastes):
         boxes.append(join(line, channel))
         time.sleep(0.02)
-    witness = Player("ffmpeg", 1, box_group(1), box_port(1), site.folder)
+    witness = box_player("ffmpeg", 1, box_group(1), box_port(1), site.folder)
     time.sleep(25)
     for _ in range(3):
         since_s, before = time.monotonic(), readings(site)
         time.sleep(15)
         after, seconds = readings(site), time.monotonic() - since_s
         print({name: round((after[name] - before[name]) / seconds, 2) for name in after}, "a player lost %d, still %.2f s" % witness.harm(since_s))
-    print(*(row for row in Path(f"/proc/{site.nodes['relay-0'].pid}/smaps_rollup").read_text().splitlines() if row.startswith("Pss:")))
+    print(site.memory_of("relay-0"))
     since_s = time.monotonic()
     site.nodes["relay-0"].kill()
     time.sleep(8)

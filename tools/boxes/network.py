@@ -6,7 +6,7 @@ import sys
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 LAUNCHER = os.environ.get("TIERCAST", str(Path(__file__).resolve().parents[2] / "cli/target/tiercast/bin/tiercast"))
 HEAD_END = "192.0.2.1"
@@ -56,11 +56,35 @@ def box_port(channel: int) -> int:
     return 6000 + 2 * channel
 
 
+class Home(NamedTuple):
+    """A network stack at the far end of a cable. `enter` goes before a command that is to run there."""
+    cable: str
+    gateway: str
+    enter: str
+
+    def shape(self, kbps: int) -> None:
+        subprocess.run(f"tc qdisc replace dev {self.cable} root tbf rate {kbps}kbit burst 4kb latency 100ms".split(), check=True)
+
+
+def home(number: int) -> Home:
+    holder = subprocess.Popen(["unshare", "--net", "sleep", "3600"]).pid
+    await_that("the home has a network", lambda: os.readlink(f"/proc/{holder}/ns/net") != os.readlink("/proc/self/ns/net"))
+    made = Home(f"home{number}", f"10.2.{number}.1", f"nsenter --net=/proc/{holder}/ns/net ")
+    ip([f"link add {made.cable} up type veth peer name wan netns {holder}", f"addr add {made.gateway}/24 dev {made.cable}"])
+    for command in (f"addr add 10.2.{number}.2/24 dev wan", "link set wan up"):
+        subprocess.run(f"{made.enter} ip {command}".split(), check=True)
+    return made
+
+
 class Site:
     """Line N is the port lineN, with tvN at its far end. The line `plain` hangs on the upstream switch itself."""
 
     def __init__(self, folder: Path, lines: int) -> None:
         self.folder, self.lines, self.plain = folder, lines, lines + 1
+        self.forwarder_flags = "--bridge br0 --uplink up0 --leave-ms 0"
+        self.relay_flags = "--channels channels.csv"
+        self.agent_flags = ""
+        self.ports_flag = "--ports ports.csv"  # without it, that file is uploaded
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
         for setting, value in {"ipv4/conf/all/accept_local": 1, "ipv4/conf/all/rp_filter": 0,
                                "ipv4/conf/default/rp_filter": 0, "ipv6/conf/default/disable_ipv6": 1,
@@ -91,15 +115,27 @@ class Site:
         for role in ("forwarder", "agent", "relay"):
             self.run(f"keys enrol keys {role} {role} --sites 0")
         self.run("init --keys keys/controller-0 --data controller --network network.yaml")
-        self.spawn("controller", "controller --keys keys/controller-0 --data controller")
-        self.spawn("agent", "agent --keys keys/agent --controller 127.0.0.1:7101 --forwarder 127.0.0.1:7600")
-        self.spawn("forwarder", "forwarder --keys keys/forwarder --data forwarder --bridge br0 --uplink up0 --ports ports.csv --leave-ms 0")
+        self.start_controller()
+        self.start_agent()
+        self.start_forwarder()
+        if not self.ports_flag:
+            await_that("the ports table is stored", lambda: self.run("ports ports.csv", check=False).returncode == 0)
         for number in range(relays):
             self.start_relay(f"relay-{number}")
+            await_that("the first relay serves", lambda: "Serves the site" in self.log_of("relay-0"))
         await_that("the site admits viewers", lambda: self.run("watch --viewer 1 --for 0", check=False).returncode == 0)
 
+    def start_controller(self) -> None:
+        self.spawn("controller", "controller --keys keys/controller-0 --data controller")
+
+    def start_agent(self) -> None:
+        self.spawn("agent", f"agent --keys keys/agent --controller 127.0.0.1:7101 --forwarder 127.0.0.1:7600 {self.agent_flags}")
+
+    def start_forwarder(self) -> None:
+        self.spawn("forwarder", f"forwarder --keys keys/forwarder --data forwarder {self.ports_flag} {self.forwarder_flags}")
+
     def start_relay(self, name: str) -> None:
-        self.spawn(name, "relay --keys keys/relay --bridge br0 --uplink up0 --channels channels.csv")
+        self.spawn(name, f"relay --keys keys/relay --bridge br0 --uplink up0 {self.relay_flags}")
         await_that(f"{name} is ready", lambda: "relay ready" in self.log_of(name))
 
     def spawn(self, name: str, command: str) -> None:
@@ -108,6 +144,9 @@ class Site:
 
     def log_of(self, name: str) -> str:
         return (self.folder / f"{name}.log").read_text()
+
+    def memory_of(self, name: str) -> str:
+        return next(row for row in Path(f"/proc/{self.nodes[name].pid}/smaps_rollup").read_text().splitlines() if row.startswith("Pss:"))
 
     def run(self, command: str, check: bool = True) -> "subprocess.CompletedProcess[str]":
         done = subprocess.run([LAUNCHER, *command.split()], cwd=self.folder, capture_output=True, text=True,

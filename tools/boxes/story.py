@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from network import Site, await_that, box_group, box_port, enter_own_network, set_kernel
-from players import KINDS, SLATE, Player
+from players import KINDS, SLATE, box_player
 from video import broadcast, checksums, clean_checksums, encode
 
 TIERS_KBPS = (500, 1500)
@@ -29,7 +29,7 @@ def tell(folder: Path, low_size: str) -> None:
     clips = [each.result() for each in encoding]
     broadcast(list(zip(clips, TIERS_KBPS)), len(KINDS))
     # All share one network stack, so each has a channel of its own, or it would get the others' datagrams too.
-    players = [Player(kind, line, box_group(line), box_port(line), folder) for line, kind in enumerate(KINDS, 1)]
+    players = [box_player(kind, line, box_group(line), box_port(line), folder) for line, kind in enumerate(KINDS, 1)]
 
     def scene(name: str, since_s: float, rung: int, pictures: int = 25) -> None:
         for player in players:

@@ -14,7 +14,7 @@ DATAGRAM_BYTES = 1316
 UDP_SEGMENT = 103
 
 
-def encode(file: Path, rung: int, kbps: int, size: str, seconds: int) -> Path:
+def encode(file: Path, rung: int, kbps: int, size: str, seconds: int, sound: str = "mp2") -> Path:
     """H.264 with B-frames and sound, at a constant rate, with key frames 2 s apart. The last two bars are the rung."""
     lit = [f"mod(floor(n/{1 << bar}),2)" for bar in range(NUMBER_BITS)] + [str(1 - rung), str(rung)]
     bars = "".join(f",drawbox=x=iw*{bar}/{BARS}:w=iw/{BARS}:h=ih/4:c=white:t=fill:enable='{test}'" for bar, test in enumerate(lit))
@@ -22,7 +22,7 @@ def encode(file: Path, rung: int, kbps: int, size: str, seconds: int) -> Path:
     subprocess.run(["ffmpeg", "-nostdin", "-y", "-v", "error", "-f", "lavfi", "-i",
                     f"testsrc2={size}:r={FPS},noise=alls=20:allf=t,drawbox=h=ih/4:c=black:t=fill{bars}",
                     *f"-f lavfi -i sine=440:r=48000 -t {seconds} -c:v libx264 -preset superfast -g 50 -sc_threshold 0 -bf 2"
-                    f" -x264-params nal-hrd=cbr -b:v {rate} -maxrate {rate} -bufsize {kbps // 3}k -c:a mp2 -b:a 64k"
+                    f" -x264-params nal-hrd=cbr -b:v {rate} -maxrate {rate} -bufsize {kbps // 3}k -c:a {sound} -b:a 64k"
                     f" -muxrate {kbps * 0.97:.0f}k -f mpegts".split(), str(file)], check=True)
     return file
 
@@ -37,7 +37,7 @@ def clean_checksums(clip: Path) -> list[str]:
         ["ffmpeg", "-nostdin", "-v", "error", "-i", str(clip), "-an", "-f", "framecrc", "-"], text=True))
 
 
-def broadcast(clips: Sequence[tuple[Path, int]], channels: int) -> None:
+def broadcast(clips: Sequence[tuple[Path, int]], channels: int, first: int = 1) -> None:
     """Sends each clip at its rate in kbit/s on every channel, until the clips end. Channels' key frames are out of step."""
     sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     sender.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, socket.inet_aton(HEAD_END))
@@ -45,7 +45,7 @@ def broadcast(clips: Sequence[tuple[Path, int]], channels: int) -> None:
     sender.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, DATAGRAM_BYTES)
     streams = [(memoryview(file.read_bytes()), kbps * 0.97 * 125 / DATAGRAM_BYTES) for file, kbps in clips]
     feeds = [((tier_group(channel, rung), 5004), stream, per_s, 2 * (channel - 1) / channels)
-             for rung, (stream, per_s) in enumerate(streams) for channel in range(1, channels + 1)]
+             for rung, (stream, per_s) in enumerate(streams) for channel in range(first, channels + 1)]
 
     def send() -> None:
         start, before = time.monotonic(), 0.0

@@ -10,16 +10,21 @@ from lanes import SCRATCH, Job, Verdict
 
 ROOT = Path(__file__).resolve().parents[2]
 
+# For jobs that mostly wait, and use about one core.
+WAITING_CORES = 3
+
 # The first pattern that is found in a test's name gives its cores. journal/quick-ci.md has the measurements.
 TEST_CORES = {
     # On more than four cores, nodes start as they ship, with the optimising compiler and their rehearsals. These tests
     # keep four of five cores busy, and the outside check judges no times if it had to wait for one.
     r"^cli/(outside\.|lab\.|install\.\w+Guide)\w*IT": 8,
+    r"^cli/node\.(Boxes|Phones|AudienceJobs|OtherSwitches)IT": WAITING_CORES,
     r"^cli/.*IT\b": 4,
     r"": 2,
 }
 SCRIPT_CORES = 4
 MODEL_CORES = 4
+COMPILER_CORES = 3
 
 # The names that Surefire and Failsafe run. Rigs begin with Test too, so a prefix counts only where there are tests.
 TEST_SUFFIX = re.compile(r"(Tests?|TestCase|IT|ITCase)$")
@@ -28,26 +33,35 @@ TEST_MARK = re.compile(r"@(\w*Test\w*|Property|Example)\b")
 
 LINTERS = {
     "alerts": "PATH=$PATH:target/prometheus/usr/bin promtool test rules cli/src/test/alerts-test.yaml",
+    "ansible": 'cd examples/ansible && HOME=$TMPDIR LC_ALL=C.UTF-8 ansible-lint --offline --nocolor --strict --profile production',
     "eslint": "npm run lint",
     "pyflakes": "pyflakes3 tools",
-    "mypy-boxes": "mypy --cache-dir=/dev/null --strict tools/boxes",
+    "mypy-boxes": "mypy --cache-dir=/dev/null --strict tools/boxes examples/drivers",
+    "mypy-hosts": "mypy --cache-dir=/dev/null --strict tools/hosts",
     "mypy-lanes": "mypy --cache-dir=/dev/null --strict tools/lanes",
     "mypy-peers": "mypy --cache-dir=/dev/null --strict tools/peers",
+    "mypy-rig": "cd tools && MYPYPATH=outside-check mypy --cache-dir=/dev/null --strict --allow-untyped-calls --no-warn-return-any"
+                " --follow-imports=silent rig known-bugs/*/*.py limits/*.py rechecks/*.py",
     "mypy-outside-check": "cd tools/outside-check && mypy --cache-dir=/dev/null run.py test_*.py",
 }
 
+# In a copy, since Error Prone sees only what is compiled anew, and the other jobs are using these classes.
+JAVA_LINTERS = 'tar -c --exclude=target --exclude=.git --exclude=node_modules . | tar -xC "$TMPDIR" && cd "$TMPDIR" && ./mvnw -B -o -T 1C test-compile'
+
 BUG_STANDS, PRODUCT_IS_RIGHT = 1, 0
+SPOILED = 3
 
 
 def everything(apart: Collection[str]) -> list[Job]:
     """`apart` may name test methods, as CLASS#METHOD, that get a lane of their own."""
-    return [*test_classes(ROOT, apart), *known_bugs(), *limits(), *tools()]
+    return [*test_classes(ROOT, apart), *known_bugs(), *limits(), *upgrades(), *installations(), *tools()]
 
 
 def tools() -> Iterator[Job]:
     yield Job("model", ["tools/model/check"], ROOT, MODEL_CORES, judge_exit_code)
     yield Job("lanes", [sys.executable, "-B", "-m", "unittest"], ROOT / "tools/lanes", 1, judge_exit_code)
     yield Job("peers", [sys.executable, "-B", "-m", "unittest"], ROOT / "tools/peers", 1, judge_exit_code)
+    yield Job("lint/java", ["sh", "-c", JAVA_LINTERS], ROOT, COMPILER_CORES, judge_exit_code)
     for name, command in LINTERS.items():
         yield Job(f"lint/{name}", ["sh", "-c", command], ROOT, 1, judge_exit_code)
 
@@ -59,20 +73,39 @@ def judge_exit_code(status: int, _: str) -> Verdict:
 def known_bugs() -> Iterator[Job]:
     folder = ROOT / "tools/known-bugs"
     races = {script for script in folder.glob("*/*.py") if is_listed(script, folder / "races.txt")}
-    for script in sorted(folder.glob("*/*-*.py")):  # libraries have no hyphen
-        yield Job(f"known-bugs/{script.parent.name}/{script.stem}",
-                  [sys.executable, "-B", str(script), str(ROOT / "cli/target/tiercast/bin/tiercast")],
+    for script in sorted(folder.glob("*/*.py")):
+        yield Job(f"known-bugs/{script.parent.name}/{script.stem}", on_the_rig(script),
                   ROOT, SCRIPT_CORES, partial(judge_known_bug, script in races),
                   tries=1 if script in races else 3, limit_s=300)
 
 
 def limits() -> Iterator[Job]:
-    """Scripts that must pass. Each uses the library of the known bugs' folder that has its own folder's name."""
-    for script in sorted((ROOT / "tools/limits").glob("*/*.py")):
-        yield Job(f"limits/{script.parent.name}/{script.stem}",
-                  ["env", f"PYTHONPATH={ROOT / 'tools/known-bugs' / script.parent.name}",
-                   sys.executable, "-B", str(script), str(ROOT / "cli/target/tiercast/bin/tiercast")],
-                  ROOT, SCRIPT_CORES, judge_exit_code, limit_s=300)
+    """Scripts that must pass."""
+    for script in sorted((ROOT / "tools/limits").glob("*.py")):
+        yield Job(f"limits/{script.stem}", on_the_rig(script), ROOT, SCRIPT_CORES, judge_exit_code, limit_s=300)
+
+
+def on_the_rig(script: Path) -> list[str]:
+    return ["env", f"PYTHONPATH={ROOT / 'tools'}", sys.executable, "-B", str(script), str(ROOT / "cli/target/tiercast/bin/tiercast")]
+
+
+def upgrades() -> Iterator[Job]:
+    """Nodes start many times here, so they start as in the ITs on four cores."""
+    check = 'TIERCAST_JAVA_OPTS="-XX:TieredStopAtLevel=1 -Dtiercast.noRehearsals=true" exec "$0" -B tools/outside-check/run.py'
+    for part, preparation in ("upgrade", "tools/build-earlier-release.sh && "), ("restarts", ""):
+        yield Job(f"outside-check/{part}", ["sh", "-c", f"{preparation}{check} --part {part} --out {SCRATCH}/run", sys.executable],
+                  ROOT, SCRIPT_CORES, judge_outside_check)
+
+
+def installations() -> Iterator[Job]:
+    for name in "walkthrough", "container", "fleet":
+        yield Job(f"hosts/{name}", [sys.executable, "-B", f"tools/hosts/{name}.py"], ROOT, WAITING_CORES, judge_exit_code, limit_s=720)
+
+
+def judge_outside_check(status: int, output: str) -> Verdict:
+    if status == SPOILED and output.endswith("SPOILED\n"):
+        return Verdict(1, 0, "broke no promise, but was too short of cores to judge times")
+    return judge_exit_code(status, output)
 
 
 def is_listed(script: Path, listing: Path) -> bool:
@@ -115,6 +148,7 @@ def junit(name: str, module: Path, test_class: str, filters: list[str], least: i
     with_class_path = f'libraries=$(cat target/test.classpath) && exec "$0" -cp "{target}/test-classes:{target}/classes:$libraries" "$@"'
     command = ["sh", "-c", with_class_path, java, "-ea", "--enable-native-access=ALL-UNNAMED", *logging,
                f"-Djava.io.tmpdir={SCRATCH}", f"-Djqwik.database={SCRATCH}/jqwik", f"-Dtiercast.root={ROOT}",
+               "-Djunit.jupiter.tempdir.cleanup.mode.default=ON_SUCCESS",
                "-Dtiercast.skipped=nothing", "org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner",
                "--disable-ansi-colors", "--details-theme=ascii", "--include-classname=.*", f"--select-class={test_class}", *filters]
     return Job(name, command, module, cores, partial(judge_junit, least))

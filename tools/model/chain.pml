@@ -4,7 +4,8 @@
  * One viewer watches on tier 0 to 2, and another has asked to join, which costs 1. The controllers are one log that forgets
  * nothing; replication.pml is about that. A step that was once sent may reach them at any time, or never. An agent that is dead,
  * paused or cut off is one that takes no steps, so a replaced owner goes on for as long as it likes. A link's cut may come at any
- * time, and the operator may once declare a budget of 1. An owner plans one record ahead, besides a void.
+ * time, and the operator may once declare a budget of 1. An owner plans one record ahead, besides voids.
+ * An early cut may go out behind one install that is under way, and any install may expire on its way.
  * Longer tails, priorities and clocks are left to the fuzzer.
  *
  * RECORDS, CLAIMS, RESTARTS, FALLBACKS and DECLARES bound how often those happen.
@@ -60,7 +61,7 @@ int oldTable;
 int oldFallback;
 byte oldFence;
 
-/* The agents. `sent` is on its way to the forwarder, and `applied` there but not confirmed. */
+/* The agents. `sent` is on its way to the forwarder, and `behind` follows it. So many of them are `applied` but not confirmed. */
 #define STANDING_BY 0
 #define GRANTED 1
 #define FENCED 2
@@ -74,7 +75,9 @@ bit revision[AGENTS];
 int delivered[AGENTS];
 int planned[AGENTS];
 int sent[AGENTS];
-bit applied[AGENTS];
+int behind[AGENTS];
+byte applied[AGENTS];
+bit broken[AGENTS]; /* an install was rejected, so only a void may follow */
 bit own[AGENTS]; /* it delivered its copy itself, and sent nothing later */
 int logBase[AGENTS];
 int logEnd[AGENTS];
@@ -85,7 +88,7 @@ byte heardTier = 1;
 byte answer;
 
 byte records, claims, restarts, fallbacks;
-hidden int i, sure, newest, tier, result;
+hidden int i, sure, newest, uncut, tier, result;
 hidden byte unique, keepsAnswer, keepsRefusal, followed, unraised, obeys;
 
 #define SHOWN (fallback -> fallback : table)
@@ -108,7 +111,7 @@ inline propose(a, ledger, after, isEarly) {
 /* Puts the watcher on `tier`. */
 inline write(a, on, outcome, isEarly) {
     result = LEDGER(NEXT(a, on), epoch[a], tier, (tier == TIER(on) -> NUMBER(on) : NEXT(a, on)), outcome, revision[a]);
-    records++;
+    records++; broken[a] = 0;
     propose(a, result, VERSION(on), isEarly)
 }
 
@@ -122,7 +125,7 @@ inline hear(ledger) {
 /* A tenure ends with the forwarder's link, or when the agent learns that it has been replaced. */
 inline standDown(a) {
     own[a] = (role[a] == OWNING -> !sent[a] : own[a] && !sent[a]);
-    role[a] = STANDING_BY; sent[a] = 0; applied[a] = 0; planned[a] = 0;
+    role[a] = STANDING_BY; sent[a] = 0; behind[a] = 0; applied[a] = 0; broken[a] = 0; planned[a] = 0;
     logBase[a] = 0; logEnd[a] = 0; next[a] = 0; stored[a] = 0
 }
 
@@ -174,10 +177,15 @@ inline open(a) {
 #define FITTED(a, ledger) MIN(TIER(ledger), LIMIT(revision[a]) - (OUTCOME(ledger) == JOINED))
 #define IS_IDLE(a) (!sent[a])
 #define HAS_TAIL(a) (planned[a] != delivered[a])
+#ifdef BUG_VOIDS_WHAT_WAS_SENT
+#define LAST_SENT(a) delivered[a]
+#else
+#define LAST_SENT(a) (behind[a] -> behind[a] : (sent[a] -> sent[a] : delivered[a]))
+#endif
 #ifdef BUG_CUTS_THE_TAIL
 #define CUT_FROM(a) planned[a]
 #else
-#define CUT_FROM(a) delivered[a]
+#define CUT_FROM(a) LAST_SENT(a)
 #endif
 #ifdef BUG_OPENS_UNSTORED
 #define IS_STORED(a) (role[a] == OPENING || stored[a] >= VERSION(planned[a]))
@@ -219,11 +227,11 @@ inline open(a) {
             tier = TIER(planned[a]); write(a, planned[a], REFUSED, 0) } \
     :: d_step { MAY_WRITE(a) && !HAS_TAIL(a) && TIER(planned[a]) < 2 && LOAD(planned[a]) < LIMIT(revision[a]) -> \
             tier = TIER(planned[a]) + 1; write(a, planned[a], OUTCOME(planned[a]), 0) } \
-    :: d_step { MAY_WRITE(a) && IS_IDLE(a) && (HAS_TAIL(a) || revision[a] > REVISION(delivered[a])) -> \
-            tier = FITTED(a, delivered[a]); write(a, delivered[a], OUTCOME(delivered[a]), 0) } \
-    :: d_step { MAY_WRITE(a) && IS_IDLE(a) && TIER(CUT_FROM(a)) > 0 -> \
-            tier = MIN(TIER(CUT_FROM(a)) - 1, FITTED(a, CUT_FROM(a))); write(a, CUT_FROM(a), OUTCOME(CUT_FROM(a)), 1); \
-            sent[a] = planned[a] } \
+    :: d_step { MAY_WRITE(a) && (planned[a] != LAST_SENT(a) || revision[a] > REVISION(LAST_SENT(a))) -> \
+            uncut = LAST_SENT(a); tier = FITTED(a, uncut); write(a, uncut, OUTCOME(uncut), 0) } \
+    :: d_step { MAY_WRITE(a) && !behind[a] && TIER(CUT_FROM(a)) > 0 -> \
+            uncut = CUT_FROM(a); tier = MIN(TIER(uncut) - 1, FITTED(a, uncut)); write(a, uncut, OUTCOME(uncut), 1); \
+            behind[a] = (sent[a] -> planned[a] : 0); sent[a] = (sent[a] -> sent[a] : planned[a]) } \
     /* What the controllers say. */ \
     :: d_step { role[a] >= OPENING && epoch[a] == granted && EPOCH(logsEnd) == granted && stored[a] < VERSION(logsEnd) -> \
             stored[a] = VERSION(logsEnd) } \
@@ -238,11 +246,14 @@ inline open(a) {
             } \
             for (i : 0 .. steps - 1) { inTail[i] = inTail[i] && VERSION(step[i]) > VERSION(base) }; skip } \
     /* Installing. */ \
-    :: d_step { role[a] >= OPENING && IS_IDLE(a) && HAS_TAIL(a) && IS_STORED(a) && FITS(a, planned[a]) -> sent[a] = planned[a] } \
+    :: d_step { role[a] >= OPENING && IS_IDLE(a) && !broken[a] && HAS_TAIL(a) && IS_STORED(a) && FITS(a, planned[a]) -> sent[a] = planned[a] } \
     :: d_step { sent[a] && !applied[a] && epoch[a] >= fence && VERSION(sent[a]) > VERSION(SHOWN) \
             && (role[a] == OPENING || (table == delivered[a] && !fallback) || FOLLOWS(a)) -> \
             deliver(sent[a], (role[a] == OPENING)); applied[a] = 1 } \
-    :: d_step { applied[a] -> delivered[a] = sent[a]; sent[a] = 0; applied[a] = 0; role[a] = OWNING; own[a] = 0; \
+    :: d_step { behind[a] && applied[a] == 1 && epoch[a] >= fence && table == sent[a] && !fallback -> \
+            deliver(behind[a], 0); applied[a] = 2 } \
+    :: d_step { role[a] == OWNING && sent[a] && !applied[a] -> sent[a] = 0; behind[a] = 0; broken[a] = 1 } \
+    :: d_step { applied[a] -> delivered[a] = sent[a]; sent[a] = behind[a]; behind[a] = 0; applied[a]--; role[a] = OWNING; own[a] = 0; \
             logBase[a] = 0; logEnd[a] = 0 } \
     :: d_step { role[a] != STANDING_BY -> standDown(a) } \
     /* Telling. A successor may also refuse what its opening does not hold. */ \
@@ -299,7 +310,7 @@ inline restart(newTable, newFallback, newFence) {
     lost = lost || newTable != table || newFallback != fallback;
     table = newTable; fallback = newFallback; fence = newFence; doubted = 1;
 #ifdef BUG_REFILLS_WITH_ITS_TAIL
-    role[0] = STANDING_BY; sent[0] = 0; applied[0] = 0;
+    role[0] = STANDING_BY; sent[0] = 0; behind[0] = 0; applied[0] = 0;
 #else
     standDown(0);
 #endif

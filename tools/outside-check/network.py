@@ -16,10 +16,17 @@ GOAL_KBPS = {device: next(k for k, s in zip(TIERS, scores) if s >= 4.0) for devi
 PRIORITIES = {1: "critical", 2: "premium", 3: "standard", 4: "basic"}
 AMPLE_KBPS = 50_000
 
+# These are only in the part `orders`.
+LINK, LINKED_SITES = "ring", range(2, 6)
+PACKAGE, PACKAGE_CHANNELS = "some", range(1, 21)
+REGION, RESERVING_SITES = "north", range(2)
+PLANNER = "works"  # the source of planned cuts, and of the link's budgets
+
 ADMITTED, REFUSED, PENDING = 1, 2, 3
 OWN_LINK, LOSS, BUDGET, PRIORITY, RECOVERY, EXPIRED = 2, 3, 4, 5, 8, 12
 CUT_OFF, TOO_OLD, AGENT_CHANGED = 20, 25, 26
-REFUSAL_REASONS = {BUDGET, PRIORITY, *range(20, 30)}
+STOPPED, NOT_ENTITLED = 13, 46
+REFUSAL_REASONS = {BUDGET, PRIORITY, STOPPED, NOT_ENTITLED, *range(20, 30)}
 
 
 def half_of(site):
@@ -31,11 +38,18 @@ def agents_of(half: str) -> tuple[str, str, str]:
     return f"agent-{half}", f"agent-{half}2", f"agent-{half}3"
 
 
-def as_yaml():
-    lines = [f"sites: [{{site: {SITES[0]}-{SITES[-1]}, uplink_mbps: {UPLINK_KBPS // 1000}}}]", "channels:"]
+def as_yaml(for_orders: bool) -> str:
+    lines = ["sites:"]
+    for site in SITES:
+        region = REGION if site in RESERVING_SITES else "south"
+        lines.append(f"  - {{site: {site}, uplink_mbps: {UPLINK_KBPS // 1000}, region: {region}}}")
+    lines.append("channels:")
     for channel in CHANNELS:
         lines += [f"  - number: {channel}", f"    name: ch{channel}", "    fps: 25", "    tiers:"]
         for i, (kbps, height) in enumerate(zip(TIERS, (360, 540, 720, 1080))):
             scores = ", ".join(f"{device}: {s[i]}" for device, s in SCORES.items())
             lines.append(f"      - {{kbps: {kbps}, height: {height}, codec: hevc, scores: {{{scores}}}}}")
+    if for_orders:
+        lines.append(f"links: [{{name: {LINK}, mbps: 1000, tv_share: 1, sites: {list(LINKED_SITES)}}}]")
+        lines.append(f"packages: {{{PACKAGE}: {list(PACKAGE_CHANNELS)}}}")
     return "\n".join(lines) + "\n"

@@ -14,10 +14,12 @@ import sys
 import tempfile
 
 import record
-from drive.play import PARTS, SHORT, play
+from drive.cluster import Cluster
+from drive.play import PARTS, SHORT, UPGRADES, play
 from judge.verdict import Tally, tally, verdict
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
+EARLIER = ROOT / "target/release-0.5.0"
 PORTS_PER_PART = 150
 SPOILED = 3  # the exit code of a starved run that broke no promise
 
@@ -26,17 +28,20 @@ def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add, which = parser.add_argument, parser.add_mutually_exclusive_group().add_argument
     add("--seed", type=int, default=random.randrange(10**6), help="picks viewers and faults (default: a new one)")
-    which("--part", choices=PARTS, action="append", help="play only this part; may be repeated")
+    which("--part", choices=PARTS + UPGRADES, action="append", help="play only this part; may be repeated")
     which("--seconds", type=int, help="in place of the parts, play a short run with faults for this long")
     which("--judge", type=pathlib.Path, metavar="DIR", help="judge an earlier run's record again, and run nothing")
     add("--out", type=pathlib.Path, help="an empty folder for the record and logs (default: kept only on failure)")
     add("--distribution", type=pathlib.Path, default=ROOT / "cli/target/tiercast", help="default: cli/target/tiercast")
+    add("--earlier", type=pathlib.Path, default=EARLIER, help="0.5.0, for `upgrade` (default: target/release-0.5.0)")
     add("--first-port", type=int, metavar="PORT", help="use free ports from here up (default: from a random one)")
     options = parser.parse_args()
     if options.judge and not any(options.judge.glob("*/*.jsonl")):
         parser.error(f"{options.judge} holds no record")
     if not options.judge and not (options.distribution / "bin/tiercast").exists():
         parser.error(f"{options.distribution} is not a distribution: ./tiercast --version builds one")
+    if "upgrade" in (options.part or ()) and not (options.earlier / "bin/tiercast").exists():
+        parser.error(f"{options.earlier} is not a distribution: tools/build-earlier-release.sh builds one")
     if options.out and options.out.exists() and any(options.out.iterdir()):
         parser.error(f"{options.out} is not empty")
     return options
@@ -46,7 +51,7 @@ def play_part(options: argparse.Namespace, folder: pathlib.Path, first_port: int
     sys.setswitchinterval(0.0005)  # faults are timed to the millisecond
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     folder.mkdir(parents=True)
-    play(options.distribution.resolve(), folder, options.seed, folder.name, options.seconds, first_port)
+    play(Cluster(options.distribution, options.earlier, folder, first_port), options.seed, folder.name, options.seconds)
 
 
 def play_side_by_side(options: argparse.Namespace, folders: list[pathlib.Path]) -> None:

@@ -35,8 +35,13 @@ def delivery(t, version, kbps, *rows, whole=False, link="a1", fallback=0):
 def record(version, kbps, *rows, refusals=()):
     """What gives these rows. A viewer's first place answers its first request."""
     changes = [(r[0], r[2], r[3], r[6], 10 + r[0] if r[1] == r[0] + 1 else 0, r[5]) for r in rows]
-    fields = {"mend": False, "fallback": False, "changes": changes, "refusals": refusals}
+    fields = {"parent": version - 1, "early": False, "fallback": False, "changes": changes, "refusals": refusals}
     return {"version": version, "budget": kbps, **fields}
+
+
+def opening(version: int, *rows: list) -> dict:
+    """What makes a delivery an opening."""
+    return {"rows": rows, "decisions": [{"version": version, "rows": [(r[0], r[2], r[3], r[5]) for r in rows]}]}
 
 
 def declared(t, sequence, kbps, state, version, late=False):
@@ -115,12 +120,13 @@ def story():
         "cut off": fault("cut off", "agent-a", 50, 70),
         "asks while cut off": event("request", 53, viewer=LATECOMER, key=14, channel=3),
         "refused while cut off": answer(53.1, LATECOMER, 14, REFUSED, CUT_OFF),
-        "declared while cut off": declared(54, 8, 30_000, "pending", 10),
+        "declared while cut off": declared(54, 8, 30_000, "pending", 0),
         "disk fills": fault("full disk", "forwarder-a", 53, 54.5),
         "disk lost": fault("kill, empty disk", "forwarder-a", 55, 56),
         "dark": delivery(56, 0, 0, whole=True, link="a2"),
-        "mended": delivery(57, 9, 20_000, *last_rows, link="a2"),
+        "refilled": delivery(57, 9, 20_000, *last_rows, link="a2"),
         "back": delivery(70.1, 10, 30_000, link="a2"),
+        "due": event("due", 80, sent=79, budget={"declarations": [{"sequence": 8}]}),
         "ledger": event(
             "ledger",
             80,
@@ -153,6 +159,8 @@ def doctored(*doctors):
     for shown in (e for e in events.values() if e["kind"] == "delivery"):
         only = record(shown["version"], shown["budget"], *shown["rows"], refusals=shown.get("refusals", ()))
         shown.setdefault("decisions", [] if shown["whole"] else [only | {"fallback": bool(shown["fallback"])}])
+    for ledger in (e for e in events.values() if e["kind"] == "ledger"):
+        ledger.setdefault("unconfirmed", [])
     return events.values()
 
 

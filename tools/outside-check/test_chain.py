@@ -7,7 +7,7 @@ from judge.evidence import Evidence
 from judge.verdict import tally
 from network import BUDGET
 from story import HIGH, LATECOMER, LOW, add, change, complaints, declared, delivery, doctored, drop, event, fault
-from story import owner, record, row
+from story import opening, owner, record, row
 from test_fallback import named
 
 
@@ -15,23 +15,12 @@ def step(version: int, parent: int, kbps: int, *rows: list, early: bool = False,
     return record(version, kbps, *rows, refusals=refusals) | {"parent": parent, "early": early}
 
 
-def chained(events: dict) -> None:
-    for shown in events.values():
-        if shown["kind"] == "ledger":
-            shown["unconfirmed"] = []
-        elif shown["kind"] == "delivery" and not shown["whole"]:
-            version, refusals = shown["version"], shown.get("refusals", ())
-            shown.setdefault("decisions", [step(version, version - 1, shown["budget"], *shown["rows"])])
-            shown["decisions"][0]["refusals"] = refusals
-
-
 def cut(*rows: list, parent: int = 10) -> dict:
     return {"rows": rows, "decisions": [step(11, 0, 30_000), step(12, parent, 5500, *rows, early=True)]}
 
 
-def opening(high_kbps: int, low_kbps: int, low_number: int = 1036) -> dict:
-    rows = row(HIGH, 1036, high_kbps), row(LOW, low_number, low_kbps)
-    return {"rows": rows, "decisions": [{"version": 1036, "rows": [(r[0], r[2], r[3], r[5]) for r in rows]}]}
+def opened(high_kbps: int, low_kbps: int, low_number: int = 1036) -> dict:
+    return opening(1036, row(HIGH, 1036, high_kbps), row(LOW, low_number, low_kbps))
 
 
 # At 90 s the site is cut off as its link is cut. The owner voids version 11, and a successor later opens the site.
@@ -45,10 +34,9 @@ LAWFUL = (
         stored=event("ledger", 101, sent=100.9, final=False, version=12, owner=owner(1, 1))
         | {"budget": {"declarations": [{"sequence": 8}]}}
         | {"rows": [[HIGH, 7, 1, 5000, "0b", 2], [LOW, 12, 2, 400, "0c", 4]]},
-        opens=delivery(110, 1036, 5500, link="a2") | opening(5000, 400),
+        opens=delivery(110, 1036, 5500, link="a2") | opened(5000, 400),
         last=event("counters", 120, link="a2", at=120, bytes=0, groups=[(1, 5000, 2), (2, 400, 4)]),
     ),
-    chained,
 )
 ASKS = add(event("request", 111.5, viewer=LATECOMER, key=15, channel=3))
 REFUSAL = step(1037, 1036, 5500, refusals=((LATECOMER, 3, 15, 4),))
@@ -58,13 +46,13 @@ BEHIND = change("ledger", version=8, rows=[[HIGH, 7, 1, 5000, "0b", 2], [LOW, 8,
 PLANTED = [
     (chain.records_follow_what_was_delivered, change("cuts", **cut(row(LOW, 12, 400), parent=11))),
     (chain.nobody_hears_of_a_void_version, add(event("assigned", 90.3, viewer=LOW, place=(11, 2, 2500)))),
-    (chain.an_opening_renumbers_all_and_raises_nobody, change("opens", **opening(5000, 400, low_number=12))),
-    (chain.an_opening_renumbers_all_and_raises_nobody, change("opens", budget=30_000, **opening(5000, 1000))),
+    (chain.an_opening_renumbers_all_and_raises_nobody, change("opens", **opened(5000, 400, low_number=12))),
+    (chain.an_opening_renumbers_all_and_raises_nobody, change("opens", budget=30_000, **opened(5000, 1000))),
     (chain.what_was_delivered_is_stored, BEHIND),
     (chain.an_unsaved_cut_is_told_only_once_stored, add(fault("full disk", "forwarder-a", 89, 92))),
     (chain.pending_declarations_bind, PENDING, ASKS, add(delivery(112, 1037, 5500) | {"decisions": [REFUSAL]})),
     (chain.pending_declarations_bind, PENDING, add(delivery(117, 1036, 5500) | {"decisions": []})),
-    (priority.nobody_is_lowered_past_a_tier_that_fits, change("opens", **opening(2500, 400))),
+    (priority.nobody_is_lowered_past_a_tier_that_fits, change("opens", **opened(2500, 400))),
     (fallback.it_only_lowers_or_parks, change("cuts", **cut(row(HIGH, 12, 400), row(LOW, 12, 2500)))),
     (fallback.it_is_numbered_above_the_table, change("cuts", **cut(row(LOW, 11, 400)))),
     (fallback.it_keeps_priority, change("cuts", **cut(row(HIGH, 12, 2500)))),
@@ -84,6 +72,13 @@ class ChainTest(unittest.TestCase):
     def test_a_delivered_move_may_be_in_the_tail(self) -> None:
         in_tail = change("ledger", unconfirmed=[LOW])
         self.assertFalse(complaints(chain.what_was_delivered_is_stored, *LAWFUL, BEHIND, in_tail))
+
+    def test_a_voided_version_may_come_alone_in_an_upgrade_but_is_nobodys_parent(self) -> None:
+        alone = add(delivery(90.19, 11, 30_000, link="a2") | {"decisions": [step(11, 0, 30_000)]})
+        upgraded = (*LAWFUL, add(event("upgrade", 1)))
+        for story, parent, broken in ((upgraded, 10, False), (upgraded, 11, True), (LAWFUL, 10, True)):
+            rest = change("cuts", decisions=cut(row(LOW, 12, 400), parent=parent)["decisions"][1:])
+            self.assertEqual(broken, bool(complaints(chain.records_follow_what_was_delivered, *story, alone, rest)))
 
     def test_every_rule_can_be_broken(self) -> None:
         self.assertLessEqual(set(chain.CHECKS), {check for check, *_ in PLANTED})

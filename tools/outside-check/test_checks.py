@@ -3,12 +3,13 @@
 import unittest
 
 from judge import budget, cut_off, durable, failover, fallback, fresh, handoff, never_dropped, overrides, priority
-from judge import recovery, standby
+from judge import broadcast, chain, orders, recovery, standby
 from judge.evidence import Evidence
 from judge.verdict import PROMISES, tally, verdict
 from network import ADMITTED, AGENT_CHANGED, AMPLE_KBPS, BUDGET, OWN_LINK, PENDING, RECOVERY, REFUSED
 from story import FORGER, HIGH, LATECOMER, LOW, add, answer, change, complaints, declared, delivery, doctored, drop
 from story import event, fault, owner, record, row
+from test_orders import STORIES
 
 
 def kept_room(kbps, request=True):
@@ -37,20 +38,9 @@ def robbed(kbps, last_report_s):
 
 def ended_cut(*rows, kbps=30_000):
     """While the site is cut off, a cut to 1,000 comes and goes. On its return this is delivered."""
-    held = [record(10, 1000, row(HIGH, 10, 400), row(LOW, 10, 400)), record(11, 30_000, *rows) | {"mend": True}]
-    cut = add(declared(52, 7, 1000, "pending", 10)), change("declared while cut off", version=11)
-    return *cut, change("back", version=11, budget=kbps, rows=rows, decisions=held)
+    return add(declared(52, 7, 1000, "pending", 0)), change("back", budget=kbps, rows=rows)
 
 
-def overtaken_join(*later, version=11, refused_s=70.2):
-    """A join is committed as its site is cut off. These records follow it into one install, and it is refused."""
-    join = record(10, 30_000) | {"changes": [(LATECOMER, 3, 400, 1, 14, 4)]}
-    read = event("ledger", 60, sent=59.9, version=10, rows=[[LATECOMER, 10, 3, 400, "0e", 4]])
-    refused = change("refused while cut off", t=refused_s, reason=BUDGET)
-    return add(read), refused, change("back", version=version, decisions=[join, *later])
-
-
-TAKING_BACK = record(11, 30_000) | {"mend": True, "changes": [(LATECOMER, 0, 0, BUDGET, 0, 0)]}
 LAST_PERCENT = change("start", budget=6000), change("low joins", budget=6000), change("low lowered", budget=6000)
 LOW_STAYS = drop("handoff ends"), drop("low raised")
 DOCTORED = [
@@ -60,17 +50,17 @@ DOCTORED = [
     (durable.moved_viewers_are_told, change(f"{LOW} told of 4", t=16.1), add(fault("kill", "agent-a", 10, 11))),
     (budget.in_force_means_saved, change("declared while cut off", state="in_force")),
     (budget.in_force_means_saved, change("disk lost", what="kill, full disk"), change("dark", budget=600_000)),
-    (durable.ledger_keeps_what_was_heard, change("ledger", version=8)),
+    (durable.ledger_keeps_what_was_heard, change("ledger", version=5)),
     (durable.forwarder_matches_the_ledger, change("ledger", rows=[[HIGH, 7, 1, 5000, "0b", 2]])),
     (durable.forwarder_keeps_its_table, change("disk lost", what="kill")),
-    (durable.bad_disks_are_mended, change("mended", t=62, at=62)),
+    (durable.bad_disks_are_refilled, change("refilled", t=62, at=62)),
     (durable.everyone_is_told_in_the_end, drop("low told")),
     (durable.moved_viewers_are_told, change(f"{LOW} told of 4", t=15.1)),
-    (durable.declarations_are_kept, change("ledger", budget={"declarations": [{"sequence": 6}]})),
+    (durable.declarations_are_kept, change("due", budget={"declarations": [{"sequence": 6}]})),
     (budget.ledger_fits, change("declared while cut off", kbps=5999)),
     (budget.deliveries_fit, change("low lowered", rows=[row(LOW, 4, 400, BUDGET, [5000])])),
     (budget.declarations_bind_the_site, change("cut", t=9.95)),
-    (budget.declarations_bind_the_site, change("back", budget=600_000)),
+    (budget.declarations_bind_the_site, change("low follows", budget=600_000)),
     (budget.load_never_rises_past_the_link, change("link reading", kbps=9_000)),
     (budget.link_readings_bind_the_site, change("link reading", kbps=19_000)),
     (budget.counters_obey, change("counted again", bytes=700_000)),
@@ -124,13 +114,13 @@ DOCTORED = [
     (priority.silent_viewers_keep_their_claims, *robbed(5500, 18)),
     (priority.nobody_is_lowered_past_a_tier_that_fits, *LAST_PERCENT),
     (recovery.the_parked_resume_at_once, change("low resumes", rows=[]), drop("restart")),
-    (recovery.ended_cuts_move_nobody, *ended_cut(row(HIGH, 11, 400, BUDGET))),
+    (recovery.ended_cuts_move_nobody, *ended_cut(row(HIGH, 10, 400, BUDGET))),
     (recovery.ended_cuts_move_nobody, *ended_cut(kbps=1000)),
     (fresh.moves_up_rest_on_a_fresh_report, change("high reports", measured=26.9)),
-    (fresh.nobody_passes_its_installed_tier_unmeasured, change("mended", version=10, rows=[row(LOW, 10, 5000)])),
+    (fresh.no_record_raises_anyone_unmeasured, change("refilled", version=10, rows=[row(LOW, 10, 5000)])),
     (fresh.moves_down_for_the_link_rest_on_one, change("low narrows", measured=37.9)),
     (fresh.moves_down_for_the_link_rest_on_one, change("low narrows", kbps=AMPLE_KBPS)),
-    (cut_off.assignments_are_kept, drop("mended")),
+    (cut_off.assignments_are_kept, drop("refilled")),
     (cut_off.assignments_are_kept, add(delivery(60, 10, 20_000, row(LOW, 10, 400), link="a2"))),
     (cut_off.nothing_is_admitted, change("refused while cut off", outcome=ADMITTED)),
     (cut_off.requests_are_refused_once_noticed, change("refused while cut off", outcome=PENDING)),
@@ -153,13 +143,14 @@ DOCTORED = [
     (failover.cuts_outlast_their_leader, change("ambush", t=4.9)),
     (failover.copies_of_a_declaration_agree, change("copy of the cut", state="superseded")),
 ]
-EVERY_CHECK = [check for promise in PROMISES for check in promise.CHECKS if promise is not fallback]
+EVERY_CHECK = [check for promise in PROMISES for check in promise.CHECKS if promise not in (fallback, chain)]
 OTHER_STORIES = {
     recovery.room_is_kept_after_a_refusal: kept_room(1200),
     recovery.ended_cuts_move_nobody: ended_cut(),
     priority.silent_viewers_keep_their_claims: (*robbed(10_000, 18), change("person 1", habit="silent")),
     recovery.the_parked_resume_at_once: [change("low parked", budget=800, t=29, at=29)],
 }
+OTHER_STORIES |= {check: true for check, (true, *_) in STORIES.items() if check in {**orders.CHECKS, **broadcast.CHECKS}}
 
 
 def problems(*doctors):
@@ -181,10 +172,17 @@ class ChecksTest(unittest.TestCase):
 
     def test_every_check_can_fail(self):
         only_counts = {fresh.late_reports_that_would_move_a_viewer}
-        self.assertEqual(set(EVERY_CHECK) - only_counts, {check for check, *_ in DOCTORED})
+        self.assertEqual(set(EVERY_CHECK) - only_counts, {check for check, *_ in DOCTORED} | STORIES.keys())
         for n, (check, *doctors) in enumerate(DOCTORED):
             with self.subTest(check.__name__, n=n):
                 self.assertTrue(complaints(check, *doctors))
+
+    def test_a_bad_disk_excuses_one_lost_table_however_slowly_its_forwarder_stops(self):
+        slowly = add(delivery(55.2, 9, 20_000))
+        self.assertFalse(complaints(durable.forwarder_keeps_its_table, slowly))
+        for link in ("a2", "a3"):
+            again = add(delivery(75, 0, 0, whole=True, link=link)), add(event("clock", 0, link=link, offset=0))
+            self.assertTrue(complaints(durable.forwarder_keeps_its_table, slowly, *again))
 
     def test_only_the_measured_stall_is_allowed_for(self):
         slow = change("latecomer refused", t=15.5)
@@ -205,14 +203,6 @@ class ChecksTest(unittest.TestCase):
             slow = change("latecomer refused", t=answered)
             self.assertEqual(late, bool(complaints(never_dropped.a_running_agent_answers, longer, wait, slow)))
 
-    def test_a_mend_that_leaves_a_viewer_on_its_tier_gives_it_no_room(self):
-        for kbps, broken in ((1000, False), (5000, True)):
-            held = change("low resumes", rows=[row(LOW, 6, 1000, RECOVERY)])
-            lowered, mend = record(7, 5500, row(LOW, 7, 400)), record(8, 5500, row(LOW, 8, kbps)) | {"mend": True}
-            mended = change("high raised", version=8, rows=[row(LOW, 8, kbps)], decisions=[lowered, mend])
-            doctors = *robbed(5500, 31), held, mended
-            self.assertEqual(broken, bool(complaints(priority.freed_room_goes_to_higher_ones_first, *doctors)))
-
     def test_a_starved_run_does_not_pass(self):
         longer = add(event("counters", 79, link="a2", at=79, bytes=0, groups=[(1, 5000, 2), (2, 1000, 4)]))
         for seconds, spoiled in ((0.4, False), (0.6, True)):
@@ -225,48 +215,20 @@ class ChecksTest(unittest.TestCase):
         refused = [add(event("welcome", 90, viewer=HIGH, clock=2)), add(answer(92, HIGH, 11, REFUSED, AGENT_CHANGED))]
         self.assertTrue(complaints(never_dropped.retries_get_the_same_answer, left, *refused))
 
-    def test_a_committed_join_may_be_refused_only_once_a_mend_has_taken_it_back_unseen(self):
-        check = never_dropped.refusals_have_a_reason_and_no_effect
-        self.assertFalse(complaints(check, *overtaken_join(TAKING_BACK)))
-        later = add(delivery(70.15, 11, 30_000, link="a2") | {"decisions": [TAKING_BACK]})
-        shown = change("back", rows=[row(LATECOMER, 10, 400)], whole=True)
-        told = add(event("assigned", 61, viewer=LATECOMER, place=(10, 3, 400)))
-        wrongs = {
-            "it stands": overtaken_join(record(11, 30_000) | {"mend": True}),
-            "no mend undid it": overtaken_join(TAKING_BACK | {"mend": False}),
-            "it was delivered first": (*overtaken_join(version=10), later),
-            "it was delivered, out of sight": (*overtaken_join(), shown),
-            "it was told": (*overtaken_join(TAKING_BACK), told),
-            "it was refused first": overtaken_join(TAKING_BACK, refused_s=59),
-            "only a record shows it": overtaken_join(version=10)[1:],
-        }
-        for name, doctors in wrongs.items():
-            with self.subTest(name):
-                self.assertTrue(complaints(check, *doctors))
+    def test_a_join_that_a_record_has_carried_out_is_never_refused(self):
+        join = record(10, 30_000) | {"changes": [(LATECOMER, 3, 400, 1, 14, 4)]}
+        undone = record(11, 30_000) | {"changes": [(LATECOMER, 0, 0, BUDGET, 0, 0)]}
+        doctors = change("refused while cut off", t=70.2), change("back", version=11, decisions=[join, undone])
+        self.assertTrue(complaints(never_dropped.refusals_have_a_reason_and_no_effect, *doctors))
 
-    def test_a_viewer_whose_change_is_taken_back_is_judged_as_moved_from_what_it_held(self):
+    def test_no_record_takes_back_a_move_of_its_own_install_without_grounds(self):
         asks = add(event("request", 49.9, viewer=LOW, key=15, channel=3))
-        changed = record(10, 30_000) | {"changes": [(LOW, 3, 400, 1, 15, 4)]}
-        lowered = priority.nobody_is_lowered_past_a_tier_that_fits
-        risen = fresh.nobody_passes_its_installed_tier_unmeasured
-        checks = priority.nobody_is_admitted_to_the_slate, lowered, risen
-        for kbps, room, broken in ((1000, 30_000, []), (0, 400, []), (0, 30_000, [lowered]), (5000, 30_000, [risen])):
-            with self.subTest(kbps=kbps, room=room):
-                back = record(11, room) | {"mend": True, "changes": [(LOW, 2, kbps, BUDGET, 12, 4)]}
-                mended = change("back", version=11, rows=[row(LOW, 11, kbps)], decisions=[changed, back])
-                self.assertEqual(broken, [check for check in checks if complaints(check, asks, mended)])
-
-    def test_a_mend_may_give_an_undelivered_change_of_channel_its_own_guess_again_and_no_more(self):
-        asks = add(event("request", 49.9, viewer=LOW, key=15, channel=3))
-        check = fresh.nobody_passes_its_installed_tier_unmeasured
-        cases = (3, 2500, True, False), (3, 5000, True, True), (3, 2500, False, True), (2, 2500, True, True)
-        for channel, kbps, mend, broken in cases:
-            with self.subTest(channel=channel, kbps=kbps, mend=mend):
-                changes = (2500, 1, 15), (400, BUDGET, 0), (kbps, RECOVERY, 0)
-                records = [record(10 + n, 30_000) | {"changes": [(LOW, channel, *c, 4)]} for n, c in enumerate(changes)]
-                records[-1]["mend"] = mend
-                back = change("back", version=12, decisions=records)
-                self.assertEqual(broken, bool(complaints(check, asks, back)))
+        cases = (fresh.no_record_raises_anyone_unmeasured, 400), (priority.nobody_is_lowered_past_a_tier_that_fits, 5000)
+        for check, kbps in cases:
+            changes = (1000, 1, 15), (kbps, BUDGET, 0), (1000, RECOVERY, 0)
+            records = [record(10 + n, 30_000) | {"changes": [(LOW, 3, *c, 4)]} for n, c in enumerate(changes)]
+            found = complaints(check, asks, change("back", version=12, decisions=records))
+            self.assertTrue(any("record 12" in complaint for complaint in found))
 
     def test_one_who_enters_a_waiting_viewers_group_takes_its_room_unless_it_can_rise_with_it(self):
         for link_kbps, broken in ((AMPLE_KBPS, False), (1500, True)):
@@ -301,14 +263,6 @@ class ChecksTest(unittest.TestCase):
             shown = change("low resumes", rows=[row(LOW, 6, 0)], decisions=[again])
             self.assertEqual(broken, bool(complaints(priority.nobody_is_admitted_to_the_slate, asks, shown)))
 
-    def test_a_mend_may_take_an_undelivered_rise_back_to_what_the_request_was_given_and_no_further(self):
-        asks = add(event("request", 49.9, viewer=LOW, key=15, channel=3))
-        for kbps, broken in ((1000, False), (400, True)):
-            changes = (1000, 1, 15), (5000, RECOVERY, 0), (kbps, 1, 0)
-            records = [record(10 + n, 30_000) | {"changes": [(LOW, 3, *c, 4)]} for n, c in enumerate(changes)]
-            back = change("back", version=12, decisions=[*records[:2], records[2] | {"mend": True}])
-            self.assertEqual(broken, bool(complaints(priority.nobody_is_lowered_past_a_tier_that_fits, asks, back)))
-
     def test_the_last_percent_excuses_only_fitting_a_cut(self):
         check = priority.nobody_is_lowered_past_a_tier_that_fits
         self.assertFalse(complaints(check, change("low lowered", budget=6000)))
@@ -325,7 +279,8 @@ class ChecksTest(unittest.TestCase):
     def test_a_restore_may_lose_only_what_no_site_had(self):
         restore, behind = add(event("restore", 75, since=72)), change("first ledger", t=73, sent=72.9)
         self.assertFalse(complaints(durable.ledger_keeps_what_was_heard, restore, behind))
-        self.assertTrue(complaints(durable.ledger_keeps_what_was_heard, restore, change("ledger", version=9)))
+        lost = change("ledger", version=8, rows=[[HIGH, 7, 1, 5000, "0b", 2], [LOW, 8, 2, 5000, "0c", 4]])
+        self.assertTrue(complaints(chain.what_was_delivered_is_stored, restore, lost))
 
     def test_a_whole_run_needs_a_fault_that_met_its_cut(self):
         thin = "too thin: no leaders deposed by a brief pause"

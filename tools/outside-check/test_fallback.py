@@ -7,7 +7,7 @@ from judge import budget, cut_off, durable, fallback, fresh
 from judge.evidence import Evidence
 from judge.verdict import tally
 from network import BUDGET, UPLINK_KBPS
-from story import HIGH, LOW, add, change, complaints, declared, delivery, doctored, drop, event, fault, record, row
+from story import HIGH, LOW, add, change, complaints, declared, delivery, doctored, drop, event, fault, opening, row
 
 
 def named(**extras):
@@ -26,7 +26,7 @@ LAWFUL = (
         crash=fault("kill", "forwarder-a", 93, 94),
         clock=event("clock", 0, link="a3", offset=0),
         restarted=delivery(94, 10, 5500, *FALLEN, whole=True, link="a3", fallback=11),
-        answered=delivery(100.5, 12, 5500, row(LOW, 12, 400, BUDGET), link="a3"),
+        opens=delivery(100.5, 12, 5500, link="a3") | opening(12, row(HIGH, 12, 5000), row(LOW, 12, 400, BUDGET)),
         last=event("counters", 120, link="a3", at=120, bytes=0, groups=[(1, 5000, 2), (2, 400, 4)]),
     ),
 )
@@ -57,10 +57,10 @@ PLANTED = [
     (fallback.it_needs_a_controller_heard_within_500_ms, *falls_at(90.51)),
     (fallback.it_needs_a_controller_heard_within_500_ms, drop("falls"), change("shrinks", t=92)),
     (fallback.it_needs_a_disk, add(fault("full disk", "forwarder-a", 89, 92))),
-    (fallback.the_controllers_take_it_in, drop("answered")),
-    (fallback.the_controllers_take_it_in, change("answered", t=106.1, at=106.1)),
-    (fallback.the_controllers_take_it_in, change("answered", version=11)),
-    (fallback.the_controllers_take_it_in, change("answered", rows=[row(LOW, 11, 0)])),
+    (fallback.the_controllers_take_it_in, drop("opens")),
+    (fallback.the_controllers_take_it_in, change("opens", t=106.1, at=106.1)),
+    (fallback.the_controllers_take_it_in, change("opens", version=11)),
+    (fallback.the_controllers_take_it_in, change("opens", rows=[row(LOW, 11, 0)])),
     (budget.deliveries_fit, change("falls", rows=[])),
     (durable.nothing_is_told_before_it_is_saved, change("told", t=90.19)),
     (durable.numbers_mean_one_place, change("told", place=(11, 2, 0))),
@@ -68,7 +68,7 @@ PLANTED = [
     (durable.forwarder_keeps_its_table, change("restarted", fallback=0)),
     (cut_off.assignments_are_kept, add(delivery(96, 10, 30_000, row(LOW, 9, 1000), link="a3"))),
     (cut_off.assignments_are_kept, *falls_at(92.5)),
-    (fresh.moves_up_rest_on_a_fresh_report, change("answered", rows=[row(LOW, 12, 1000)])),
+    (fresh.moves_up_rest_on_a_fresh_report, change("opens", rows=[row(LOW, 12, 1000)])),
 ]
 
 
@@ -80,20 +80,11 @@ class FallbackTest(unittest.TestCase):
                 self.assertEqual({None}, set(check(Evidence(doctored(*LAWFUL)))))
 
     def test_a_declaration_is_grounds_too(self):
-        operator = drop("shrinks"), add(declared(90, 10, 5500, "pending", 11))
+        operator = drop("shrinks"), add(declared(90, 10, 5500, "pending", 0))
         self.assertEqual([], tally("story", doctored(*LAWFUL, *operator)).problems)
 
     def test_the_lease_lasts_500_ms(self):
         self.assertFalse(complaints(fallback.it_needs_a_controller_heard_within_500_ms, *LAWFUL, *falls_at(90.49)))
-
-    def test_only_a_mend_that_it_overtook_may_name_the_tier_from_before_it(self):
-        silent = drop("low reports"), drop("low narrows")
-        for kbps, answer_follows, broken in ((1000, True, False), (2500, True, True), (1000, False, True)):
-            cut, mend = record(11, 5500, row(LOW, 11, 400)), record(12, 30_000, row(LOW, 12, kbps)) | {"mend": True}
-            last = record(13, 5500, row(LOW, 13, 400)) | {"mend": answer_follows}
-            installed = change("answered", version=13, rows=[row(LOW, 13, 400)], decisions=[cut, mend, last])
-            found = complaints(fresh.nobody_passes_its_installed_tier_unmeasured, *LAWFUL, *silent, installed)
-            self.assertEqual(broken, any("record 12" in complaint for complaint in found))
 
     def test_every_rule_can_be_broken(self):
         self.assertLessEqual(set(fallback.CHECKS), {check for check, *_ in PLANTED})

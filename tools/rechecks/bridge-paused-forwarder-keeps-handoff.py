@@ -3,36 +3,38 @@
 
 The forwarder is paused for 5 s as one handoff begins, and killed for 5 s as another does. The streams have no key frames, so
 each handoff runs to its deadline. It is judged by the packets on the lines. With --control the forwarder is left alone."""
-import sys
-sys.dont_write_bytecode = True
-from netlib import CONTROL, Cluster, Recorder, bridges, group, head_end, main, network, now, signal, threading, time, wait_for
+import signal
+import time
+
+from rig.cluster import group
+from rig.multicast import Recorder, bridged, padding, play
+from rig.script import CONTROL, background, main, now, until
 
 
-def case():
-    args = bridges(lines=2)
-    network(2, [500, 1100])
-    head_end({group(c, t): kbps for c in (1, 2) for t, kbps in ((1, 500), (2, 1100))}, key_every=1000)
-    cluster, recorder = Cluster(args), Recorder()
-    seen, stands = [], False
+def case() -> tuple[bool, str]:
+    cluster = bridged(lines=2, channels=2)
+    play(*(padding(group(c, t), kbps, key_every_s=1000, seconds=300) for c in (1, 2) for t, kbps in ((1, 500), (2, 1100))))
+    cluster.up()
+    recorder, seen, wrong = Recorder(), [], False
     for n, how in (1, signal.SIGSTOP), (2, signal.SIGKILL):
         cluster.budget(500 + 1100 * (n - 1))
-        cluster.viewer(n, 'basic' if n == 2 else 'standard').join(n)
+        cluster.player(n, "basic" if n == 2 else "standard").join(n)
         time.sleep(2)
-        began = now()
-        threading.Thread(target=cluster.budget, args=(9000,), daemon=True).start()
-        wait_for(40, lambda: {group(n, 1), group(n, 2)} <= {p[1] for p in recorder.read()[f'tv{n}'] if p[0] > now() - .1}, 'no handoff began')
+        began, old, new = now(), group(n, 1), group(n, 2)
+        background(cluster.budget, 9000)
+        until("a handoff begins", lambda: {old, new} <= {p.group for p in recorder.read(f"tv{n}") if p.at > now() - 0.1}, 40)
         if not CONTROL:
-            cluster.nodes['forwarder'].send_signal(how)
+            cluster.signal("f0", how)
         time.sleep(5)
         if not CONTROL:
-            cluster.nodes['forwarder'].send_signal(signal.SIGCONT) if n == 1 else cluster.start('forwarder')
+            cluster.signal("f0", signal.SIGCONT) if n == 1 else cluster.start("f0")
         time.sleep(8)
-        line = [p for p in recorder.read()[f'tv{n}'] if p[0] > began]
-        both = max(p[0] for p in line if p[1] == group(n, 1)) - min(p[0] for p in line if p[1] == group(n, 2))
-        dark = recorder.longest_gap(f'tv{n}', began, now() - .3)[0]
-        stands |= both > 2 or dark > .3
-        seen.append(f'{how.name}: two groups for {both:.2f} s, longest silence {dark:.2f} s')
-    return stands, '; '.join(seen)
+        line = [p for p in recorder.read(f"tv{n}") if p.at > began]
+        both = max(p.at for p in line if p.group == old) - min(p.at for p in line if p.group == new)
+        dark = recorder.longest_gap_s(f"tv{n}", began, now() - 0.3)
+        wrong |= both > 2 or dark > 0.3
+        seen.append(f"{how.name}: two groups for {both:.2f} s, longest silence {dark:.2f} s")
+    return wrong, "; ".join(seen)
 
 
 main(case)

@@ -3,50 +3,49 @@
 
 The site then returns on a shrunken link. Its table must fit that link, under the new ladder, with both agents alive.
 """
-import shutil, sys, time
-sys.dont_write_bytecode = True
-from rig import Rig, SetUpFailed, channel, main
+import time
+
+from rig.cluster import Cluster, network, save
+from rig.deliveries import Deliveries
+from rig.script import main, tiercast, until, within
 
 
-def network(top_kbps):
-    tiers = [(2000, 3.0), (3000, 3.4), (4500, 3.8), (top_kbps, 4.3)]
-    return {"sites": [{"site": 0, "uplink_mbps": 100}], "channels": [channel(n, *tiers) for n in (1, 2, 3)]}
+def topped_by(kbps: int) -> dict[str, object]:
+    return network(3, {2000: 3.0, 3000: 3.4, 4500: 3.8, kbps: 4.3})
 
 
-def play(launcher, control):
-    with Rig(launcher, network(7800), controllers=3, agents=2, proxies=True) as rig:
-        def step(what, test, limit_s=90):
-            if not rig.wait(test, limit_s, 0.5):
-                raise SetUpFailed(f"waited in vain for {what}")
-
-        viewers = [rig.watching(0, n) for n in (1, 2, 3)]
-        rig.kill("c2")
-        step("the first apply", lambda: not rig.apply(network(7600), check=False).returncode)
-        step("its ladder", lambda: rig.load(0) == 3 * 7600)
-        ways = rig.ways(rig.agents, rig.controllers)
-        rig.block(ways)
-        for name in ("c0", "c1"):
-            rig.kill(name)
-            shutil.rmtree(rig.folder / "data" / name)
-        for name in rig.controllers:
-            rig.start(name)
-        step("the loss to show", lambda: rig.call("GET", "/v1/status", controller=2)[1].get("lost_copies"))
-        step("the recovery", lambda: not rig.cli("cluster", "recover", "--accept-loss", "--wait", "30s", check=False).returncode)
-        step("the cluster to serve", lambda: rig.call("GET", "/v1/status")[1].get("serving"))
-
-        if not rig.apply(network(7500), check=False).returncode:
-            return True, "the network was changed though the site had not reported"
-        step("the second apply", lambda: not rig.apply(network(7500), "--give-up-unreported", check=False).returncode)
-        rig.capacity[0] = 10_000
-        time.sleep(1)
-        rig.block(ways, False)
-        fitted = rig.wait(lambda: rig.load(0) <= 10_000, 20)
-        time.sleep(2)
-        stopped = [name for name in rig.agents if rig.nodes[name].poll() is not None]
-        tops = {tier["kbps"] for each in rig.api("GET", "/v1/config")["channels"] for tier in each["tiers"][-1:]}
-        rates = [viewer.kbps for viewer in viewers]
-        return bool(stopped or not fitted or tops != {7500} or 0 in rates), (
-            f"the viewers have {rates} kbit/s on a link of 10000, the top tiers are {tops}, and these agents stopped: {stopped}")
+def apply(top_kbps: int, *flags: str) -> str:
+    return tiercast("config", "apply", save(topped_by(top_kbps)), *flags)
 
 
-main(play)
+def case() -> tuple[bool, str]:
+    c = Cluster(topped_by(7800), controllers=3, agents=2, proxied=True).up()
+    forwarder, viewers = Deliveries(), [c.player(n).join(n) for n in (1, 2, 3)]
+    c.kill("c2")
+    until("the first change is taken", lambda: apply(7600))
+    until("the site has its ladder", lambda: forwarder.load_kbps() == 3 * 7600)
+    c.block(c.agents, c.controllers)
+    c.block(c.controllers, c.agents)
+    c.wipe("c0", "c1")
+    c.start(*c.controllers)
+    until("the loss shows", lambda: c.ask("status", at="c2")[1].get("lost_copies"))
+    until("the cluster has recovered", lambda: tiercast("cluster", "recover", "--accept-loss", "--wait", "30s"))
+    until("the cluster serves", lambda: c.ask("status")[1].get("serving"))
+
+    if within(0, lambda: apply(7500)):
+        return True, "the network was changed though the site had not reported"
+    until("the second change is taken", lambda: apply(7500, "--give-up-unreported"))
+    forwarder.link_reads(10_000)
+    time.sleep(1)
+    c.heal(c.agents, c.controllers)
+    c.heal(c.controllers, c.agents)
+    fitted = within(20, lambda: forwarder.load_kbps() <= 10_000)
+    time.sleep(2)
+    stopped = [name for name in c.agents if c.nodes[name].poll() is not None]
+    tops = {channel["tiers"][-1]["kbps"] for channel in c.api("config")["channels"]}
+    rates = [viewer.kbps for viewer in viewers]
+    return bool(stopped or not fitted or tops != {7500} or 0 in rates), (
+        f"the viewers have {rates} kbit/s on a link of 10000, the top tiers are {tops}, and these agents stopped: {stopped}")
+
+
+main(case)

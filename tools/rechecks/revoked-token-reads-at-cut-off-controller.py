@@ -3,22 +3,23 @@
 
 One controller is cut off, and a token is then revoked at the others. With --control nobody is cut off.
 """
-import sys, time
-sys.dont_write_bytecode = True
-from rig import Rig, channel, main
+import time
+
+from rig.cluster import Cluster, network
+from rig.script import CONTROL, main
 
 
-def play(launcher, control):
-    network = {"sites": [{"site": 0, "uplink_mbps": 100}], "channels": [channel(1, (3000, 4.3))]}
-    with Rig(launcher, network, controllers=3, proxies=True) as rig:
-        token = rig.api("POST", "/v1/tokens", {"name": "leaver", "role": "operator"})["token"]
-        time.sleep(1)
-        if not control:
-            rig.block(rig.ways(["c2"], ["c0", "c1"]))
-            time.sleep(3)
-        rig.api("DELETE", "/v1/tokens/leaver")
-        status, _ = rig.call("GET", "/v1/sites", controller=2, token=token, timeout=15)
-        return status == 200, f"the third controller answered the revoked token with {status}"
+def case() -> tuple[bool, str]:
+    c = Cluster(network(), controllers=3, proxied=True).up()
+    token = c.api("tokens", {"name": "leaver", "role": "operator"})["token"]
+    time.sleep(1)
+    if not CONTROL:
+        c.block(["c2"], ["c0", "c1"])
+        c.block(["c0", "c1"], ["c2"])
+        time.sleep(3)
+    c.api("tokens/leaver", method="DELETE")
+    status = c.ask("sites", at="c2", token=token)[0]
+    return status == 200, f"the third controller answered the revoked token with {status}"
 
 
-main(play)
+main(case)

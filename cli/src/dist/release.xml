@@ -26,9 +26,11 @@
         <include>examples/**</include>
         <include>tools/**</include>
         <!-- Where the manual's links expect them. -->
-        <include>journal/**</include>
         <include>*/*/src/main/protobuf/**</include>
       </includes>
+      <excludes>
+        <exclude>**/__pycache__/**</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
 </assembly>

@@ -51,11 +51,12 @@ def address(port):
 
 
 class Cluster:
-    def __init__(self, distribution, folder, first_port):
+    def __init__(self, distribution, earlier, folder, first_port):
         self.folder = folder
         self.keys = folder / "keys"
         self.proxies = None
-        self._program = str(distribution / "bin" / "tiercast")
+        self._distributions = distribution, earlier
+        self.start_on_earlier_release(False)
         self._commands, self._processes, self._links = {}, {}, []
         self._lock, self._closed = threading.Lock(), False
         self._ports = free_ports(first_port)
@@ -65,23 +66,27 @@ class Cluster:
         self.standby_ports = {half: [next(self._ports), next(self._ports)] for half in network.SITES_OF}
         self._agent_settings = {}
 
-    def create(self):
-        (self.folder / "network.yaml").write_text(network.as_yaml())
+    def create(self, for_orders):
+        (self.folder / "network.yaml").write_text(network.as_yaml(for_orders))
         listed = [f"{address(self.peer_port[c])},{self.site_port[c]},{self.api_port[c]}" for c in CONTROLLERS]
         self._run(["keys", "create", "keys", *(f"--controller={one}" for one in listed)])
-        steps = [["keys", "enrol", "keys", "monitor", "monitor", "--sites", _span(network.SITES)]]
+        steps = [["keys", "enrol", "keys", "monitor", "monitor", "--sites", span(network.SITES)]]
         for name in CONTROLLERS:
             steps.append(["init", *_folders(name), "--network", "network.yaml"])
             self._describe_controller(name)
         for half, sites in network.SITES_OF.items():
             for name in (*network.agents_of(half), f"forwarder-{half}"):
-                steps.append(["keys", "enrol", "keys", name.split("-")[0], name, "--sites", _span(sites)])
+                steps.append(["keys", "enrol", "keys", name.split("-")[0], name, "--sites", span(sites)])
             self._describe_site(half)
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(self._run, steps))
         self.proxies = Proxies(self._links, self.folder)
         standbys = [name for half in network.SITES_OF for name in network.agents_of(half)[1:]]
         self.start([name for name in self._commands if name not in standbys])
+
+    def start_on_earlier_release(self, earlier: bool) -> None:
+        """Chooses the release of the nodes that start from now on, and of the commands."""
+        self._program = str(self._distributions[earlier].resolve() / "bin" / "tiercast")
 
     def start(self, names):
         started = {name: self._readies(name) for name in names}
@@ -102,6 +107,17 @@ class Cluster:
         """Returns whether it was this that ended it."""
         self._processes[name].kill()
         return self._processes[name].wait() == -signal.SIGKILL
+
+    def stop(self, *names: str) -> None:
+        """As a service manager does."""
+        for name in names:
+            if not self._runs(name):
+                raise Stuck(f"{name} stopped by itself: see its log")
+            self._processes[name].terminate()
+        wait_until(f"{names} to stop", lambda: not any(map(self._runs, names)))
+
+    def await_safe_to_restart(self, role: str, which: str) -> None:
+        self._run(["cluster", "safe-to-restart", role, which, f"--wait={PATIENCE_S}s", "--cluster=keys/cluster.json"])
 
     def pause(self, name):
         """Returns, once every thread has stopped, whether it did stop."""
@@ -175,7 +191,7 @@ class Cluster:
     def _run(self, arguments):
         done = subprocess.run([self._program, *arguments], cwd=self.folder, capture_output=True, text=True)
         if done.returncode:
-            raise Stuck(f"tiercast {' '.join(arguments)}: {done.stderr}")
+            raise Stuck(f"tiercast {' '.join(arguments)}: {done.stdout}{done.stderr}")
 
     def _route(self, dialler, dialled, port):
         self._links.append((dialler, dialled, next(self._ports), port))
@@ -197,7 +213,7 @@ class Cluster:
         routes = [self._route(agent, c, self.site_port[c]) for c in CONTROLLERS]
         routes.append(self._route(agent, forwarder, self.forwarder_port[half]))
         lane = {
-            "sites": _span(network.SITES_OF[half]),
+            "sites": span(network.SITES_OF[half]),
             "forwarder": address(self.forwarder_port[half]),
             "routes": dict(routes),
         }
@@ -215,5 +231,5 @@ def _folders(name):
     return ["--keys", f"keys/{name}", "--data", f"data/{name}"]
 
 
-def _span(sites):
+def span(sites):
     return f"{sites[0]}-{sites[-1]}"

@@ -96,7 +96,7 @@ class Fallbacks:
             with crash():
                 time.sleep(0.3)
             late.join()
-            wait_until(f"{self._forwarder} to be mended while cut off", self._monitor.up_to_date)
+            wait_until(f"{self._forwarder} to be refilled while cut off", self._monitor.up_to_date)
             time.sleep(3)
 
     def _leave_to_standby(self, killed: bool) -> None:
@@ -163,7 +163,7 @@ class Fallbacks:
             time.sleep(0.001)
 
     def _recover(self, rest_s: float) -> None:
-        wait_until(f"{self._forwarder} to be mended", self._monitor.up_to_date)
+        wait_until(f"{self._forwarder} to be refilled", self._monitor.up_to_date)
         wait_until("fallbacks to be taken in", lambda: not any(self._monitor.fallbacks.values()))
         wait_until("every controller to be ready", self._api.controllers_ready)
         time.sleep(rest_s)

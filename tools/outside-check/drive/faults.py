@@ -62,7 +62,7 @@ class Faults:
             with self.paused(second, "copy"):
                 self._cluster.copy_disk(second)
             with self.killed([first], "kept") if killed else self.paused(first):
-                time.sleep(2.5 if killed else 7)  # docs/replication.md: absent after 1 s, or 5 s of silence
+                time.sleep(2.5 if killed else 7)  # docs/operations.md: absent after 1 s, or 5 s of silence
                 since = now()
                 self._restart([second], disk)
                 started = now()
@@ -95,7 +95,7 @@ class Faults:
         time.sleep(3 + 4 * mine)
         for card in _deal(cuts[0], cuts[1:] + others, draw, until, whole_deck):
             card()
-            wait_until(f"{forwarder} to be mended", self._monitors[half].up_to_date)
+            wait_until(f"{forwarder} to be refilled", self._monitors[half].up_to_date)
             time.sleep(draw.uniform(5, 8))
 
     def end_cuts_unheard(self, half: str, desks: Sequence[Desk]) -> None:
@@ -135,7 +135,7 @@ class Faults:
         with self.cut_off(half):
             time.sleep(3)
             meanwhile()
-            wait_until(f"forwarder-{half} to be mended while cut off", self._monitors[half].up_to_date)
+            wait_until(f"forwarder-{half} to be refilled while cut off", self._monitors[half].up_to_date)
             time.sleep(3.5)
 
     def _replace_agent(self, half):
@@ -164,8 +164,19 @@ class Faults:
         yield
         self._cluster.start(names)
         for name, killed in zip(names, fired):
-            usual = "kill all" if len(names) > 1 else "kill" if disk == "kept" else f"kill, {disk} disk"
-            self._recorder.add("fault", what=what or usual, node=node or name, since=since, fired=killed)
+            self._recorder.add("fault", what=what or _kill_of(names, disk), node=node or name, since=since, fired=killed)
+
+    @contextlib.contextmanager
+    def stopped(self, names: Sequence[str], disk: str = "kept", node: str = "") -> Iterator[None]:
+        """The checks allow an orderly stop as much as a kill."""
+        since = now()
+        self._cluster.stop(*names)
+        for name in names:
+            self._cluster.swap_disk(name, disk)
+        yield
+        self._cluster.start(names)
+        for name in names:
+            self._recorder.add("fault", what=_kill_of(names, disk), node=node or name, since=since, fired=True)
 
     @contextlib.contextmanager
     def paused(self, name, what="pause", node=None):
@@ -188,6 +199,10 @@ class Faults:
     def _hold(fault, seconds):
         with fault:
             time.sleep(seconds)
+
+
+def _kill_of(names: Sequence[str], disk: str) -> str:
+    return "kill all" if len(names) > 1 else "kill" if disk == "kept" else f"kill, {disk} disk"
 
 
 def _deal(first, rest, draw, until, whole_deck):

@@ -18,12 +18,12 @@ POPULARITY = list(itertools.accumulate(1 / channel**0.8 for channel in network.C
 NARROW_KBPS = (600, 1500, 3400)
 
 
-def people(seed, with_large_site):
+def people(seed, viewers_per_site, with_large_site):
     draw = random.Random(f"{seed} people")
     for site in network.SITES:
         swinging = 60 if site in network.SWINGING_SITES else 0
         large = with_large_site and site == network.LARGE_SITE
-        for n in range(network.LARGE_SITE_VIEWERS if large else network.VIEWERS_PER_SITE):
+        for n in range(network.LARGE_SITE_VIEWERS if large else viewers_per_site):
             habit = draw.choices(("steady", "tardy", "silent", "swinging"), (33, 5, 2, swinging))[0] if n else "forger"
             # A link can lower only a viewer whom the budget has left high.
             weights = (30, 30, 20, 20) if habit == "swinging" else (5, 15, 40, 40)
@@ -42,8 +42,9 @@ def people(seed, with_large_site):
 class Habit:
     def __init__(self, name, viewer, later, draw):
         self._name, self._viewer, self._later, self._draw = name, viewer, later, draw
-        self._age_s, self._kbps, self._spell_ends = 0, network.AMPLE_KBPS, now() + draw.uniform(3, 12)
         self._narrows_first = name == "swinging" and draw.random() < 0.5
+        self._age_s, self._kbps = 0, network.AMPLE_KBPS
+        self._spell_ends = now() + draw.uniform(3, 12)
         self.zapping = True
         later(draw.uniform(0, 2), viewer.greet)
         later(draw.uniform(0, 1), self._each_second)
@@ -55,7 +56,7 @@ class Habit:
             return
         if self._name == "silent":
             self._doze()
-        elif self._name != "steady" and now() > self._spell_ends:
+        elif viewer.channel if self._narrows_first else self._name != "steady" and now() > self._spell_ends:
             self._next_spell()
         if viewer.asleep:
             return

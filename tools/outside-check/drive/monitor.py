@@ -1,4 +1,4 @@
-"""Watches one forwarder, by the protocol of docs/forwarder.md, for what is really delivered.
+"""Watches one forwarder, by the protocol of forwarder.proto, for what is really delivered.
 
 It also plays the link monitor of some sites.
 """
@@ -19,19 +19,19 @@ CAPACITIES_KBPS = (18_000, 70_000, 130_000, network.UPLINK_KBPS, network.UPLINK_
 
 
 class Monitor:
-    def __init__(self, half, cluster, recorder, seed):
+    def __init__(self, half, sites, port, keys, recorder, seed):
         self._links_vary = False
         self._random = random.Random(f"{seed} links {half}")
-        self._capacity = {site: network.UPLINK_KBPS for site in network.METERED_SITES if network.half_of(site) == half}
+        self._capacity = {site: network.UPLINK_KBPS for site in network.METERED_SITES if site in sites}
         self._next_change, self._ordered = 0, queue.SimpleQueue()
         self.budgets, self.fallbacks = {}, {}
-        self._half, self._port, self._recorder = half, cluster.forwarder_port[half], recorder
-        keys = cluster.keys / "monitor"
+        self._half, self._port, self._recorder = half, port, recorder
+        keys = keys / "monitor"
         self._tls = ssl.create_default_context(cafile=keys / "ca.pem")
         self._tls.check_hostname = False  # a forwarder's certificate names its role, not its host
         self._tls.load_cert_chain(keys / "cert.pem", keys / "key.pem")
         self._links = 0
-        self._version, self._highest = {}, dict.fromkeys(network.SITES_OF[half], 0)
+        self._version, self._highest = {}, dict.fromkeys(sites, 0)
 
     def up_to_date(self):
         """Whether the forwarder is in view, and no table is older than one that it had before."""
@@ -43,6 +43,9 @@ class Monitor:
     def read(self, site, kbps, just_before=lambda: None):
         """Reports this capacity from the next beat on."""
         self._ordered.put((site, kbps, just_before))
+
+    def fits_its_link(self, site: int) -> bool:
+        return self._ordered.empty() and self.budgets[site] <= self._capacity.get(site, 0)
 
     def highest_version(self, site: int) -> int:
         return self._highest[site]
@@ -110,6 +113,9 @@ class Monitor:
             ]
             fields = {"version": delivery[2], "budget": delivery[3], "whole": bool(delivery[4]), "rows": rows}
             fields["fallback"] = self.fallbacks[site] = delivery[9]
+            tiers = delivery.child(35) or Message(b"")
+            fields["alert"] = Message(tiers[130] or b"")[1]
+            fields["reserved"] = [(tier[1], tier[2]) for tier in map(Message, tiers.all(111))]
             fields["decisions"] = [_decision(Message(decision)) for decision in delivery.all(7)]
             self._recorder.add(
                 "delivery", site=site, link=link, at=delivery[1] / 1e6, saving=delivery[6] / 1e6, **fields
@@ -118,7 +124,8 @@ class Monitor:
             self._highest[site] = max(self._highest[site], delivery[2])
         elif counters := event.child(6):
             groups = [(g[1], g[2], g[4]) for g in map(Message, counters.all(4))]
-            self._recorder.add("counters", site=site, link=link, at=counters[1] / 1e6, bytes=counters[2], groups=groups)
+            fields = {"bytes": counters[2], "load": counters[3], "groups": groups}
+            self._recorder.add("counters", site=site, link=link, at=counters[1] / 1e6, **fields)
 
 
 def _decision(decision: Message) -> dict:
@@ -130,10 +137,10 @@ def _decision(decision: Message) -> dict:
     return {
         "version": record[2],
         "budget": decision[3],
-        "mend": bool(record[10]),
         "fallback": not decision[2],
         "parent": record[90],
         "early": bool(record[91]),
+        "unheard": bool(record[130]),
         "changes": [(c[1], 0 if c[6] else c[2], c[3], c[5], c[7], c[8]) for c in changes],
         "refusals": [(r[1], r[3], r[2], r[7]) for r in refusals if r[4] in (network.BUDGET, network.PRIORITY)],
     }

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import pathlib
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -19,23 +18,27 @@ from drive.fallbacks import Fallbacks
 from drive.faults import Faults
 from drive.monitor import Monitor
 from drive.operator_desk import Desk
+from drive.orders import Orders
 from drive.overrides import override_until
 from drive.restores import Restores
 from drive.takeovers import Takeovers
+from drive.upgrades import BUSY_SITES, VIEWERS_PER_SITE, Upgrades
 from record import Recorder, now
 
-PARTS = ("lone", "controllers", "standbys", "fallbacks")
+PARTS = ("lone", "controllers", "standbys", "fallbacks", "orders")
+UPGRADES = ("upgrade", "restarts")  # these are played only if they are named
 SHORT = "short"
 DECK_S = 80
 SHORT_AMBUSH_S = 2  # of a short run's seconds
 
 
-def play(distribution: pathlib.Path, folder: pathlib.Path, seed: int, part: str, seconds: int, first_port: int) -> None:
-    run = _Run(Cluster(distribution, folder, first_port), Recorder(folder, "operator"), seed)
-    plays = run.lone, run.controllers, run.standbys, run.fallbacks, partial(run.short, seconds)
+def play(cluster: Cluster, seed: int, part: str, seconds: int) -> None:
+    run = _Run(cluster, Recorder(cluster.folder, "operator"), seed)
+    plays = run.lone, run.controllers, run.standbys, run.fallbacks, run.orders, run.upgrade, run.restarts
     try:
-        run.begin(with_large_site=part == "controllers")
-        plays[(*PARTS, SHORT).index(part)]()
+        cluster.start_on_earlier_release(part == "upgrade")
+        run.begin(VIEWERS_PER_SITE if part in UPGRADES else network.VIEWERS_PER_SITE, part)
+        (*plays, partial(run.short, seconds))[(*PARTS, *UPGRADES, SHORT).index(part)]()
         run.settle()
     except Stuck as stuck:
         run.recorder.add("trouble", what=str(stuck))
@@ -50,18 +53,19 @@ class _Run:
         self.api = self.audience = self.faults = None
         self.monitors, self.desks = {}, []
 
-    def begin(self, with_large_site):
-        self.cluster.create()
+    def begin(self, viewers_per_site, part):
+        self.cluster.create(part == "orders")
         self._spawn(starvation.watch_until, self.over, self.cluster.pids, self.recorder)
         self.api = Api(self.cluster)
         wait_until("the cluster to serve", lambda: self.api.controllers_ready() and self.api.sites_served())
-        people = list(habits.people(self.seed, with_large_site))
+        people = list(habits.people(self.seed, viewers_per_site, part == "controllers"))
         for person in people:
+            person["packages"] = [network.PACKAGE] if part == "orders" and person["viewer"] % 10 == 7 else []
             self.recorder.add("person", **person)
         with ThreadPoolExecutor(12) as pool:
             list(pool.map(lambda person: wait_until("a ticket", lambda: self._fetch_ticket(person)), people))
-        for half in network.SITES_OF:
-            self.monitors[half] = Monitor(half, self.cluster, self.recorder, self.seed)
+        for half, port in self.cluster.forwarder_port.items():
+            self.monitors[half] = Monitor(half, network.SITES_OF[half], port, self.cluster.keys, self.recorder, self.seed)
             self._spawn(self.monitors[half].watch_until, self.over)
             wait_until("the forwarder's tables", self.monitors[half].up_to_date)
         ports = {half: two + self.cluster.standby_ports[half] for half, two in self.cluster.agent_ports.items()}
@@ -116,6 +120,41 @@ class _Run:
             half.play_operator_cuts()
         Restores(halves, self.monitors, self.desks, self.faults, self.cluster, self.recorder).play()
 
+    def orders(self) -> None:
+        halves, orders = self._start_standbys(), Orders(self.api, self.desks, self.faults, self.recorder, self.seed)
+        orders.reserve()
+        with self._budgets_varying(network.SITES[::2]):
+            giving = [self._spawn(orders.plan_cuts_until, self.calm, site) for site in network.SITES]
+            giving += [self._spawn(job, self.calm) for job in (orders.vary_link_until, orders.stop_viewers_until)]
+            controllers = partial(self.faults.play_controllers, now(), True)
+            self.side_by_side(controllers, *(partial(half.play, self.seed) for half in halves))
+        for thread in giving:
+            thread.join()
+        with self._budgets_varying(network.SITES[::2]):
+            orders.broadcast(dict(zip(network.SITES_OF, halves)))
+
+    def upgrade(self) -> None:
+        upgrades = self._prepare_upgrades()
+        with self._budgets_varying(BUSY_SITES, links=False):
+            upgrades.go_forward()
+            upgrades.cut_links()
+            upgrades.restart_forwarders("kept")
+            upgrades.leave_marks(2000)
+            upgrades.cut_links()
+        upgrades.go_back()
+        upgrades.cut_links()
+
+    def restarts(self) -> None:
+        upgrades = self._prepare_upgrades()
+        with self._budgets_varying(BUSY_SITES):
+            upgrades.restart_in_turn()
+
+    def _prepare_upgrades(self) -> Upgrades:
+        Takeovers("a", self.monitors["a"], self.faults, self.cluster, self.api, self.seed).start_standby()
+        upgrades = Upgrades(self.monitors, self.desks, self.faults, self.cluster, self.api, self.recorder)
+        upgrades.leave_marks(0)
+        return upgrades
+
     def _break_things(self, seconds: int, whole_deck: bool) -> None:
         terms = (now() + seconds, whole_deck)
         decks = (partial(self.faults.play_sites, half, *terms) for half in network.SITES_OF)
@@ -152,11 +191,11 @@ class _Run:
         self.cluster.close()
 
     @contextlib.contextmanager
-    def _budgets_varying(self):
+    def _budgets_varying(self, sites=network.SITES, links=True):
         self.calm.clear()
-        declaring = [self._spawn(desk.declare_until, self.calm) for desk in self.desks]
+        declaring = [self._spawn(self.desks[site].declare_until, self.calm) for site in sites]
         for monitor in self.monitors.values():
-            monitor.vary_links(True)
+            monitor.vary_links(links)
         yield
         self.calm.set()
         for thread in declaring:
@@ -173,6 +212,7 @@ class _Run:
     def _fetch_ticket(self, person):
         priority = network.PRIORITIES[person["priority"]]
         body = {"viewer": person["viewer"], "site": str(person["site"]), "priority": priority}
+        body |= {"packages": person["packages"]} if person["packages"] else {}
         person.update(self.api.call(CONTROLLERS[person["viewer"] % 3], "/v1/tickets", body) or {})
         return "ticket" in person
 

@@ -54,7 +54,7 @@ class Takeovers:
     def _deal(self, deck: list[Callable[[str], None]]) -> None:
         for card in deck:
             card(wait_until("an owner", lambda: self.owner(network.SITES_OF[self._half][0])))
-            wait_until(f"{self._forwarder} to be mended", self._monitor.up_to_date)
+            wait_until(f"{self._forwarder} to be refilled", self._monitor.up_to_date)
             time.sleep(READY_S + self._draw.uniform(0, 1))
 
     def _fail_two(self, which: int, killed: bool, owner: str) -> None:

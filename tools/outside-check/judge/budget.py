@@ -6,7 +6,7 @@ import math
 from collections.abc import Iterator
 
 import network
-from judge.evidence import Evidence, ledger_load, unless
+from judge.evidence import Evidence, State, ledger_load, unless
 
 
 def ledger_fits(e):
@@ -18,28 +18,36 @@ def ledger_fits(e):
 
 def deliveries_fit(e):
     for state in e.every_state():
-        yield unless(state.load <= state.budget, lambda: f"{state} delivers {state.load} of {state.budget} kbit/s")
+        fits = state.load <= state.budget or (state.planned_load <= state.budget and state.load <= _standing(e, state))
+        yield unless(fits, lambda: f"{state} delivers {state.load} of {state.budget} kbit/s")
+
+
+def _standing(e: Evidence, state: State) -> int:
+    """A planned cut is fitted early, and handoffs may use the budget that it replaces until its start."""
+    if not any((p["site"], p["kbps"]) == (state.site, state.budget) and state.t < p["start"] for p in e.all("plan")):
+        return state.budget
+    calls = [d for d in e.all("declared") if d["site"] == state.site and not d["late"] and d["sent"] < state.t]
+    applied = max((d["sequence"] for d in calls if d["state"] == "in_force" and d["t"] < state.t), default=0)
+    return max(d["kbps"] for d in calls if d["sequence"] >= applied) if applied else network.UPLINK_KBPS
 
 
 def declarations_bind_the_site(e):
-    """From `in_force`, or from the version of a `pending` answer, until the next declaration is sent."""
+    """From `in_force`, and from the version that it names, until the next is sent. `chain` judges pending ones."""
     for site, calls in e.by("site", "declared").items():
         calls = [d for d in calls if not d["late"]]
         for d in calls:
-            if d["state"] in ("in_force", "pending"):
+            if d["state"] == "in_force":
                 end = min((n["sent"] for n in calls if n["sequence"] > d["sequence"]), default=math.inf)
-                in_no_record = e.sites_plan and not d["version"]  # `chain` judges those
-                first = math.inf if in_no_record else d.get("binds_from", d["version"])
-                bound = [s for s in e.during(site, d["sent"], end) if s.version >= first]
-                if d["state"] == "in_force" and d["t"] < end:  # the slower of two copies may be answered later
+                bound = [s for s in e.during(site, d["sent"], end) if s.version >= (d["version"] or math.inf)]
+                if d["t"] < end:  # the slower of two copies may be answered later
                     bound += e.during(site, d["t"], end)
-                    bound = [s for s in bound if s.current and not _unwatched(e, s, d["t"])]
+                    bound = [s for s in bound if s.current and not unwatched(e, s, d["t"])]
                 over = [s for s in bound if max(s.load, s.budget) > d["kbps"]]
                 if bound:
                     yield unless(not over, lambda: f"{over[0]} broke {d['kbps']} kbit/s, {d['state']} at {d['t']:.3f}")
 
 
-def _unwatched(e, state, moment):
+def unwatched(e, state, moment):
     """Whether the monitor may have missed a newer state, because the forwarder was killed around then."""
     later = e.during(state.site, state.t, math.inf)[1:2]
     if not later or later[0].link == state.link or state.t >= moment:
@@ -103,7 +111,8 @@ def counters_obey(e):
                 offset = e.offsets[first["link"]]
                 states = e.during(site, first["at"] + offset - 1e-6, second["at"] + offset)
                 seconds, sent = second["at"] - first["at"], second["bytes"] - first["bytes"]
-                least, most = (pick(state.load for state in states) * 125 * seconds for pick in (min, max))
+                loads = [sum(kbps for _, kbps in state.groups) for state in states]  # a reserve is sent to nobody
+                least, most = (pick(loads) * 125 * seconds for pick in (min, max))
                 rounding = len(network.CHANNELS) * len(network.TIERS)  # a byte for each group
                 yield unless(
                     least - rounding <= sent <= most + rounding,

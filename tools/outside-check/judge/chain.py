@@ -1,4 +1,4 @@
-"""chain: what must also hold where each site writes its own records, as docs/internals/chain.md describes."""
+"""chain: what must hold of the records that a site writes, as docs/internals/chain.md describes."""
 
 from __future__ import annotations
 
@@ -13,12 +13,19 @@ BIND_S = 5
 
 
 def records_follow_what_was_delivered(e: Evidence) -> Iterator[str | None]:
-    """The versions between a record and its parent are void, and change nothing."""
+    """The versions between a record and its parent are void, and change nothing.
+
+    A forwarder of 0.5.0, which only an upgrade has, gets the first of them in an install of its own.
+    """
     for state in _installs(e):
-        steps = _steps(state)
-        before = [state.before.version, *(step["version"] for step in steps)]
+        steps, last_step = _steps(state), state.before
+        if last_step.follows and last_step.decisions and not _steps(last_step) and not last_step.fallback:
+            last_step = last_step.before
+        before = [last_step.version, *(step["version"] for step in steps)]
         wrong = [step["version"] for step, last in zip(steps, before) if "changes" in step and step["parent"] != last]
-        yield unless(not wrong and before[-1] == state.version, lambda: f"{state} after {state.before}: {wrong}")
+        skips_one = not steps and (state.version, state.budget) == (last_step.version + 1, last_step.budget)
+        ends = (skips_one and bool(e.all("upgrade"))) or state.version == before[-1]
+        yield unless(not wrong and ends, lambda: f"{state} after {state.before}: {wrong}")
 
 
 def nobody_hears_of_a_void_version(e: Evidence) -> Iterator[str | None]:
@@ -50,7 +57,7 @@ def what_was_delivered_is_stored(e: Evidence) -> Iterator[str | None]:
         times, versions = [t for t, _ in records], [record["version"] for _, record in records]
         for ledger in ledgers:
             later = records[bisect.bisect(versions, ledger["version"]) : bisect.bisect(times, ledger["sent"])]
-            stored = (record for _, record in later if not record["early"])
+            stored = (record for _, record in later if not (record["early"] or record.get("unheard")))
             places = {viewer: (channel, kbps) for record in stored for viewer, channel, kbps, *_ in record["changes"]}
             rows = {viewer: (channel, kbps) for viewer, _, channel, kbps, *_ in ledger["rows"]}
             lost = {v for v, place in places.items() if place != rows.get(v, (0, 0))} - set(ledger["unconfirmed"])

@@ -12,7 +12,7 @@ from judge.evidence import FRESH_S, Evidence
 USABLE = 0.99  # a site may leave 1% unspent rather than raise a viewer, or when it fits a cut
 SILENT_CLAIM_S = 15
 PROVEN_S, PROVING_REPORTS = 7, 6  # longer than the filter's window
-DIGEST_S = 1.5  # for a report to reach the controllers
+SURVEY_S = 1.5  # for a report to reach the planner
 REFILL_S = 8  # after a fault, until the site's viewers are measured again
 
 
@@ -31,11 +31,11 @@ def surely_claims(e: Evidence, viewer: int, commit: Commit) -> bool:
     if e.people[viewer]["habit"] == "swinging":
         return False
     times = _timely_reports(e, viewer)
-    lately = times[bisect.bisect(times, end - SILENT_CLAIM_S) : bisect.bisect(times, commit.decided_after - DIGEST_S)]
+    lately = times[bisect.bisect(times, end - SILENT_CLAIM_S) : bisect.bisect(times, commit.decided_after - SURVEY_S)]
     measured = next((moment for moment in reversed(lately) if _proven(e, viewer, moment)), None)
     if not measured or e.asking(viewer, measured - PROVEN_S, end):
         return False
-    held = (state.table.get(viewer) for state in e.during(site, measured - DIGEST_S, end) if state.current)
+    held = (state.table.get(viewer) for state in e.during(site, measured - SURVEY_S, end) if state.current)
     return all(holding and holding.kbps < goal_kbps(e, viewer) for holding in held)
 
 
@@ -43,7 +43,7 @@ def may_claim(e: Evidence, viewer: int, commit: Commit) -> bool:
     """Its claim has lapsed 15 s after its last report went stale, not counting when the whole site was unmeasured."""
     times = _timely_reports(e, viewer)
     last = max(times[: bisect.bisect(times, commit.state.accepted)], default=0)
-    limit_s = FRESH_S + DIGEST_S + SILENT_CLAIM_S
+    limit_s = FRESH_S + SURVEY_S + SILENT_CLAIM_S
     return e.within(commit.state.site, limit_s, last, commit.decided_after, _unmeasured(e, commit.state.site))
 
 
@@ -66,7 +66,7 @@ def _unmeasured(e: Evidence, site: int) -> list[dict]:
 @functools.cache
 def _proven(e: Evidence, viewer: int, moment: float) -> bool:
     """Whether every controller knew of the viewer's link by this report."""
-    times, start, end = _timely_reports(e, viewer), moment - PROVEN_S, moment + DIGEST_S
+    times, start, end = _timely_reports(e, viewer), moment - PROVEN_S, moment + SURVEY_S
     if bisect.bisect(times, moment) - bisect.bisect(times, start) < PROVING_REPORTS:
         return False
     site = e.people[viewer]["site"]

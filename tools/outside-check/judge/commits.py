@@ -28,9 +28,10 @@ class Placement(NamedTuple):
     new: Seat | None
     reason: int
     requested: bool
-    present_kbps: int  # what it was planned from: in a mend, no more than the viewer really held
-    had_kbps: int  # only more is a gain: in a mend, no less than the viewer really held
-    given_kbps: int  # in a mend of a viewer that holds nothing of its channel yet, what its request was given
+
+    @property
+    def had_kbps(self) -> int:
+        return self.old.kbps if self.old else 0
 
     @property
     def is_move(self) -> bool:
@@ -109,7 +110,7 @@ class Commit:
     ledger: Ledger
     placements: list[Placement]
     refusals: list[tuple[int, Seat]]  # for budget
-    follows_a_cut: bool  # it lowers the budget, or it answers for a cut that the site has held back or fallen back for
+    follows_a_cut: bool  # it lowers the budget, or it is an opening
 
     def kept_kbps(self, priority: int) -> float:
         """The most that the site may keep from this priority's requests, for higher ones that it has refused."""
@@ -119,7 +120,7 @@ class Commit:
 
     @functools.cached_property
     def fits_a_cut(self) -> bool:
-        moves = {p.viewer: p.new._replace(kbps=p.present_kbps) for p in self.placements if p.new and p.is_move}
+        moves = {p.viewer: p.new._replace(kbps=p.had_kbps) for p in self.placements if p.new and p.is_move}
         with self.ledger.supposing(moves):
             over = self.ledger.cost() > self.budget
         return self.follows_a_cut and over
@@ -128,9 +129,9 @@ class Commit:
         return f"{self.state.t:.3f} site {self.state.site} record {self.version}"
 
 
-def commits(e: Evidence) -> Iterator[Commit]:
+def commits(e: Evidence, plain_only: bool = True) -> Iterator[Commit]:
     for states in list(e.states.values()):
-        yield from _of_site(e, states)
+        yield from (commit for commit in _of_site(e, states) if e.is_plain(commit.state) or not plain_only)
 
 
 def delivered(state: State) -> Ledger:
@@ -144,15 +145,14 @@ def _of_site(e: Evidence, states: list[State]) -> Iterator[Commit]:
     for state in states:
         doubted |= not state.follows
         for decision in state.decisions:
-            if "rows" in decision and decision["version"] > version and e.sites_plan and not doubted:
+            if "rows" in decision and decision["version"] > version and not doubted:
                 ledger, version, budget = delivered(state), decision["version"], state.budget
                 yield Commit(state, version, budget, decided_after, jumped, recent, ledger, _opened(state), [], True)
             elif "rows" in decision and decision["version"] > version:
                 ledger = Ledger({viewer: Seat(*seat) for viewer, *seat in decision["rows"]})
                 version, budget, jumped = decision["version"], state.budget, state.t
-            elif "changes" in decision and _parent(e, decision) == version and not decision["fallback"]:
+            elif "changes" in decision and 0 < decision["parent"] == version and not decision["fallback"]:
                 doubted = False
-                mended = state.before if decision["mend"] else None
                 placements = [_place(e, ledger, state, decision, *change) for change in decision["changes"]]
                 # A record that settles a request was planned after that was sent.
                 for viewer, *_, key, _ in [*decision["changes"], *decision["refusals"]]:
@@ -161,17 +161,12 @@ def _of_site(e: Evidence, states: list[State]) -> Iterator[Commit]:
                 refusals = [(viewer, Seat(channel, LOWEST, rank)) for viewer, channel, _, rank in decision["refusals"]]
                 recent = [refusal for refusal in recent if refusal[0] > decided_after - KEPT_S]
                 recent += [(state.t, seat) for _, seat in refusals]
-                cut = decision["budget"] < budget or bool(mended and (mended.fallback or state.budget < mended.budget))
+                cut = decision["budget"] < budget
                 version, budget = decision["version"], decision["budget"]
                 yield Commit(state, version, budget, decided_after, jumped, recent, ledger, placements, refusals, cut)
         if state.version > version:
             ledger, version, budget = delivered(state), state.version, state.budget
             jumped = jumped if state is states[0] else state.t
-
-
-def _parent(e: Evidence, record: dict) -> int | None:
-    """In a chain, what stands for a voided version has none."""
-    return (record.get("parent") or None) if e.sites_plan else record["version"] - 1
 
 
 def _opened(state: State) -> list[Placement]:
@@ -180,36 +175,15 @@ def _opened(state: State) -> list[Placement]:
     for viewer, *held in state.changes:
         old, new = (h and Seat(h.channel, h.kbps, h.priority) for h in held)
         if old != new:
-            kbps = old.kbps if old else 0
-            placements.append(Placement(viewer, old, new, held[1].reason if new else 0, False, kbps, kbps, 0))
+            placements.append(Placement(viewer, old, new, held[1].reason if new else 0, False))
     return placements
 
 
 def _place(e: Evidence, ledger: Ledger, state: State, decision: dict, *change: int) -> Placement:
-    mended = state.before if decision["mend"] else None
     viewer, channel, kbps, reason, key, priority = change
     old, request = ledger.seats.get(viewer), e.requests.get((viewer, key))
     new = Seat(channel, kbps, priority or (old.priority if old else 0)) if channel else None
     ledger.put(viewer, new)
     repeats = request and e.repeats(request, decision["version"], state)
-    held = mended.table.get(viewer) if mended else None
     reranks = old and new and old.priority != new.priority and old.channel == channel
-    takes_back = repeats and old and held and held.channel == channel != old.channel
-    if held and takes_back:  # an admission that was never delivered: the viewer has been on this channel all along
-        old = Seat(channel, held.kbps, held.priority)
-    requested = bool(request and not (repeats and (reranks or takes_back or old == new)))
-    present_kbps = old.kbps if old else 0
-    had_kbps = present_kbps
-    given_kbps = 0
-    if held and held.channel == channel:
-        present_kbps, had_kbps = sorted((present_kbps, held.kbps))
-    elif mended and (given_kbps := _given_kbps(state, decision, viewer, channel)):
-        present_kbps = min(present_kbps, given_kbps)
-    return Placement(viewer, old, new, reason, requested, present_kbps, had_kbps, given_kbps)
-
-
-def _given_kbps(state: State, mend: dict, viewer: int, channel: int) -> int:
-    """By an earlier record of the same install; 0 if none shows it."""
-    changes = (change for d in state.decisions if d["version"] < mend["version"] for change in d.get("changes", ()))
-    given = [kbps for who, to, kbps, _, key, _ in changes if (who, to) == (viewer, channel) and key]
-    return given[-1] if given else 0
+    return Placement(viewer, old, new, reason, bool(request and not (repeats and (reranks or old == new))))

@@ -9,16 +9,15 @@ from collections.abc import Iterator
 
 from judge.evidence import Evidence, unless
 
-MEND_S = TELL_S = 5
+REFILL_S = TELL_S = 5
 CLOCKS_S = 0.001  # the forwarder's clock is mapped by the least lag seen
 
 
 def numbers_mean_one_place(e):
-    """A record that a fallback held back may have the same number in the ledger, but is never delivered or told."""
     places = {}
     sightings = [(a["viewer"], *a["place"]) for a in e.all("assigned")]
     sightings += [tuple(row[:4]) for delivery in e.all("delivery") for row in delivery["rows"]]
-    sightings += [tuple(row[:4]) for x in e.all("ledger") for row in x["rows"] if (row[0], row[1]) not in e.fallen]
+    sightings += [tuple(row[:4]) for x in e.all("ledger") for row in x["rows"]]
     for viewer, number, channel, kbps in set(sightings):
         if channel:
             places.setdefault((viewer, number), []).append((channel, kbps))
@@ -42,12 +41,9 @@ def nothing_is_told_before_it_is_saved(e: Evidence) -> Iterator[str | None]:
 
 
 def ledger_keeps_what_was_heard(e):
-    """Where sites plan, the newest deliveries may still be in the tail, and `chain` looks for them there."""
-    known = {}  # site: (time, version) of everything that anyone was shown
-    for a in e.all("assigned"):
-        if not e.sites_plan and (a["viewer"], a["place"][0]) not in e.fallen:
-            known.setdefault(e.people[a["viewer"]]["site"], []).append((a["t"], a["place"][0]))
-    for x in ([] if e.sites_plan else e.all("delivery")) + e.all("ledger") + e.all("declared"):
+    """The newest deliveries may still be in the tail, and `chain` looks for them there."""
+    known = {}  # site: (time, version) of everything that the controllers have shown
+    for x in e.all("ledger") + e.all("declared"):
         known.setdefault(x["site"], []).append((x["t"], x["version"]))
     for site, ledgers in e.by("site", "ledger").items():
         shown, at, highest = sorted(known[site]), 0, 0
@@ -69,23 +65,23 @@ def forwarder_matches_the_ledger(e):
 
 
 def forwarder_keeps_its_table(e):
+    """A bad disk excuses just the first table of the next connection. A stopping forwarder still delivers on the last."""
     for site, states in e.states.items():
         bad_disks = [f["since"] for f in e.faults("forwarder", site, "kill, old", "kill, empty", "kill, full")]
+        connected = {state.link: state.t for state in reversed(states)}
         for last, state in zip(states, states[1:]):
             if state.link != last.link or state.rank < last.rank:
-                excused = state.link != last.link and bisect.bisect(bad_disks, state.t) > bisect.bisect(
-                    bad_disks, last.t - 0.01
-                )
+                excused = any(connected[last.link] < since < connected[state.link] for since in bad_disks)
                 yield unless(state.rank >= last.rank or excused, lambda: f"{state} came after {last}")
 
 
-def bad_disks_are_mended(e):
+def bad_disks_are_refilled(e):
     for site, states in e.states.items():
         for last, state in zip(states, states[1:]):
             if last.current and not state.current:
                 end = next((s.t for s in e.during(site, state.t, math.inf) if s.current), math.inf)
-                mended = e.within(site, MEND_S, state.t, end, e.faults("agent", site, "kill", "pause"))
-                yield unless(mended, lambda: f"{state} stood for {end - state.t:.1f} s")
+                refilled = e.within(site, REFILL_S, state.t, end, e.faults("agent", site, "kill", "pause"))
+                yield unless(refilled, lambda: f"{state} stood for {end - state.t:.1f} s")
 
 
 def everyone_is_told_in_the_end(e):
@@ -114,9 +110,9 @@ def moved_viewers_are_told(e):
 
 
 def declarations_are_kept(e):
-    """Where sites plan, a pending one is in no ledger, but only in the budget that is due."""
+    """A pending one is in no ledger, but only in the budget that is due."""
     declared = e.by("site", "declared")
-    for ledger in e.all("due" if e.sites_plan else "ledger"):
+    for ledger in e.all("due"):
         taken = [
             d for d in declared[ledger["site"]] if d["t"] < ledger["sent"] and d["state"] in ("in_force", "pending")
         ]
@@ -132,7 +128,7 @@ CHECKS = {
     ledger_keeps_what_was_heard: 50,
     forwarder_matches_the_ledger: 30,
     forwarder_keeps_its_table: 0,
-    bad_disks_are_mended: 0,
+    bad_disks_are_refilled: 0,
     everyone_is_told_in_the_end: 1000,
     moved_viewers_are_told: 0,
     declarations_are_kept: 30,

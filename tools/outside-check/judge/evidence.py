@@ -37,20 +37,27 @@ class State:
     changes: list  # (viewer, old, new) since `before`; None is no holding
     groups: set  # (channel, kbps), handoffs included
     decisions: list  # the snapshot and records that this is the net effect of
+    alert: int  # the channel of the emergency broadcast that it shows, or 0
+    reserved: set  # (channel, kbps)
 
     @property
     def load(self):
-        return sum(kbps for _, kbps in self.groups)
+        return sum(kbps for _, kbps in self.groups | self.reserved)
 
     @property
     def planned_load(self):
         """The load without handoffs."""
-        return sum(kbps for _, kbps in {(h.channel, h.kbps) for h in self.table.values()})
+        return sum(kbps for _, kbps in {(h.channel, h.kbps) for h in self.table.values()} | self.reserved)
 
     @property
     def early(self) -> bool:
         """Whether it brings a cut that its owner did not wait to have stored."""
         return any(decision.get("early") for decision in self.decisions)
+
+    @property
+    def ends_unheard(self) -> bool:
+        """Whether it brings a record with which a cut-off site claims to end a broadcast."""
+        return any(decision.get("unheard") for decision in self.decisions)
 
     @property
     def rank(self) -> tuple[int, int]:
@@ -102,15 +109,13 @@ class Evidence:
         for site, deliveries in self.by("site", "delivery").items():
             self.states[site] = list(self._replay(deliveries))
         self._times = {site: [state.t for state in states] for site, states in self.states.items()}
-        self.sites_plan = any(d.get("parent") for state in self.every_state() for d in state.decisions)
-        self.fallen = {  # the viewers and numbers of assignments that no controller made
-            (viewer, held.number)
-            for state in self.every_state()
-            for viewer, held in (state.table.items() if state.fallback else ())
-            if held.number > state.version
-        }
+        for site in self.states if self.all("upgrade") else ():
+            self._forget_the_earlier_releases_log(site)
         for restore in self.all("restore"):
             self._forget_what_no_site_had(restore["since"], restore["t"])
+        for read in self.all("ledger") + self.all("due") if self.all("plan") else ():
+            ours = [d for d in read["budget"]["declarations"] if network.PLANNER not in d.get("source", "")]
+            read["budget"]["declarations"] = ours  # `orders` judges the others
         self._sent = {(d["site"], d["sequence"]): d["kbps"] for d in self.all("declared") if not d["late"]}
         self.requests = {}
         self.requests_of = collections.defaultdict(list)
@@ -153,6 +158,17 @@ class Evidence:
                 if old and new and old.channel == new.channel and old.kbps != new.kbps:
                     if not self.asking(viewer, state.t - 0.01, state.t):
                         yield state, viewer, old, new
+
+    def is_linked(self, site: int) -> bool:
+        return site in network.LINKED_SITES and bool(self.all("link budget"))
+
+    def is_plain(self, state: State) -> bool:
+        """Whether priorities and the site's own budget alone decide who gets what, as `priority` assumes."""
+        reserves = self.all("reserve") and state.site in network.RESERVING_SITES
+        return not (reserves or self.is_linked(state.site) or any(b["sent"] < state.t for b in self.all("broadcast")))
+
+    def was_stopped(self, viewer: int, moment: float) -> bool:
+        return any(stop["viewer"] == viewer and stop["sent"] < moment for stop in self.all("stop"))
 
     def asking(self, viewer: int, start: float, end: float) -> bool:
         return any(r.sent <= end and start <= r.closed for r in self.requests_of[viewer])
@@ -223,9 +239,15 @@ class Evidence:
         """With every controller's disk go the records on their way, and versions restart until a site is adopted."""
         for kind in ("ledger", "due"):
             self._events[kind] = [read for read in self.all(kind) if not (start < read["t"] and read["sent"] < end)]
-        for d in self.all("declared"):
-            if start < d["t"] and d["sent"] < end:
-                d["binds_from"] = self.during(d["site"], end, end)[0].version + 1
+
+    def _forget_the_earlier_releases_log(self, site: int) -> None:
+        """0.5.0 commits records that it takes back undelivered. So it is judged by what was delivered and heard."""
+        chain = [d for state in self.states[site] for d in state.decisions if d.get("parent")]
+        ours = range(chain[0]["parent"], chain[-1]["version"] + 1) if chain else range(0)
+        for state in self.states[site]:
+            state.decisions = state.decisions if state.version in ours else []
+        reads = self.all("ledger")
+        reads[:] = [read for read in reads if read["site"] != site or read["version"] in ours or read["final"]]
 
     def _replay(self, deliveries):
         table, last, previous = {}, None, None
@@ -244,6 +266,7 @@ class Evidence:
                 changes = [(v, before.table.get(v), table.get(v)) for v in touched]
                 changes = [change for change in changes if change[1] != change[2]]
             groups = {(h.channel, kbps) for h in table.values() for kbps in (h.kbps, *h.leaving) if kbps}
+            reserved = set(map(tuple, delivery.get("reserved", ())))
             t = delivery["at"] + self.offsets[delivery["link"]]
             previous = State(
                 delivery["site"],
@@ -261,6 +284,8 @@ class Evidence:
                 changes,
                 groups,
                 delivery["decisions"],
+                delivery.get("alert", 0),
+                reserved,
             )
             last = previous if current else last
             yield previous

@@ -1,4 +1,4 @@
-"""fallback: a site changes its table without a committed record only under the rules of docs/fallback.md.
+"""fallback: a site changes its table without a committed record only under the rules of docs/planner.md.
 
 That it fits its budget, is saved before it is told, and outlasts a restart is judged as for any delivery.
 An owner's early cut is judged as a fallback.
@@ -63,7 +63,7 @@ def it_is_numbered_above_the_table(e: Evidence) -> Iterator[str | None]:
 
 def it_keeps_priority(e: Evidence) -> Iterator[str | None]:
     """It has no measurement, so each viewer's ceiling is the tier that it held."""
-    for state in _seen(e):
+    for state in filter(e.is_plain, _seen(e)):
         ledger, cut = delivered(state), state.before.planned_load > state.budget
         for viewer, old, new in state.changes:
             if old and new and new.kbps < old.kbps:
@@ -96,7 +96,7 @@ def it_needs_a_disk(e: Evidence) -> Iterator[str | None]:
 
 
 def the_controllers_take_it_in(e: Evidence) -> Iterator[str | None]:
-    """It ends in time, by a version above its number, with and a fallen viewer that then moves is numbered above it."""
+    """It ends in time, by a version above its number, and a fallen viewer that then moves is numbered above it."""
     for state in fallbacks(e):
         if state.early:
             taken = min(_taken_in(e, state), e.all("counters")[-1]["t"])
@@ -151,6 +151,10 @@ def _cause(e: Evidence, state: State) -> Cause | None:
     calls = [d for d in e.all("declared") if d["site"] == site and not d["late"] and d["sent"] <= state.t]
     applied = max((d["sequence"] for d in calls if d["state"] == "in_force" and d["t"] < made), default=0)
     sent = [d["sent"] for d in calls if d["kbps"] == state.budget and d["sequence"] >= applied]
+    sent += [plan["t"] for plan in e.all("plan") if (plan["site"], plan["kbps"]) == (site, state.budget)]
+    for call, later in zip(e.all("link budget"), [*e.all("link budget")[1:], None]) if e.is_linked(site) else ():
+        replaced = later and later["in_force"] and later["t"] < made
+        sent += [call["sent"]] if call["kbps"] == state.budget and call["sent"] <= state.t and not replaced else []
     return Cause(min(sent), False) if sent else None
 
 

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 import network
 from judge.commits import Commit, Placement, commits
-from judge.evidence import FRESH_S, Evidence, State, unless
+from judge.evidence import FRESH_S, Evidence, unless
 
 MOST_HEADROOM = 1.32  # docs/internals/link-filter.md
 
@@ -21,41 +21,26 @@ def moves_up_rest_on_a_fresh_report(e: Evidence) -> Iterator[str | None]:
             )
 
 
-def nobody_passes_its_installed_tier_unmeasured(e: Evidence) -> Iterator[str | None]:
+def no_record_raises_anyone_unmeasured(e: Evidence) -> Iterator[str | None]:
     """Record by record, so this also covers a raise that a later record of the same install hides."""
     for commit, move, fresh in _committed_moves(e):
         if move.old and move.new and move.new.kbps > max(move.old.kbps, network.LOWEST):
-            start = _planned_from(commit)
-            held = start.table.get(move.viewer) if start else None
-            stays = held and held.channel == move.new.channel and held.kbps >= move.new.kbps
-            allowed_kbps = max([move.given_kbps, *fresh])
-            yield unless(stays or allowed_kbps >= move.new.kbps, lambda: f"{commit}: {move} on {fresh}")
-
-
-def _planned_from(commit: Commit) -> State | None:
-    """The last table, unless this is a mend that a fallback overtook, and that its answer replaces."""
-    state = commit.state.before
-    mends = {decision["version"] for decision in commit.state.decisions if decision.get("mend")}
-    while state and state.fallback and commit.version in mends and commit.version < max(mends):
-        state = state.before
-    return state
+            yield unless(max(fresh, default=0) >= move.new.kbps, lambda: f"{commit}: {move} on {fresh}")
 
 
 def moves_down_for_the_link_rest_on_one(e: Evidence) -> Iterator[str | None]:
     """Any other move down is `priority`'s to judge."""
     for commit, move, fresh in _committed_moves(e):
         for_link = move.reason in (network.OWN_LINK, network.LOSS)
-        if for_link and move.old and move.new and move.new.kbps < move.present_kbps:
+        if for_link and move.old and move.new and move.new.kbps < move.had_kbps:
             yield unless(fresh and min(fresh) < MOST_HEADROOM * move.old.kbps, lambda: f"{commit}: {move} on {fresh}")
 
 
 def _committed_moves(e: Evidence) -> Iterator[tuple[Commit, Placement, list[int]]]:
-    """A record that a later one of its install follows may have expired, and is judged as of its planning."""
-    for commit in commits(e):
-        since = commit.state.accepted if commit.version == commit.state.version else commit.decided_after
+    for commit in commits(e, plain_only=False):
         for move in commit.placements:
             if move.is_move:
-                yield commit, move, e.reported(move.viewer, since, commit.state.accepted)
+                yield commit, move, e.reported(move.viewer, commit.state.accepted, commit.state.accepted)
 
 
 def late_reports_that_would_move_a_viewer(e: Evidence) -> Iterator[str | None]:
@@ -77,7 +62,7 @@ def late_reports_that_would_move_a_viewer(e: Evidence) -> Iterator[str | None]:
 
 CHECKS = {
     moves_up_rest_on_a_fresh_report: 50,
-    nobody_passes_its_installed_tier_unmeasured: 50,
+    no_record_raises_anyone_unmeasured: 50,
     moves_down_for_the_link_rest_on_one: 10,
     late_reports_that_would_move_a_viewer: 200,
 }

@@ -18,10 +18,15 @@ EXPIRY_S = 260
 def changes_follow_requests(e):
     """The channels delivered to a viewer, none included, are a subsequence of its unrefused requests."""
     unused = {viewer: iter(requests) for viewer, requests in e.requests_of.items()}
+    own: dict[int, int] = {}  # a broadcast hides them
     for state in e.every_state():
-        for viewer, old, new in state.changes:
-            channel = new.channel if new else 0
-            if channel != (old.channel if old else 0) and not (old and not new and _expired(e, viewer, state.t)):
+        changes = state.changes
+        if state.before and state.before.alert and not state.alert:
+            changes = [(v, state.before.table.get(v), state.table.get(v)) for v in {*state.before.table, *state.table}]
+        for viewer, old, new in (change for change in changes if not (state.alert and change[2])):
+            had, channel = own.get(viewer, old.channel if old and not state.before.alert else 0), new.channel if new else 0
+            own[viewer] = channel
+            if (channel != had or not new) and not (old and not new and _ended(e, viewer, state.t)):
                 fits = (r for r in unused.get(viewer, ()) if r.channel == channel and r.outcome != REFUSED)
                 cause = next(fits, None)
                 yield unless(
@@ -29,9 +34,10 @@ def changes_follow_requests(e):
                 )
 
 
-def _expired(e: Evidence, viewer: int, moment: float) -> bool:
-    """The expiry may still be on its way when the viewer wakes."""
-    return any(s["since"] + EXPIRY_S - 1 <= moment <= s["t"] + 1 for s in e.silences[viewer])
+def _ended(e: Evidence, viewer: int, moment: float) -> bool:
+    """An expiry may still be on its way when the viewer wakes."""
+    expired = any(s["since"] + EXPIRY_S - 1 <= moment <= s["t"] + 1 for s in e.silences[viewer])
+    return expired or e.was_stopped(viewer, moment)
 
 
 def silent_viewers_stay(e: Evidence) -> Iterator[str | None]:
@@ -41,7 +47,7 @@ def silent_viewers_stay(e: Evidence) -> Iterator[str | None]:
         states = [s for s in e.during(e.people[viewer]["site"], silence["since"], silence["t"]) if s.current]
         gone = next((s for s in states if viewer not in s.table), None)
         yield unless(
-            not gone or _expired(e, viewer, gone.t) or _left_in(e, viewer, gone),
+            not gone or _ended(e, viewer, gone.t) or _left_in(e, viewer, gone),
             lambda: f"{gone}: viewer {viewer}, silent since {silence['since']:.3f}, has no group",
         )
 
@@ -64,50 +70,30 @@ def admissions_are_delivered(e):
                     states = [s for s in e.during(request.site, request.settled, end) if s.current]
                     if e.down("forwarder", request.site, request.sent, request.settled + 0.1):
                         states = [s for s in states if s.t > request.settled]  # it may have died before telling us
-                    wrong = [
-                        s for s in states if (s.table[viewer].channel if viewer in s.table else 0) != request.channel
-                    ]
+                    due = [(s, request.channel and (s.alert or request.channel)) for s in states]
+                    wrong = [s for s, channel in due if (s.table[viewer].channel if viewer in s.table else 0) != channel]
                     yield unless(
-                        not wrong or (viewer not in wrong[0].table and _expired(e, viewer, wrong[0].t)),
+                        not wrong or (viewer not in wrong[0].table and _ended(e, viewer, wrong[0].t)),
                         lambda: f"{request} and was admitted, but {wrong[0]} has {wrong[0].table.get(viewer)}",
                     )
 
 
 def refusals_have_a_reason_and_no_effect(e):
-    """A refused request may have been committed only if it was taken back, undelivered, before it was refused."""
-    committed = collections.defaultdict(list)  # (viewer, key): (its row's number, the version, when that was asked for)
+    committed = collections.defaultdict(list)  # (viewer, key): versions
     for ledger in e.all("ledger"):
-        for viewer, number, _, _, key, *_ in ledger["rows"]:
-            committed[viewer, int(key, 16)].append((number, ledger["version"], ledger["sent"]))
+        for viewer, _, _, _, key, *_ in ledger["rows"]:
+            committed[viewer, int(key, 16)].append(ledger["version"])
     for decision in (decision for state in e.every_state() for decision in state.decisions):
         for viewer, *_, key, _ in decision.get("changes", ()):
-            committed[viewer, key].append((decision["version"], decision["version"], -math.inf))
+            committed[viewer, key].append(decision["version"])
     for key, request in e.requests.items():
         if request.outcome == REFUSED:
             reason = request.final["reason"]
-            standing = [
-                version
-                for number, version, asked in committed.get(key, ())
-                if asked >= request.settled or not _taken_back(e, request, number, version)
-            ]
+            standing = committed.get(key, [])
             yield unless(
                 reason in network.REFUSAL_REASONS and not standing,
                 lambda: f"{request} and was refused for reason {reason}; it stood in versions {standing[:3]}",
             )
-
-
-def _taken_back(e: Evidence, request: Request, number: int, version: int) -> bool:
-    """Whether one install took the site from before `number` to after `version`, and a mend put the viewer back."""
-    viewer = request.viewer
-    state = next((s for s in e.states[request.site] if s.current and s.version >= number), None)
-    told = any(a["place"][0] == number for a in e.heard[viewer]) and (viewer, number) not in e.fallen
-    if not state or state.version <= version or told:
-        return False
-    if not state.follows or any("rows" in d and d["version"] > version for d in state.decisions):  # records unseen
-        return not any(who == viewer and new and new.channel == request.channel for who, _, new in state.changes)
-    mends = (d for d in state.decisions if d.get("mend") and d["version"] > version)
-    changes = (change for mend in mends for change in mend["changes"])
-    return any(who == viewer and (not channel or key not in (0, request.key)) for who, channel, *_, key, _ in changes)
 
 
 def retries_get_the_same_answer(e):

@@ -35,9 +35,9 @@ def nobody_is_lowered_past_a_tier_that_fits(e: Evidence) -> Iterator[str | None]
     for commit in commits(e):
         judged = set()
         for move in commit.placements:
-            if move.is_move and move.new and move.new.kbps < move.present_kbps:
+            if move.is_move and move.new and move.new.kbps < move.had_kbps:
                 reported = e.reported(move.viewer, commit.decided_after, commit.state.accepted)
-                ceiling = min([move.present_kbps, *reported])
+                ceiling = min([move.had_kbps, *reported])
                 if (case := (move.old, move.new, ceiling, goal_kbps(e, move.viewer))) not in judged:
                     judged.add(case)
                     kbps = better_tier(e, commit.ledger, move.viewer, ceiling, commit.budget, commit.fits_a_cut)
@@ -45,7 +45,7 @@ def nobody_is_lowered_past_a_tier_that_fits(e: Evidence) -> Iterator[str | None]
 
 
 def nobody_is_admitted_to_the_slate(e: Evidence) -> Iterator[str | None]:
-    for commit in commits(e):
+    for commit in commits(e, plain_only=False):
         for placement in commit.placements:
             if placement.requested and placement.new:
                 yield unless(placement.new.kbps, lambda: f"{commit}: {placement}")

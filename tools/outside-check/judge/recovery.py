@@ -109,16 +109,17 @@ def ended_cuts_move_nobody(e: Evidence) -> Iterator[str | None]:
             for cut in (d for d in taken if after and d["kbps"] < before.planned_load):
                 later = [d["kbps"] for d in unheard if d["sequence"] > cut["sequence"] and d["sent"] < after[-1].t]
                 if later and any(d["sequence"] > cut["sequence"] for d in taken) and min(later) > cut["kbps"]:
-                    harm = next(_harm(e, after, cut, max(d["version"] for d in taken)), None)
+                    harm = next(_harm(e, after, cut), None)
                     yield unless(not harm, lambda: f"{harm}, for a cut to {cut['kbps']} that had ended")
 
 
-def _harm(e: Evidence, states: list[State], cut: dict, last_version: int) -> Iterator[str]:
+def _harm(e: Evidence, states: list[State], cut: dict) -> Iterator[str]:
+    first = next((state for state in states if state.decisions), None)
     for state in states:
         if state.budget == cut["kbps"]:
             yield f"{state} was delivered"
-        if any(decision["version"] == cut["version"] for decision in state.decisions):
-            after, last = _after_each_record(e, state, last_version), (delivered(state), state.budget)
+        if state is first and e.is_plain(state):
+            after, last = _after_each_record(e, state), (delivered(state), state.budget)
             for viewer, old, new in state.changes:
                 ample = e.people[viewer]["habit"] != "swinging"
                 if ample and old and new and old.channel == new.channel and new.kbps < old.kbps:
@@ -128,9 +129,9 @@ def _harm(e: Evidence, states: list[State], cut: dict, last_version: int) -> Ite
                         yield f"{state} lowered viewer {viewer} from {old} to {new}"
 
 
-def _after_each_record(e: Evidence, state: State, first_version: int) -> dict[int, tuple[Ledger, int]]:
-    """The site and its budget after each record from the last declaration that was made while it was away."""
-    made = (commit for commit in commits(e) if commit.state is state and commit.version >= first_version)
+def _after_each_record(e: Evidence, state: State) -> dict[int, tuple[Ledger, int]]:
+    """The site and its budget after each record of a delivery."""
+    made = (commit for commit in commits(e) if commit.state is state)
     return {commit.version: (Ledger(commit.ledger.seats), commit.budget) for commit in made}
 
 

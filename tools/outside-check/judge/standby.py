@@ -94,7 +94,7 @@ def _meet(one: dict, other: dict) -> bool:
 
 @functools.cache
 def _takeovers(e: Evidence) -> list[tuple[dict, float, list[Request]]]:
-    found = []
+    found: list[tuple[dict, float, list[Request]]] = []
     controllers = [f | {"t": f["t"] + SERVING_S} for f in e.all("fault") if f["node"].startswith("controller")]
     for sites in network.SITES_OF.values():
         for fault in e.faults("owner", sites[0], ""):
@@ -107,17 +107,8 @@ def _takeovers(e: Evidence) -> list[tuple[dict, float, list[Request]]]:
                     if r.site in sites and fault["since"] < r.settled and r.sent < fault["t"] and not cut_off
                     if e.people[r.viewer]["checks_in"] and _newest(e, r)
                 ]
-                found.append((fault, SLOW_TAKEOVER_S if slow else TAKEOVER_S + _patience_s(e, sites[0], fault), met))
+                found.append((fault, SLOW_TAKEOVER_S if slow else TAKEOVER_S, met))
     return found
-
-
-def _patience_s(e: Evidence, site: int, fault: dict) -> float:
-    """docs/standby.md: a standby that has itself stalled twice in 20 s gives a silent owner 2 s."""
-    agents = network.agents_of(network.half_of(site))
-    stalls = e.faults("agent", site, "pause") + e.faults("owner", site, "pause", "brief pause")
-    stalls += [wait for wait in e.all("starved") if wait["node"] in agents and wait["t"] - wait["since"] > 0.1]
-    lately = sum(fault["since"] - 20 < stall["t"] < fault["since"] for stall in stalls)
-    return 2 if lately >= 2 and not fault["what"].startswith("kill") else 0
 
 
 def _newest(e: Evidence, request: Request) -> bool:

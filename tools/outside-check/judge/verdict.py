@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 from types import ModuleType
 
 from judge import budget, cut_off, durable, failover, fallback, fresh, handoff, never_dropped, overrides, priority
-from judge import chain, recovery, standby, starved
+from judge import broadcast, chain, orders, recovery, standby, starved
 from judge.evidence import Evidence
 
 PROMISES: tuple[ModuleType, ...] = (
@@ -22,7 +22,7 @@ PROMISES: tuple[ModuleType, ...] = (
     fresh,
     cut_off,
 )
-PROMISES += fallback, failover, standby
+PROMISES += fallback, failover, standby, chain, orders, broadcast
 EXAMPLES = 3
 
 
@@ -37,7 +37,6 @@ class Tally:
     lines: list[str] = dataclasses.field(default_factory=list)
     problems: list[str] = dataclasses.field(default_factory=list)
     spoiled: bool = False
-    sites_plan: bool = False
 
 
 @dataclasses.dataclass
@@ -54,16 +53,15 @@ class Verdict:
         return "\n".join([*self.lines, "", *self.problems, outcome])
 
 
-def _checks(sites_plan: bool) -> Iterable[tuple[str, Callable, int]]:
-    for promise in (*PROMISES, chain) if sites_plan else PROMISES:
+def _checks() -> Iterable[tuple[str, Callable, int]]:
+    for promise in PROMISES:
         for check, least in promise.CHECKS.items():
             yield f"{promise.__name__.split('.')[-1]}: {check.__name__.replace('_', ' ')}", check, least
 
 
 def tally(part: str, events: Iterable[dict]) -> Tally:
     evidence, result = Evidence(events), Tally()
-    result.sites_plan = evidence.sites_plan
-    for name, check, _ in _checks(evidence.sites_plan):
+    for name, check, _ in _checks():
         cases = list(check(evidence))
         broken = [case for case in cases if case]
         result.cases[name], result.broken[name] = len(cases), len(broken)
@@ -77,7 +75,7 @@ def tally(part: str, events: Iterable[dict]) -> Tally:
 def verdict(tallies: list[Tally], whole: bool, short: bool) -> Verdict:
     """Only a whole or a short run can be too thin, since a part alone leaves some checks without a case."""
     lines, thin = [f"{'':<66}{'cases':>8}{'broken':>8}"], []
-    for name, _, least in _checks(any(t.sites_plan for t in tallies)):
+    for name, _, least in _checks():
         cases, needed = sum(t.cases[name] for t in tallies), max(least, 1) if whole else least if short else 0
         lines.append(f"{name:<66}{cases:>8}{sum(t.broken[name] for t in tallies):>8}")
         thin += [f"{name} needs {needed} cases"] if cases < needed else []

@@ -21,6 +21,9 @@ export class Refusal extends Error {
 /** GET, or POST if there is a body. */
 export const call = async (path, body) => (await send(path, TIMEOUT_MS, {}, body)).json();
 
+/** A PUT, or a DELETE if there is no body. */
+export const change = async (path, body) => (await send(path, TIMEOUT_MS, {}, body, body ? 'PUT' : 'DELETE')).json();
+
 /** A GET that reads the history, which may take a while. */
 export const search = async path => (await send(path, SEARCH_TIMEOUT_MS, {})).json();
 
@@ -32,9 +35,9 @@ export async function download(path, name) {
 }
 
 /** The path counts from the page, which a proxy may serve under a path of its own. */
-async function send(path, timeoutMs, headers, body) {
+async function send(path, timeoutMs, headers, body, method = body ? 'POST' : 'GET') {
   const response = await fetch(`.${path}`, {
-    method: body ? 'POST' : 'GET',
+    method,
     headers: {...headers, Authorization: `Bearer ${encodeURIComponent(token())}`},
     body: body && JSON.stringify(body),
     signal: AbortSignal.timeout(timeoutMs),

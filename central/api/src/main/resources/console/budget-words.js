@@ -10,7 +10,7 @@ export function harm({lowered, parked}) {
 }
 
 /** `ended` lists the limits that the change would replace or withdraw, and `exceededKbps` a normal budget that it would exceed. */
-export function foreseen(impact, {budgets: [{kbps: askedKbps, withdraw}], expires_in_s: lastsS}, ended, exceededKbps) {
+export function foreseen(impact, {budgets: [{kbps: askedKbps, withdraw}], expires_in_s: lastsS, starts_wall_ms: startsMs, maintenance}, ended, exceededKbps) {
   const {lowered, parked, viewers: all, unmeasured, refused, need_kbps: needKbps, budget_kbps: budgetKbps, budget_now_kbps: nowKbps} = impact;
   const rise = budgetKbps > nowKbps;
   return [parked ? 'parking' : lowered || exceededKbps || (ended.length && !withdraw) ? 'short' : '', [
@@ -19,7 +19,9 @@ export function foreseen(impact, {budgets: [{kbps: askedKbps, withdraw}], expire
       : `It would lower ${count(lowered)} and park ${count(parked)} of ${viewers(all)}.`,
     parked && 'A parked viewer has no picture.',
     ended.length && `It ${withdraw ? 'withdraws' : 'replaces'} ${ended.map(described).join(', and ')}.`,
-    !withdraw && (lastsS ? `It would last until ${moment(Date.now() + 1000 * lastsS)}.` : 'It would last until it is withdrawn.'),
+    startsMs && `It would start at ${moment(startsMs)}; these figures are for the present audience.`,
+    maintenance && 'The site would page nobody while it stands.',
+    !withdraw && (lastsS ? `It would last until ${moment((startsMs ?? Date.now()) + 1000 * lastsS)}.` : 'It would last until it is withdrawn.'),
     budgetKbps < askedKbps ? `The budget would be ${rate(budgetKbps)}, because a lower limit also holds.`
       : (withdraw || rise) && `The budget would be ${rate(budgetKbps)}.`,
     exceededKbps && `That is above the normal ${rate(exceededKbps)}: TV could take more than its share of the uplink.`,
@@ -28,16 +30,30 @@ export function foreseen(impact, {budgets: [{kbps: askedKbps, withdraw}], expire
   ].filter(Boolean).join(' ')];
 }
 
+/** One that is due is marked as withdrawn until it binds. */
+export const isOver = ({withdrawn, start}) => withdrawn && start?.stage !== 'due';
+
+export const isDue = ({start}) => Boolean(start) && start.stage !== 'started';
+
 /** Such as "5 Mbit/s from noc (by anna), until 20:15:00". */
-export function described({kbps, source, who, expires_wall_ms: expiresMs}) {
-  return `${rate(kbps)} from ${source}${who ? ` (by ${who})` : ''}${expiresMs ? `, until ${moment(expiresMs)}` : ''}`;
+export function described({kbps, source, who, expires_wall_ms: expiresMs, start, maintenance, note}) {
+  return [
+    `${rate(kbps)} from ${start ? source.replace(/@[^@]*$/, '') : source}${who ? ` (by ${who})` : ''}`,
+    start && `, ${isDue({start}) ? 'due at' : 'since'} ${moment(start.wall_ms)}`,
+    expiresMs && `, until ${moment(expiresMs)}`,
+    maintenance && ', for maintenance',
+    note && ` (note: ${note})`,
+  ].filter(Boolean).join('');
 }
 
 /** What has become of a change that was saved, going by the site as it is now. */
 export function standing({request: {source, budgets: [{withdraw, kbps}]}, call, applied}, {summary, budget}) {
   const newest = budget.declarations.find(declared => declared.source === source);
   if (!newest || newest.call !== call) {
-    return ['warning', `Your change no longer stands: it was ${!newest || newest.withdrawn ? 'withdrawn' : `replaced by ${described(newest)}`}.`];
+    return ['warning', `Your change no longer stands: it was ${!newest || isOver(newest) ? 'withdrawn' : `replaced by ${described(newest)}`}.`];
+  }
+  if (isDue(newest)) {
+    return ['ok', `Due at ${moment(newest.start.wall_ms)}.`];
   }
   if (newest.withdrawn && !withdraw) {
     return ['', 'Your budget has expired.'];

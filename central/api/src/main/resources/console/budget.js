@@ -1,9 +1,10 @@
 // Changing a site's budget. Every change is previewed first, and the button that makes it says whom it would harm.
 
 import {call, Refusal} from './api.js';
-import {described, failed, foreseen, harm, standing} from './budget-words.js';
+import {described, failed, foreseen, harm, isDue, isOver, standing} from './budget-words.js';
 import {badge, el, muted, show} from './dom.js';
 import {moment, rate} from './format.js';
+import {linkTo} from './links.js';
 
 const SHARES_OF_LOAD = [0.75, 0.5, 0.3];
 const PREVIEW_LASTS_MS = 30_000;
@@ -15,6 +16,9 @@ const UPLINK = 'the uplink';
 export function budgetForm(site, mayChange, changed) {
   const mbps = el('input', {id: 'mbps', type: 'number', min: 0, step: 'any', required: '', 'aria-label': 'Budget in Mbit/s'});
   const minutes = el('input', {id: 'minutes', type: 'number', min: 1, placeholder: 'no end', 'aria-label': 'Minutes until it expires'});
+  const from = el('input', {id: 'from', type: 'datetime-local', 'aria-label': 'When it starts, if not at once'});
+  const note = el('input', {id: 'note', maxlength: 200, placeholder: 'Note', 'aria-label': 'Note'});
+  const maintenance = el('input', {id: 'maintenance', type: 'checkbox', change: () => minutes.toggleAttribute('required', maintenance.checked)});
   const outcome = el('output', {id: 'outcome', tabindex: -1});
   const confirmation = el('div', {class: 'row'});
   const declarations = el('div', {class: 'stack', id: 'declarations', click: withdrawClicked});
@@ -40,10 +44,11 @@ export function budgetForm(site, mayChange, changed) {
   }
 
   /** A preview that fails must not keep an operator from cutting a budget, so the button is offered then too. */
-  async function propose(source, figure, verb, expiresInS = 0) {
+  async function propose(owner, figure, verb, terms = {}) {
+    const request = {source: owner, budgets: [{site, ...figure}], ...terms};
+    const source = sourceOf(request);
     const before = newestOf(source);
-    const request = {source, budgets: [{site, ...figure}], expires_in_s: expiresInS};
-    const ended = before?.withdrawn ? undefined : before;
+    const ended = before && !isOver(before) ? before : undefined;
     const reading = figure.withdraw ? newestOf(`reading ${source}`) : undefined;
     const action = ended && !figure.withdraw ? `${verb} in place of ${rate(ended.kbps)}` : verb;
     forget('Working it out…');
@@ -63,7 +68,7 @@ export function budgetForm(site, mayChange, changed) {
       // A fresh plan moves a few viewers under any budget, but only a smaller one forces anybody down.
       const harmful = total.budget_kbps < total.budget_now_kbps && harm(total);
       const effects = [harmful, aboveNormal && `go above the normal ${rate(latest.summary.normal_kbps)}`].filter(Boolean).join(' and ');
-      say(...foreseen(total, request, [ended, reading].filter(limit => limit && !limit.withdrawn), aboveNormal && latest.summary.normal_kbps),
+      say(...foreseen(total, request, [ended, reading].filter(limit => limit && !isOver(limit)), aboveNormal && latest.summary.normal_kbps),
         ...buttons((harmful && total.parked) || aboveNormal ? 'danger' : 'primary', effects ? `${action}: ${effects}` : action));
     }
     (confirmation.firstChild ?? outcome).scrollIntoView({block: 'nearest'});
@@ -74,9 +79,9 @@ export function budgetForm(site, mayChange, changed) {
     outcome.focus({preventScroll: true}); // the button that had it has gone
     try {
       const {sites: [answer]} = await call('/v1/budgets', request);
-      if (['in_force', 'pending'].includes(answer.state) && !answer.nothing_to_withdraw) {
+      if (['in_force', 'pending', 'due'].includes(answer.state) && !answer.nothing_to_withdraw) {
         forget('Saved.');
-        saved = {request, call: answer.call, version: answer.version, applied: answer.state === 'in_force'};
+        saved = {request: {...request, source: sourceOf(request)}, call: answer.call, version: answer.version, applied: answer.state === 'in_force'};
       } else {
         say(...failed(answer));
       }
@@ -88,8 +93,13 @@ export function budgetForm(site, mayChange, changed) {
 
   function submit(event) {
     event.preventDefault();
-    const expiresInS = Math.round((minutes.valueAsNumber || 0) * 60);
-    propose(SOURCE, {kbps: Math.round(mbps.valueAsNumber * 1000)}, `Declare ${mbps.valueAsNumber} Mbit/s`, expiresInS);
+    const terms = {
+      expires_in_s: Math.round((minutes.valueAsNumber || 0) * 60),
+      starts_wall_ms: from.value ? new Date(from.value).getTime() : undefined,
+      note: note.value,
+      maintenance: maintenance.checked,
+    };
+    propose(SOURCE, {kbps: Math.round(mbps.valueAsNumber * 1000)}, `${from.value ? 'Plan' : 'Declare'} ${mbps.valueAsNumber} Mbit/s`, terms);
   }
 
   function withdrawClicked({target: {dataset: {source}}}) {
@@ -108,6 +118,8 @@ export function budgetForm(site, mayChange, changed) {
     el('div', {class: 'row'},
       SHARES_OF_LOAD.map(share => el('button', {type: 'button', click: () => chooseShare(share)}, `${share * 100}%`)),
       muted('of the present load')),
+    el('label', {class: 'row'}, muted('From'), from, muted('or else at once')),
+    el('div', {class: 'row'}, note, el('label', {class: 'row'}, maintenance, muted('Maintenance: page nobody'))),
     el('div', {class: 'row'}, el('button', {id: 'preview'}, 'Preview')),
     declarations, // above the preview, which so never pushes a button from under a finger
     outcome,
@@ -126,13 +138,19 @@ export function budgetForm(site, mayChange, changed) {
       say(...standing(saved, now));
     }
     show(declarations,
-      now.budget.declarations.filter(declared => !declared.withdrawn).map(declared => declarationRow(declared, now.overdue, mayChange)),
-      'link_kbps' in now.budget && muted(`${rate(now.budget.link_kbps)} from the site's link monitor`),
+      now.budget.declarations.filter(declared => !isOver(declared)).map(declared => declarationRow(declared, now.overdue, mayChange)),
+      'link_kbps' in now.budget && muted(`${rate(now.budget.link_kbps)} from the site's link reading`),
+      Boolean(now.budget.tiers?.link) && el('div', {}, muted('Behind the shared link '), linkTo(now.budget.tiers.link.link)),
       now.summary.condition === 'budget_pending'
         && muted('The budget is pending: it is saved, and the site applies it as soon as it is in touch.'));
   }
 
   return {node, update};
+}
+
+/** Each start is a source of its own. */
+function sourceOf({source, starts_wall_ms: startsMs}) {
+  return startsMs ? `${source}@${new Date(startsMs).toISOString().replace(/\.\d+/, '')}` : source;
 }
 
 /** It is dead at first: a click or tap that comes sooner was aimed at whatever stood there before, with the preview unread. */
@@ -152,7 +170,7 @@ async function preview(request, mayChange) {
     request.budgets[0].turn = answer.turn;
     return answer.state === 'refused'
       ? {failure: answer.error, wrong: true}
-      : await call('/v1/whatif', {source: request.source, budgets: request.budgets});
+      : await call('/v1/whatif', {source: sourceOf(request), budgets: request.budgets, at_wall_ms: request.starts_wall_ms});
   } catch (error) {
     return error instanceof Refusal ? {failure: error.message.replace(/^budgets\[0]: /, ''), wrong: error.status === 400}
       : {failure: 'the controller did not answer'};
@@ -163,6 +181,6 @@ function declarationRow(declared, overdue, mayChange) {
   return el('div', {class: 'row'},
     described(declared),
     overdue.includes(declared.source) && badge('warning', `Overdue since ${moment(declared.overdue_wall_ms)}`),
-    mayChange && declared.source !== UPLINK
-      && el('button', {type: 'button', 'data-source': declared.source.replace(READING_PREFIX, '')}, 'Withdraw'));
+    mayChange && declared.source !== UPLINK && !declared.source.startsWith('link ')
+      && el('button', {type: 'button', 'data-source': declared.source.replace(READING_PREFIX, '')}, isDue(declared) ? 'Cancel' : 'Withdraw'));
 }

@@ -1,7 +1,7 @@
 // Who watches which channel, and at which tier.
 
 import {card, el, link, meter, muted, table, tile} from './dom.js';
-import {count, rate} from './format.js';
+import {count, dateTime, rate} from './format.js';
 import {address, minute, periodPage} from './period.js';
 import {plot} from './plot.js';
 
@@ -34,11 +34,18 @@ function drawOne(history, chosen, width) {
       tile('Viewers', count(figures.viewers), `${count(figures.lowered)} lowered, ${count(figures.parked)} parked`),
       tile('Peak', count(figures.peak_viewers), figures.peak_ms ? `at ${minute(figures.peak_ms)}` : ''),
       tile('Load', rate(figures.load_kbps), 'on all uplinks')),
+    ...history.rules.length ? [card('Rules, running or due', ruleTable(history.rules))] : [],
     card('Viewers by tier', plot({...history, steps: stepsOf(counts)}, lines, count, width)),
     card('Tiers', table(['>Rate', 'Picture', 'Address', '>Viewers', '', '>Lowered', '>Sites'], tiers, tier => [
       tier.kbps ? rate(tier.kbps) : 'slate', tier.picture, tier.address, count(tier.viewers), meter(tier.viewers, figures.viewers),
       count(tier.lowered), count(tier.sites)])),
   ];
+}
+
+function ruleTable(rules) {
+  return table(['Least priority', '>Reserved tier', 'Region', 'From', 'Until'], rules, rule => [
+    rule.priority, rule.reserve_kbps ? rate(rule.reserve_kbps) : '', rule.region || 'everywhere',
+    rule.from_wall_ms ? dateTime(rule.from_wall_ms) : 'at once', rule.until_wall_ms ? dateTime(rule.until_wall_ms) : 'it is cleared']);
 }
 
 function stepsOf(counts) {

@@ -16,7 +16,7 @@ export const CONDITIONS = {
 };
 
 export const condition = site => badge(site.condition, CONDITIONS[site.condition][0] + (site.stale ? ' (stale)' : '')
-  + (site.fallback ? ', fallen back' : ''));
+  + (site.fallback ? ', fallen back' : '') + (site.maintenance ? ', maintenance' : ''));
 
 /** A count of viewers that is known only from what the site has applied. */
 export const applied = (site, viewers) => site.unheard ? '?' : count(viewers);

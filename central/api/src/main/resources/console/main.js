@@ -1,10 +1,13 @@
 // Picks the page from the address, and keeps it fresh. A page is {title, nodes, refresh(status), everyMs}.
 
 import {call, Refusal, signIn, signOut, token} from './api.js';
+import {budgetsPage} from './budgets.js';
 import {channelPage, channelsPage} from './channels.js';
 import {auditPage, controllersPage} from './cluster.js';
+import {emergencyPage} from './emergency.js';
 import {badge, card, el, link, show} from './dom.js';
 import {fleetPage} from './fleet.js';
+import {linkPage} from './links.js';
 import {moment, words} from './format.js';
 import {pastViewerPage} from './past-viewer.js';
 import {reportPage} from './report.js';
@@ -22,8 +25,11 @@ const PAGES = [
   [/^#\/channel\/(\d+)(\?.*)?$/, channelPage],
   [/^#\/timeline(\?.*)?$/, timelinePage],
   [/^#\/report(\?.*)?$/, reportPage],
+  [/^#\/budgets$/, budgetsPage],
+  [/^#\/link\/([\w.%-]+)$/, linkPage],
   [/^#\/controllers$/, controllersPage],
   [/^#\/audit$/, auditPage],
+  [/^#\/emergency$/, emergencyPage],
   [/^/, fleetPage],
 ];
 

@@ -14,6 +14,7 @@ export function sitePage(caller, number) {
   const tiles = el('div', {class: 'tiles'});
   const chart = el('div', {id: 'chart'});
   const budget = budgetForm(Number(number), mayChange, refresh);
+  const favoured = el('div', {id: 'favoured'});
   const caveat = el('p');
   const cohorts = el('div', {class: 'halves'});
   const groups = el('div', {id: 'groups', tabindex: -1});
@@ -42,6 +43,8 @@ export function sitePage(caller, number) {
     show(tiles, figures(site));
     show(chart, loadChart(site.series, chart.clientWidth, site.summary.simulated));
     budget.update(site);
+    favoured.hidden = !site.budget.tiers?.favoured.length;
+    show(favoured, !favoured.hidden && card('Channels that matter', favouredTable(site.budget.tiers)));
     show(caveat, now.fallback ? muted('The tables below are from before the fallback.')
       : now.unheard && muted('The tables below show what is committed, which is not known to be what viewers hold.'));
     show(cohorts, card('By priority', cohortTable(site.by_priority)), card('By device', cohortTable(site.by_device)));
@@ -55,6 +58,7 @@ export function sitePage(caller, number) {
       heading,
       tiles,
       loadAndBudget,
+      favoured,
       caveat,
       cohorts,
       groupsCard,
@@ -80,6 +84,14 @@ function figures({summary: now, sent_bytes: sentBytes, need_kbps: needKbps}) {
     tile('Parked', applied(now, now.parked), 'on the slate', now.parked ? 'parking' : ''),
     ...unserved(now),
   ].filter(Boolean);
+}
+
+function favouredTable({favoured, reserved}) {
+  return table(['Channel', 'Least priority', 'Reserved'], favoured, ({channel, priority, reserve_kbps: kbps}) => {
+    const held = reserved.filter(tier => tier.channel === channel).map(tier => tier.kbps);
+    return [link(`#/channel/${channel}`, channel), ['critical', 'premium', 'standard'].includes(priority) ? priority : '',
+      [held.map(rate).join(' and '), ' ', kbps > 0 && !held.includes(kbps) && badge('short', `${rate(kbps)} is not reserved`)]];
+  });
 }
 
 function cohortTable(cohorts) {

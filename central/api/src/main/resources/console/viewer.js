@@ -4,6 +4,7 @@ import {call} from './api.js';
 import {card, el, link, meter, muted, show, table, tile} from './dom.js';
 import {condition, moment, rate, siteName} from './format.js';
 import {earlierForm} from './past-viewer.js';
+import {stopControl} from './stop.js';
 
 const SEARCH_EVERY_MS = 5000;
 
@@ -14,6 +15,7 @@ export function viewerPage(caller, number, chosenSite) {
   const why = el('div', {id: 'why'});
   const detail = el('div', {class: 'wide-narrow'});
 
+  const stop = stopControl(number);
   let site = chosenSite;
   let searchedMs = 0;
 
@@ -25,12 +27,15 @@ export function viewerPage(caller, number, chosenSite) {
     const {place} = viewer;
     site = String(viewer.site.site);
     show(home, muted('Its site:'), link(`#/site/${site}`, siteName(viewer.site)), condition(viewer.site));
+    if (caller.role === 'operator') {
+      stop.update(site, viewer.stopped);
+    }
     show(tiles, place ? figures(place) : []);
     show(why, card('Why', viewer.explanation, place ? el('p', {class: 'muted'}, `Link: ${place.link}`) : null));
     show(detail, card('Recent moves, newest first', story(viewer.events)), place ? card('Its channel’s tiers', ladder(place)) : null);
   }
 
-  return {title: `Viewer ${number}`, nodes: [heading, home, earlierForm(caller, number, Date.now()), tiles, why, detail], refresh, everyMs: 1000};
+  return {title: `Viewer ${number}`, nodes: [heading, home, earlierForm(caller, number, Date.now()), tiles, why, detail, stop.node], refresh, everyMs: 1000};
 }
 
 function figures(place) {
@@ -56,6 +61,12 @@ function story(events) {
     : table(['When', 'What'], events.reverse(), event => [event.record.wall_ms ? moment(event.record.wall_ms) : 'earlier', event.explanation]);
 }
 
+function hindrance(tier) {
+  if (tier.option) return 'closed by its shared link';
+  if (tier.unavailable) return 'out of service';
+  return 'score' in tier ? 'above its ceiling' : 'cannot play';
+}
+
 function ladder(place) {
   return table(
     ['>Rate', 'Picture', '>Score', ''],
@@ -64,7 +75,7 @@ function ladder(place) {
       rate(tier.kbps),
       tier.picture,
       tier.score?.toFixed(2) ?? '',
-      tier.option ? meter(tier.score - 1, 4) : muted('score' in tier ? 'above its ceiling' : 'cannot play'),
+      tier.option && !tier.closed ? meter(tier.score - 1, 4) : muted(hindrance(tier)),
     ],
     tier => tier.kbps === place.kbps && !place.unconfirmed ? 'current' : '');
 }

@@ -26,14 +26,19 @@ import tv.tiercast.cli.operate.AccessCommand;
 import tv.tiercast.cli.operate.AuditCommand;
 import tv.tiercast.cli.operate.BackupCommand;
 import tv.tiercast.cli.operate.BudgetCommand;
+import tv.tiercast.cli.operate.BudgetsCommand;
 import tv.tiercast.cli.operate.ChannelCommand;
 import tv.tiercast.cli.operate.ChannelsCommand;
 import tv.tiercast.cli.operate.ClusterCommand;
 import tv.tiercast.cli.operate.ConfigCommand;
 import tv.tiercast.cli.operate.ConsoleCommand;
+import tv.tiercast.cli.operate.EmergencyCommand;
+import tv.tiercast.cli.operate.EnrolmentCommand;
 import tv.tiercast.cli.operate.EventsCommand;
 import tv.tiercast.cli.operate.InitCommand;
 import tv.tiercast.cli.operate.KeysCommand;
+import tv.tiercast.cli.operate.LinksCommand;
+import tv.tiercast.cli.operate.PortsCommand;
 import tv.tiercast.cli.operate.PriorityCommand;
 import tv.tiercast.cli.operate.ReportCommand;
 import tv.tiercast.cli.operate.RestoreCommand;
@@ -44,6 +49,7 @@ import tv.tiercast.cli.operate.TicketCommand;
 import tv.tiercast.cli.operate.TimelineCommand;
 import tv.tiercast.cli.operate.WhatIfCommand;
 import tv.tiercast.cli.operate.WhyCommand;
+import tv.tiercast.cli.up.UpCommand;
 import tv.tiercast.cli.viewer.WatchCommand;
 
 /** Every command, grouped by the reader of the manual who needs it. */
@@ -63,14 +69,17 @@ final class CommandGroups {
                     "Running it: setting up",
                     List.of(
                             KeysCommand.class,
+                            EnrolmentCommand.class,
                             InitCommand.class,
                             ControllerCommand.class,
+                            UpCommand.class,
                             AgentCommand.class,
                             ForwarderCommand.class,
                             RelayCommand.class,
                             UnbridgeCommand.class,
                             MonitorCommand.class,
                             ConfigCommand.class,
+                            PortsCommand.class,
                             ClusterCommand.class,
                             AccessCommand.class,
                             BackupCommand.class,
@@ -81,9 +90,12 @@ final class CommandGroups {
                             StatusCommand.class,
                             SitesCommand.class,
                             SiteCommand.class,
+                            LinksCommand.class,
                             WhyCommand.class,
                             WhatIfCommand.class,
                             BudgetCommand.class,
+                            EmergencyCommand.class,
+                            BudgetsCommand.class,
                             AuditCommand.class,
                             ConsoleCommand.class)),
             new Group(

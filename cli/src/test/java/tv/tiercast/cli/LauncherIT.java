@@ -40,6 +40,27 @@ class LauncherIT {
     }
 
     @Test
+    void theArchivesNameFollowsTheJarsAndNotTheirBlocksOrLinks() throws Exception {
+        String script = """
+                mkdir bin lib; cp "$0" bin; echo 'echo "$3"' >bin/class-archive.sh
+                truncate -s 1M lib/a.jar; touch -d @0 lib/a.jar
+                bin/tiercast --make-class-archive
+                head -c 1M /dev/zero >lib/a.jar; touch -d @0 lib/a.jar; ln lib/a.jar backup
+                bin/tiercast --make-class-archive
+                echo >>lib/a.jar
+                bin/tiercast --make-class-archive
+                """;
+        try (Distribution shell = new Distribution(home)) {
+            List<String> names = shell.startProgram(List.of("sh", "-ec", script, Distribution.LAUNCHER.toString()))
+                    .ends(0)
+                    .all()
+                    .lines()
+                    .toList();
+            assertThat(names.get(1)).isEqualTo(names.get(0)).isNotEqualTo(names.get(2));
+        }
+    }
+
+    @Test
     void anOperatorsHeapOrCollectorReplacesTheUsualOne() throws Exception {
         assertThat(launch("-Xlog:gc", "agent", "--version")).contains("Using Serial");
         assertThat(launch("-Xms64m -Xlog:gc", "agent", "--version")).contains("Using The Z Garbage Collector");
@@ -51,7 +72,8 @@ class LauncherIT {
     @ParameterizedTest
     @ValueSource(strings = {"controller", "agent", "forwarder"})
     void aNodesHeapFollowsItsContainerAndItsOperator(String node) throws Exception {
-        assertThat(heapLimitMib("TIERCAST_JAVA_OPTS=-XX:MaxRAM=64g", node)).isEqualTo(4_096);
+        assertThat(heapLimitMib("TIERCAST_JAVA_OPTS=-XX:MaxRAM=64g", node))
+                .isEqualTo(node.equals("controller") ? 24_576 : 4_096);
         assertThat(heapLimitMib("TIERCAST_JAVA_OPTS=-XX:MaxRAM=512m", node)).isLessThan(400);
         assertThat(heapLimitMib("TIERCAST_JAVA_OPTS=-Xmx1g", node)).isEqualTo(1_024);
         assertThat(heapLimitMib("JAVA_TOOL_OPTIONS=-XX:MaxRAM=16g -XX:MaxRAMPercentage=50 -XX:+UseG1GC", node))

@@ -30,6 +30,15 @@ record GuardedListener(ViewerListener player) implements ViewerListener {
     }
 
     @Override
+    public void onWelcome(boolean ticketLapsed) {
+        try {
+            player.onWelcome(ticketLapsed);
+        } catch (Exception e) {
+            LOG.error("The listener failed to take a welcome", e);
+        }
+    }
+
+    @Override
     public Measurement measure() {
         try {
             return Objects.requireNonNull(player.measure(), "the measurement");

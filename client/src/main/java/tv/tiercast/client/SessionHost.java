@@ -22,6 +22,14 @@ public interface SessionHost {
     /** Asks for a call of {@link ViewerSession#onTimer} at this time. Earlier asks need not be cancelled. */
     void wakeAt(long atUs);
 
+    /** Whether a relay sends the viewer its pictures. */
+    default boolean isRelayed() {
+        return false;
+    }
+
+    /** An agent has welcomed the viewer, and so has found the ticket genuine. */
+    default void onWelcome(boolean ticketLapsed) {}
+
     /** The viewer has a new place. */
     void onAssignment(Assignment assignment);
 
@@ -33,6 +41,11 @@ public interface SessionHost {
 
     /** Datagrams go to this agent from now on. See {@link KnownAgents} for what becomes of the others. */
     void onRedirect(Address agent);
+
+    /** Whether it has an address for the agent of the last redirect, which may have been given by name. */
+    default boolean hasFoundAgent() {
+        return true;
+    }
 
     /** Whether the host knows a standby agent's address. One that never does stays with its agent if that fails. */
     default boolean hasStandby() {

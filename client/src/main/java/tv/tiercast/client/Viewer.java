@@ -122,11 +122,10 @@ public final class Viewer {
 
     /** Any free port, on loopback unless the agent is elsewhere. */
     public static Address localAddressFor(InetSocketAddress agent) {
-        boolean loopback = agent.getAddress().isLoopbackAddress();
-        if (agent.getAddress() instanceof Inet6Address) {
-            return new Address(loopback ? "::1" : "::", 0);
+        if (!agent.getAddress().isLoopbackAddress()) {
+            return ViewerPort.everywhere(agent);
         }
-        return loopback ? Address.loopback(0) : new Address("0.0.0.0", 0);
+        return agent.getAddress() instanceof Inet6Address ? new Address("::1", 0) : Address.loopback(0);
     }
 
     /**
@@ -324,6 +323,16 @@ public final class Viewer {
         }
 
         @Override
+        public boolean isRelayed() {
+            return !port.isAtScreen;
+        }
+
+        @Override
+        public void onWelcome(boolean ticketLapsed) {
+            listener.onWelcome(ticketLapsed);
+        }
+
+        @Override
         public void onAssignment(Assignment assignment) {
             line.onAssignment(assignment.getKbps(), assignment.getReason());
             listener.onAssignment(assignment);
@@ -358,6 +367,11 @@ public final class Viewer {
             agentName = next;
             followRedirect();
             book.lookUp(next);
+        }
+
+        @Override
+        public boolean hasFoundAgent() {
+            return isAgentFound();
         }
 
         @Override

@@ -12,6 +12,9 @@ public interface ViewerListener {
     /** A request was refused, and had no effect. A player that has no group may show the slate. */
     default void onRefusal(Answer answer) {}
 
+    /** An agent has answered a Hello, and so has found the ticket genuine. It may have expired, though. */
+    default void onWelcome(boolean ticketLapsed) {}
+
     /** Asked once a second. */
     default Measurement measure() {
         return Measurement.NOTHING;

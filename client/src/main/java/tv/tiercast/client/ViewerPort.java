@@ -1,11 +1,13 @@
 package tv.tiercast.client;
 
+import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.runtime.Address;
@@ -31,7 +33,9 @@ public final class ViewerPort {
     /** A new viewer starts from where another was last answered, and so need not find a takeover for itself. */
     volatile Whereabouts whereabouts;
 
-    private final Map<Long, Viewer> viewers = new ConcurrentHashMap<>();
+    /** By number. Several may claim one, as while a ticket is checked, and each reads only what its own ticket has sealed. */
+    private final Map<Long, List<Viewer>> viewers = new ConcurrentHashMap<>();
+
     private volatile boolean stopped;
 
     /** @param standby where to turn if {@code agent} has already failed; an agent that answers names its own */
@@ -55,35 +59,49 @@ public final class ViewerPort {
         this.whereabouts =
                 new Whereabouts(agent, standby == null ? List.of() : List.of(standby), new KnownAgents(found.get(0)));
         this.loop = loops.get();
-        this.book = new FoundNames(
-                platform, loop, resolver, name -> viewers.values().forEach(each -> each.onFound(name)));
+        this.book = new FoundNames(platform, loop, resolver, name -> all().forEach(each -> each.onFound(name)));
         book.note(agent, found);
-        this.socket = platform.network()
-                .bind(Viewer.localAddressFor(found.get(0)), loop, (from, data, length) -> onDatagram(data, length));
+        // A shared port often has its agent on loopback, and the standby elsewhere.
+        Address local = isAtScreen ? Viewer.localAddressFor(found.get(0)) : everywhere(found.get(0));
+        this.socket = platform.network().bind(local, loop, (from, data, length) -> onDatagram(data, length));
         platform.onStop(this::onStop);
     }
 
-    /** It replaces any other viewer with that number. */
+    static Address everywhere(InetSocketAddress agent) {
+        return new Address(agent.getAddress() instanceof Inet6Address ? "::" : "0.0.0.0", 0);
+    }
+
     void add(long number, Viewer viewer) {
-        viewers.put(number, viewer);
+        viewers.merge(
+                number,
+                List.of(viewer),
+                (others, added) ->
+                        Stream.concat(others.stream(), added.stream()).toList());
         if (stopped) {
             viewer.abandon();
         }
     }
 
     void remove(long number, Viewer viewer) {
-        viewers.remove(number, viewer);
+        viewers.computeIfPresent(number, (same, known) -> {
+            List<Viewer> others =
+                    known.stream().filter(each -> !each.equals(viewer)).toList();
+            return others.isEmpty() ? null : others;
+        });
+    }
+
+    private Stream<Viewer> all() {
+        return viewers.values().stream().flatMap(List::stream);
     }
 
     private void onDatagram(byte[] data, int length) {
-        Viewer viewer = Datagrams.is(Datagrams.TO_VIEWER, data, length) ? viewers.get(Datagrams.viewer(data)) : null;
-        if (viewer != null) {
-            viewer.onDatagram(data, length);
+        if (Datagrams.is(Datagrams.TO_VIEWER, data, length)) {
+            viewers.getOrDefault(Datagrams.viewer(data), List.of()).forEach(each -> each.onDatagram(data, length));
         }
     }
 
     private void onStop() {
         stopped = true;
-        viewers.values().forEach(Viewer::abandon);
+        all().forEach(Viewer::abandon);
     }
 }

@@ -15,6 +15,7 @@ import tv.tiercast.protocol.viewer.Confirm;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Hello;
 import tv.tiercast.protocol.viewer.Probe;
+import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.Report;
 import tv.tiercast.protocol.viewer.Request;
 import tv.tiercast.protocol.viewer.Standby;
@@ -270,7 +271,7 @@ public final class ViewerSession {
         boolean leaving =
                 message.hasRedirect() && (epoch > followedEpoch || (epoch == followedEpoch && mayHaveLeftOwner));
         if (welcomed && !leaving && !moving && (synced || message.hasAssignment())) {
-            send(envelope().setConfirm(Confirm.newBuilder().setSentMs(siteMs(nowUs))));
+            confirm(nowUs);
         }
         if (synced && busy()) {
             sendRequest(nowUs);
@@ -279,7 +280,7 @@ public final class ViewerSession {
             onAnswer(message.getAnswer(), nowUs);
         }
         if (leaving) {
-            moveTo(message.getRedirect().getAddress(), epoch, false, nowUs);
+            moveTo(message.getRedirect(), false, nowUs);
         }
         if (message.hasTrain()) {
             host.onTrain(message.getTrain());
@@ -287,14 +288,25 @@ public final class ViewerSession {
         if (message.hasStandby()) {
             onStandby(message.getStandby(), nowUs);
         }
+        if (synced) {
+            host.onWelcome(message.getWelcome().getLapsed());
+        }
+    }
+
+    private void confirm(long nowUs) {
+        send(envelope().setConfirm(Confirm.newBuilder().setSentMs(siteMs(nowUs))));
     }
 
     private boolean onWelcome(Welcome welcome, long nowUs) {
         if (helloAtUs == NEVER || welcome.getNonce() != nonce) {
             return false;
         }
+        setClock(welcome, nowUs - helloSinceUs, nowUs);
+        return true;
+    }
+
+    private void setClock(Welcome welcome, long waitedUs, long nowUs) {
         long siteNowUs = welcome.getNowMs() * 1_000;
-        long waitedUs = nowUs - helloSinceUs;
         boolean slow = waitedUs > SLOW_WELCOME_US;
         // A slewed clock can put the last estimate ahead. It is kept only where a slow Welcome explains that.
         boolean keep = slow && welcomed && welcome.getClockId() == clockId && siteUs(nowUs) <= siteNowUs + waitedUs;
@@ -317,7 +329,6 @@ public final class ViewerSession {
         long slowPauseUs = resyncPauseUs == RESYNC_US ? RESYNC_AFTER_SLOW_WELCOME_US : 4 * resyncPauseUs;
         resyncPauseUs = slow ? Math.min(RESYNC_US / 2, slowPauseUs) : RESYNC_US;
         resyncAtUs = nowUs + resyncPauseUs + Math.floorMod(nonce, resyncPauseUs);
-        return true;
     }
 
     private void onAssignment(Assignment assignment) {
@@ -372,21 +383,46 @@ public final class ViewerSession {
                         .toList());
             }
         } else if (checkIns.onAnswer(standby, nowUs) && standby.getStandsIn()) {
-            moveTo(standby.getAddress(), followedEpoch, true, nowUs);
+            moveTo(
+                    Redirect.newBuilder()
+                            .setAddress(standby.getAddress())
+                            .setEpoch(followedEpoch)
+                            .build(),
+                    true,
+                    nowUs);
         }
     }
 
-    private void moveTo(String address, long epoch, boolean standIn, long nowUs) {
-        parse(address).ifPresent(agent -> {
-            followedEpoch = epoch;
+    private void moveTo(Redirect call, boolean standIn, long nowUs) {
+        parse(call.getAddress()).ifPresent(agent -> {
+            // A session that has had no epoch could be shown any recording.
+            boolean mayTakeWelcome = call.hasWelcome() && followedEpoch != 0 && call.getEpoch() > followedEpoch;
+            followedEpoch = call.getEpoch();
             mayHaveLeftOwner = standIn;
             host.onRedirect(agent);
             checkIns.restart();
             moving = true;
             requestAtUs = NEVER;
             helloAtUs = NEVER;
-            greet(nowUs);
+            if (mayTakeWelcome && welcomed && !host.isRelayed() && host.hasFoundAgent()) {
+                arrive(call, nowUs);
+            } else {
+                greet(nowUs);
+            }
         });
+    }
+
+    /** A call that was held up only puts site time behind, which makes reports look older, and the agent then asks for a Hello. */
+    private void arrive(Redirect call, long nowUs) {
+        setClock(call.getWelcome(), 0, nowUs);
+        confirm(nowUs);
+        if (busy()) {
+            sendRequest(nowUs);
+        }
+        if (call.hasStandby()) {
+            onStandby(call.getStandby(), nowUs);
+        }
+        host.onWelcome(call.getWelcome().getLapsed());
     }
 
     private static Optional<Address> parse(String address) {
@@ -446,7 +482,8 @@ public final class ViewerSession {
         send(FromViewer.newBuilder()
                 .setHello(Hello.newBuilder()
                         .setClaims(ByteString.copyFrom(claims))
-                        .setNonce(nonce)));
+                        .setNonce(nonce)
+                        .setRelayed(host.isRelayed())));
     }
 
     private void sendRequest(long nowUs) {

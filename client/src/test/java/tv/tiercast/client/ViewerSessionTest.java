@@ -293,6 +293,35 @@ class ViewerSessionTest implements SessionHost {
     }
 
     @Test
+    void aCallWithAWelcomeNeedsNoHelloAndItsRepeatSetsNoClock() {
+        Request open = ask();
+        hear(call(2, 12, 1_000));
+        assertThat(last().hasHello()).as("it knew no epoch to judge that by").isTrue();
+        welcome(12, 2_000);
+        sent.clear();
+
+        hear(call(3, 13, 90_000));
+        assertThat(sent).map(FromViewer::getClockId).containsExactly(13L, 13L);
+        assertThat(sent.get(0).getConfirm().getSentMs()).isEqualTo(90_000);
+        assertThat(last().getRequest()).isEqualTo(open);
+
+        nowUs += 5_000_000;
+        hear(call(3, 13, 90_000));
+        assertThat(report().getReport().getMeasuredMs()).isEqualTo(94_999);
+    }
+
+    @Test
+    void aViewerThatHasSleptReadsTheClockItself() {
+        ask();
+        hear(call(2, 12, 1_000));
+        welcome(12, 2_000);
+        session.onWake(nowUs);
+        sent.clear();
+        hear(call(3, 13, 90_000));
+        assertThat(sent).singleElement().matches(FromViewer::hasHello);
+    }
+
+    @Test
     void anOpenRequestIsRepeatedAtLeastEveryTwoSeconds() {
         ask();
         passMs(30_000);
@@ -392,6 +421,17 @@ class ViewerSessionTest implements SessionHost {
 
     private FromViewer last() {
         return sent.get(sent.size() - 1);
+    }
+
+    private static ToViewer.Builder call(long epoch, long clockId, long nowMs) {
+        return ToViewer.newBuilder()
+                .setRedirect(Redirect.newBuilder()
+                        .setEpoch(epoch)
+                        .setAddress("127.0.0.1:700" + epoch)
+                        .setWelcome(Welcome.newBuilder()
+                                .setEpoch(epoch)
+                                .setClockId(clockId)
+                                .setNowMs(nowMs)));
     }
 
     private static Answer answer(Request request, Outcome outcome, Reason reason) {

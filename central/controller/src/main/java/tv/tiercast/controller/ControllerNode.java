@@ -7,16 +7,17 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.call.ClusterOperator;
+import tv.tiercast.controller.format.RestoredLedgers;
 import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.Settings;
-import tv.tiercast.controller.site.RestoredLedgers;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
 import tv.tiercast.replication.node.ClusterNode;
 import tv.tiercast.replication.node.Founding;
+import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Platform;
 
 /** One controller. It starts when constructed, and closing the platform stops it. */
@@ -47,11 +48,6 @@ public final class ControllerNode {
                 platform, folder, id, members, first.getFormerPeersList(), settings, RestoredLedgers.of(first, shards));
     }
 
-    /** Keeps the code for cuts compiled, at about a hundredth of a core. Simulated time has no use for it. */
-    public void startDrills() {
-        router.startDrills(platform.newLoop("drills"), platform.cores());
-    }
-
     public Operator operator() {
         return operator;
     }
@@ -67,6 +63,10 @@ public final class ControllerNode {
     /** Those that this controller enforces. It may have heard of some before its settings have them. */
     public List<String> revocations() {
         return platform.network().guard().revocations();
+    }
+
+    public List<Identity> peersNamed(String name) {
+        return platform.network().guard().peersNamed(name);
     }
 
     /** As {@link Cluster#recover}, and begins a generation, since the last copies may lack what the sites hold. */

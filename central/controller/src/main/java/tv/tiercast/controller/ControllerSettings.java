@@ -2,7 +2,6 @@ package tv.tiercast.controller;
 
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.QueryHandler;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.replication.ClusterSettings;
 import tv.tiercast.runtime.Address;
@@ -18,15 +17,7 @@ public record ControllerSettings(
         ClusterSettings cluster,
         @Nullable Address siteListen,
         QueryHandler queries,
-        @Nullable TicketKey foundingKey,
-        Planning planning) {
-    public ControllerSettings(
-            ClusterSettings cluster,
-            @Nullable Address siteListen,
-            QueryHandler queries,
-            @Nullable TicketKey foundingKey) {
-        this(cluster, siteListen, queries, foundingKey, Planning.usual());
-    }
+        @Nullable TicketKey foundingKey) {
 
     public ControllerSettings(ClusterSettings cluster, @Nullable Address siteListen, QueryHandler queries) {
         this(cluster, siteListen, queries, null);

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,13 +22,10 @@ import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.operator.Chronicler;
-import tv.tiercast.controller.rehearsal.Drills;
 import tv.tiercast.controller.restore.LostSettings;
-import tv.tiercast.controller.shard.KeepingShard;
-import tv.tiercast.controller.shard.PlanningShard;
 import tv.tiercast.controller.shard.ShardStateMachine;
+import tv.tiercast.controller.sharing.LinkStewards;
 import tv.tiercast.controller.wire.PeerMessage;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.ClusterHandler;
 import tv.tiercast.replication.Directory;
@@ -35,7 +34,6 @@ import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.ShardMachine;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.LinkGuard;
-import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 
 /** Joins a controller's parts to replication: follows the directory, opens shards and routes peers' messages. */
@@ -48,11 +46,11 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
     private final NodeContext node;
     private final LostSettings lostSettings;
     private final SitePort port;
+    private final Supplier<LinkStewards> stewards;
     private final LinkGuard guard;
-    private final Map<Integer, ShardStateMachine<?, ?>> shards = new ConcurrentSkipListMap<>();
+    private final Map<Integer, ShardStateMachine> shards = new ConcurrentSkipListMap<>();
     private final CompletableFuture<Member> listing = new CompletableFuture<>();
     private volatile @Nullable ClusterView fleet;
-    private volatile @Nullable Drills drills;
 
     ShardRouter(
             Platform platform,
@@ -72,11 +70,11 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
                 platform::wallMs,
                 new Counters(),
                 chronicler);
+        this.stewards = Suppliers.memoize(() -> new LinkStewards(platform, node, operator));
         this.guard = platform.network().guard();
         this.lostSettings = new LostSettings(
                 platform, operator, operator::isRecovering, settings.foundingKey(), platform.newLoop("hand-back"));
-        this.port =
-                new SitePort(platform, node, settings.planning(), lostSettings, shards, cluster::hasCheckedDirectory);
+        this.port = new SitePort(platform, node, lostSettings, shards, cluster::hasCheckedDirectory);
     }
 
     @Nullable
@@ -87,16 +85,6 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
 
     LostSettings lostSettings() {
         return lostSettings;
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // it cannot fail
-    void startDrills(Loop loop, int cores) {
-        if (settings.planning() == Planning.AT_SITES) {
-            return;
-        }
-        Drills started = new Drills(loop, shards, node.counters(), cores);
-        drills = started;
-        listing.thenRun(started::start);
     }
 
     CompletableFuture<Member> listing() {
@@ -134,9 +122,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
 
     @Override
     public ShardMachine openShard(Replica replica) {
-        ShardStateMachine<?, ?> shard = settings.planning() == Planning.AT_SITES
-                ? new KeepingShard(replica, node, settings.queries(), this)
-                : new PlanningShard(replica, node, settings.queries(), this);
+        ShardStateMachine shard = new ShardStateMachine(replica, node, settings.queries(), stewards, this);
         shards.put(replica.shard(), shard);
         return shard;
     }
@@ -159,12 +145,6 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
     public void onRemoved(int shard) {
         shards.remove(shard);
         port.announce();
-    }
-
-    @Override
-    public boolean isWarmingUp() {
-        Drills running = drills;
-        return running != null && running.isWarmingUp();
     }
 
     private void listen(Member self) {
@@ -191,7 +171,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         } else if (shard == Cluster.NO_SHARD) {
             operator.onAnswer(from, message);
         } else {
-            ShardStateMachine<?, ?> held = shards.get(shard);
+            ShardStateMachine held = shards.get(shard);
             if (held != null) {
                 held.onPeerMessage(from, message);
             }

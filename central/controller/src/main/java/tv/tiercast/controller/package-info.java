@@ -1,2 +1,2 @@
-/** The controller, which plans sites and replicates its decisions. Start at {@code ControllerNode}. */
+/** The controller, which keeps what the sites decide and what operators declare. Start at {@code ControllerNode}. */
 package tv.tiercast.controller;

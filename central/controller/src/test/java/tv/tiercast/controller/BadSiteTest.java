@@ -7,23 +7,28 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.query.Page;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Priorities;
-import tv.tiercast.protocol.Planning;
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.CohortRules;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.FromSite;
@@ -34,19 +39,23 @@ import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.protocol.vitals.SilentGroup;
-import tv.tiercast.runtime.Release;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.simulator.SimDisk;
 import tv.tiercast.testing.Spoiler;
 
 /** Every replica applies what a site writes. Whatever that is, it harms only that site. */
 class BadSiteTest {
-    private final TestCluster cluster = new TestCluster(3, Planning.AT_SITES);
-    private WritingAgent bad = WritingAgent.owning(cluster, 0, 20);
+    private final TestCluster cluster = new TestCluster();
+    private final WritingAgent bad = WritingAgent.owning(cluster, 0, 20);
     private final WritingAgent neighbour = WritingAgent.owning(cluster, TestCluster.SHARDS, 1);
     private long peerBytes;
 
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("seeds", 30));
+    }
+
+    static LongStream fewSeeds() {
+        return LongStream.range(0, Long.getLong("seeds", 4));
     }
 
     @ParameterizedTest
@@ -96,10 +105,79 @@ class BadSiteTest {
     void aHugeRecordIsRefusedBeforeItIsProposed() {
         long bytesBefore = peerBytes();
         SiteRecord.Builder huge =
-                bad.next().addChanges(WritingAgent.joining(21, 1).setDevice("x".repeat(20 << 20)));
+                bad.next().addChanges(WritingAgent.joining(21, 1).setDevice("x".repeat(8 << 20)));
         assertThat(bad.store(Steps.of(huge.build())).getDetail()).contains("it has over");
         assertNeighbourIsServed();
         assertThat(peerBytes() - bytesBefore).isLessThan(1 << 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatWouldFillTheHeapIsRefusedUnread(boolean byItsRows) {
+        SiteRecord.Builder huge = byItsRows
+                ? bad.next().addAllChanges(Collections.nCopies(1 << 20, Change.getDefaultInstance()))
+                : bad.next().addChanges(WritingAgent.joining(21, 1).setDevice("x".repeat(20 << 20)));
+
+        assertThat(bad.ask(
+                                bad.append(Steps.of(huge.build())),
+                                message -> !message.getError().isEmpty())
+                        .getError())
+                .contains("too large");
+        assertThat(counted("steps_rejected_total")).isZero();
+        assertNeighbourIsServed();
+    }
+
+    @Test
+    void moreLinksGiveASiteNoMoreRoom() {
+        List<WritingAgent> links =
+                Stream.generate(() -> new WritingAgent(cluster, 0)).limit(5).toList();
+        links.forEach(link -> IntStream.range(0, 10_000).forEach(unused -> link.send(link.append())));
+        assertNeighbourIsServed();
+        cluster.run(1_000);
+
+        assertThat(counted("messages_throttled_total")).isGreaterThan(30_000);
+    }
+
+    @ParameterizedTest
+    @MethodSource("fewSeeds")
+    void largeAndSpoiledAppendsOnManyLinksDelayNoNeighbour(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<WritingAgent> links =
+                Stream.generate(() -> new WritingAgent(cluster, 0)).limit(4).toList();
+        for (int round = 1; round <= 8; round++) {
+            int bytes = 1 << random.nextInt(16, 22);
+            ChainStep step = switch (random.nextInt(4)) {
+                case 0 -> bad.opening(bytes / 64);
+                case 1 ->
+                    Steps.of(bad.next()
+                            .addAllRefusals(Collections.nCopies(bytes / 8, Refusal.getDefaultInstance()))
+                            .build());
+                case 2 ->
+                    Steps.of(bad.next()
+                            .setBudget(bad.budget().toBuilder().setLinkMonitor("x".repeat(bytes)))
+                            .build());
+                default ->
+                    Steps.of(bad.next()
+                            .addAllChanges(LongStream.rangeClosed(1, bytes / 64)
+                                    .mapToObj(viewer ->
+                                            WritingAgent.joining(viewer, 1).build())
+                                    .toList())
+                            .build());
+            };
+            FromSite.Builder message = bad.append(random.nextBoolean() ? step : Spoiler.spoil(step, random));
+            for (int copies = random.nextInt(1, 24); copies > 0; copies--) {
+                links.get(copies % links.size())
+                        .sendTo(random.nextInt(4) == 0 ? bad.follower() : bad.leader(), message);
+            }
+            assertNeighbourIsServed();
+            assertNeighbourIsServed();
+            goOnFromWhatIsStored(random);
+        }
+
+        assertThat(counted("messages_shed_total") + counted("records_rejected_total"))
+                .isZero();
+        neighbour.open(5);
+        assertThat(cluster.ledger(0, neighbour.site).size()).isEqualTo(5);
     }
 
     @Test
@@ -139,6 +217,20 @@ class BadSiteTest {
         assertThat(bad.grant.getOwner().getEpoch())
                 .as("with a minute's worth saved up")
                 .isBetween(55L, 62L);
+    }
+
+    @Test
+    void itIsOpenedAtMostSixtyTimesAMinuteUnderOneGrant() {
+        for (int opening = 0; opening < 1_200; opening++) {
+            bad.version = cluster.read(0, 0, site -> site.unconfirmedLedger().version());
+            bad.deliveredVersion = bad.version;
+            bad.send(bad.append(bad.opening(1)));
+            cluster.run(50);
+        }
+
+        assertThat(bad.version - bad.grant.getFirstVersion())
+                .as("with a minute's worth saved up")
+                .isBetween(110L, 130L);
     }
 
     @Test
@@ -212,10 +304,6 @@ class BadSiteTest {
     }
 
     private void goOnFromWhatIsStored(SplittableRandom random) {
-        if (!bad.all(message -> message.getError().equals(Release.TOO_OLD)).isEmpty()) {
-            bad.machine.kill();
-            bad = WritingAgent.owning(cluster, 0, 20);
-        }
         Owner granted = cluster.read(0, 0, SiteView::owner);
         bad.version = cluster.read(0, 0, site -> site.unconfirmedLedger().version());
         bad.clockId = granted.getClockId();
@@ -246,5 +334,29 @@ class BadSiteTest {
             return frame;
         });
         return peerBytes;
+    }
+
+    @Test
+    void norCanItEndOneBesideAnotherThatItHandsBack() {
+        cluster.declare(
+                0,
+                0,
+                declaration(1, 50_000).setExpiresWallMs(cluster.operator(0).expiryAfter(3_600_000)));
+        cluster.run(500);
+        SimDisk.Copy[] old = cluster.controllers.stream()
+                .map(machine -> machine.disk().copy())
+                .toArray(SimDisk.Copy[]::new);
+        cluster.declare(0, 0, declaration(1, 90_000).setSource("works"));
+        List<Declaration> genuine = bad.declared.getDeclarationsList();
+        cluster.restartWith(old);
+        cluster.run(5_000);
+
+        TableTerms.Builder table = TableTerms.newBuilder().addAllDeclarations(genuine);
+        table.getDeclarationsBuilder(0).setWithdrawn(true);
+        bad.sendToAll(bad.header().setHello(SiteHello.getDefaultInstance()).setTableTerms(table));
+        cluster.run(1_000);
+
+        assertThat(cluster.read(0, 0, SiteView::dueBudget).getDeclarationsList())
+                .isEqualTo(genuine);
     }
 }

@@ -6,34 +6,22 @@ import static tv.tiercast.controller.TestCluster.declaration;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
 import tv.tiercast.controller.operator.LoadSample;
 import tv.tiercast.controller.operator.QueryAnswer;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.simulator.Machine;
 
 /** What must outlast failovers, restarts, restores and changes to the cluster. */
-@ParameterizedClass
-@EnumSource(Planning.class)
 class ContinuityTest {
-    private final TestCluster cluster;
-    private final TestAgent agent;
-    private final int leader;
-    private final int follower;
-
-    ContinuityTest(Planning planning) {
-        cluster = new TestCluster(3, planning);
-        agent = cluster.audience(0, 40);
-        leader = agent.leader();
-        follower = (leader + 1) % 3;
-    }
+    private final TestCluster cluster = new TestCluster();
+    private final TestAgent agent = cluster.audience(0, 40);
+    private final int leader = agent.leader();
+    private final int follower = (leader + 1) % 3;
 
     @Test
     void aStoryAndTheLoadSeriesOutliveTheLeader() {
@@ -89,19 +77,13 @@ class ContinuityTest {
     }
 
     @Test
-    void aRestoredClusterAsksTheOwnerForItsLedgerThoughAStandbyKeepsClaiming() {
+    void aRestoredClusterGetsTheSitesLedgerThoughAStandbyKeepsClaiming() {
         TestAgent standby = cluster.agent(0);
         standby.ledger = new Ledger(agent.ledger);
         standby.standby = true;
-        standby.offersLedger = false;
-        agent.offersLedger = false;
         cluster.found(TestCluster.firstSettings());
-        agent.offersLedger = true;
 
-        for (int claims = 0; claims < 200; claims++) {
-            standby.beat();
-            cluster.run(20);
-        }
+        cluster.run(4_000);
 
         assertThat(cluster.ledger(0, 0).size()).isEqualTo(agent.ledger.size()).isPositive();
     }

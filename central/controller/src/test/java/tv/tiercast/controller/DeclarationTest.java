@@ -9,36 +9,24 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.DeclarationOutcome.State;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.core.ledger.SourceQuota;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork.Partition;
 
-@ParameterizedClass
-@EnumSource(Planning.class)
 class DeclarationTest {
     private static final long CUT_KBPS = 15_000;
 
-    private final TestCluster cluster;
-    private final TestAgent agent;
-    private final int leader;
-    private final int follower;
-
-    DeclarationTest(Planning planning) {
-        cluster = new TestCluster(3, planning);
-        agent = cluster.audience(0, 40);
-        leader = agent.leader();
-        follower = (leader + 1) % 3;
-    }
+    private final TestCluster cluster = new TestCluster();
+    private final TestAgent agent = cluster.audience(0, 40);
+    private final int leader = agent.leader();
+    private final int follower = (leader + 1) % 3;
 
     @Test
     void isInForceOnceTheSiteHasInstalledIt() {
@@ -376,6 +364,21 @@ class DeclarationTest {
     }
 
     @Test
+    void oneThatIsMadeJustAsTheQuorumIsLostReachesNoSite() {
+        List<Machine> followers = cluster.controllers.stream()
+                .filter(other -> !other.equals(cluster.controllers.get(leader)))
+                .toList();
+        long loadKbps = agent.ledger.loadKbps();
+        followers.forEach(Machine::pause);
+
+        assertThat(cluster.declare(leader, 0, declaration(1, CUT_KBPS)).getState())
+                .isEqualTo(State.UNKNOWN);
+
+        assertThat(agent.heardKbps()).isEqualTo(BASE_KBPS);
+        assertThat(agent.ledger.loadKbps()).isEqualTo(loadKbps).isGreaterThan(CUT_KBPS);
+    }
+
+    @Test
     void anIsolatedLeaderDoesNotKnowTheOutcome() {
         Machine machine = cluster.controllers.get(leader);
         cluster.controllers.stream()
@@ -397,5 +400,22 @@ class DeclarationTest {
         assertThat(agent.ledger.budgetKbps()).isEqualTo(CUT_KBPS);
         cluster.run(400);
         assertThat(agent.ledger.budgetKbps()).isEqualTo(BASE_KBPS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLargeCutReachesASiteThatCannotHearTheLeader(boolean leaderDies) {
+        TestAgent large = cluster.audience(2, 600);
+        cluster.world.network().partition(large.machine, cluster.controllers.get(leader));
+        var outcome = cluster.send(follower, 2, declaration(1, CUT_KBPS));
+        cluster.run(10);
+
+        if (leaderDies) {
+            cluster.controllers.get(leader).kill();
+        }
+        cluster.run(50);
+        assertThat(large.ledger.loadKbps()).isLessThanOrEqualTo(CUT_KBPS);
+        assertThat(cluster.await(outcome).get(0).getState()).isEqualTo(State.IN_FORCE);
+        assertThat(cluster.operator(follower).counters()).containsEntry("records_rejected_total", 0L);
     }
 }

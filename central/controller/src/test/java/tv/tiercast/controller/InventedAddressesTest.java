@@ -6,6 +6,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.simulator.Machine;
 
 /** Viewer 1 is on channel 2, whose top tier has no address. Viewer 2 is on channel 3, which has none at all. */
 class InventedAddressesTest {
@@ -43,16 +44,17 @@ class InventedAddressesTest {
     }
 
     @Test
-    void controllersThatHaveNotHeardOfTheForwarderKeepToTheLedger() {
-        agent.vitals = NodeVitals.newBuilder().setRole("agent").build();
-        cluster.controllers.forEach(machine -> machine.kill());
-        cluster.controllers.forEach(machine -> machine.restart());
+    void soDoesOneAfterEveryNodeHasRestarted() {
+        cluster.controllers.forEach(Machine::kill);
+        TestAgent next = agent.restarted();
+        next.vitals = agent.vitals;
+        cluster.controllers.forEach(Machine::restart);
         cluster.run(15_000);
-        agent.request(3, 2);
-        cluster.await("the join", () -> agent.ledger.contains(3));
+        next.request(3, 2);
+        cluster.await("the join", () -> next.ledger.contains(3));
 
-        assertThat(kbps(agent, 1)).isBetween(1, topKbps - 1);
-        assertThat(kbps(agent, 3)).isBetween(1, topKbps - 1);
+        assertThat(kbps(next, 1)).isBetween(1, topKbps - 1);
+        assertThat(kbps(next, 3)).isBetween(1, topKbps - 1);
     }
 
     @Test

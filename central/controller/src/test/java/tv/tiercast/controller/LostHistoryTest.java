@@ -7,9 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.controller.operator.DeclarationOutcome.State;
 import tv.tiercast.controller.operator.Settings;
@@ -17,9 +15,9 @@ import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.controller.restore.Seals;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.SourceQuota;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -28,16 +26,9 @@ import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
 
 /** The controllers go back to a state that a site has left. */
-@ParameterizedClass
-@EnumSource(Planning.class)
 class LostHistoryTest {
-    private final TestCluster cluster;
-    private final TestAgent agent;
-
-    LostHistoryTest(Planning planning) {
-        cluster = new TestCluster(3, planning);
-        agent = cluster.audience(0, 10);
-    }
+    private final TestCluster cluster = new TestCluster();
+    private final TestAgent agent = cluster.audience(0, 10);
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -61,6 +52,7 @@ class LostHistoryTest {
         away.heal();
         cluster.await("the budgets", () -> agent.ledger.budgetKbps() == 899_995);
         join(14);
+        cluster.run(20); // the query would race with the agent's word that it has delivered the join
         assertThat(cluster.ledger(0, 0).size()).isEqualTo(14);
         assertThat(cluster.ledger(0, 0).snapshot()).isEqualTo(agent.ledger.snapshot());
     }
@@ -92,15 +84,13 @@ class LostHistoryTest {
     }
 
     @Test
-    void aSurvivorThatIsAheadOfTheSiteKeepsItsOwnRecords() {
+    void aSurvivorThatIsAheadOfTheSiteKeepsItsDeclarations() {
         var away = cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
         cluster.declare(0, 0, declaration(1, 700_000));
         recoverFrom(disks().get(0));
         away.heal();
         cluster.await("the budget", () -> agent.ledger.budgetKbps() == 700_000);
-        IntStream.range(0, 3)
-                .forEach(id -> assertThat(cluster.operator(id).counters().get("sites_adopted_total"))
-                        .isZero());
+        assertThat(cluster.ledger(0, 0).size()).isEqualTo(10);
     }
 
     @Test
@@ -114,10 +104,6 @@ class LostHistoryTest {
         cluster.found(Generations.restored(TestCluster.firstSettings()));
         stale.machine.kill();
         cluster.declare(0, 0, declaration(1, 700_000));
-        if (cluster.planning == Planning.AT_CONTROLLERS) {
-            assertThat(cluster.ledger(0, 0).size()).isEqualTo(10);
-            assertThat(haveOvertakenTheSite()).isTrue();
-        }
 
         away.heal();
         cluster.await("the budget", () -> agent.ledger.budgetKbps() == 700_000);
@@ -212,6 +198,38 @@ class LostHistoryTest {
     }
 
     @Test
+    void aSitesReadingOutlastsTheBackupsThoughAnotherTokenHasPushedBetweenThem() {
+        for (int push = 0; push < 3; push++) {
+            pushReading("a", 500_000);
+        }
+        Settings.Builder backedUp = TestCluster.firstSettings().toBuilder();
+        backedUp.addRestoredDeclarationsBuilder()
+                .setDeclaration(agent.ledger.budget().getDeclarations(0));
+        pushReading("b", 400_000);
+        pushReading("a", 50_000);
+
+        cluster.found(Generations.restored(backedUp.build()));
+        cluster.await("the site's report", () -> !isUnreported());
+        cluster.run(2_000);
+
+        assertThat(List.of(agent.ledger.budgetKbps(), cluster.ledger(0, 0).budgetKbps()))
+                .containsOnly(50_000L);
+    }
+
+    private void pushReading(String who, long kbps) {
+        cluster.run(100);
+        cluster.declare(
+                0,
+                0,
+                declaration(0, kbps)
+                        .setSource(Budgets.readingOf("snmp"))
+                        .setLinkReading(true)
+                        .setWho(who)
+                        .setMadeWallMs(cluster.world.nowMs()));
+        assertThat(agent.ledger.budgetKbps()).isEqualTo(kbps);
+    }
+
+    @Test
     void aRecoveryBeginsAGenerationThoughEveryControllerDiesJustAfterIt() {
         cluster.restartWith(disks().get(0), null, null);
         cluster.await(
@@ -251,12 +269,10 @@ class LostHistoryTest {
                 .containsExactly(7L);
     }
 
-    /** Whether the controllers have given the site's newest version, or its newest revision, to something else. */
+    /** Whether the controllers have given the site's newest revision to something else. */
     private boolean haveOvertakenTheSite() {
-        return cluster.planning == Planning.AT_SITES
-                ? cluster.read(0, 0, site -> site.dueBudget().getRevision())
-                        > agent.ledger.budget().getRevision()
-                : cluster.ledger(0, 0).version() > agent.ledger.version();
+        return cluster.read(0, 0, site -> site.dueBudget().getRevision())
+                > agent.ledger.budget().getRevision();
     }
 
     private List<SimDisk.Copy> disks() {

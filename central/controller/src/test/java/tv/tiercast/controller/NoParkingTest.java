@@ -6,24 +6,14 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 
 /** Viewers 1 to 3 watch channels 2 to 4, whose lowest tiers cost 400 kbit/s each. No preview stands before these changes. */
-@ParameterizedClass
-@EnumSource(Planning.class)
 class NoParkingTest {
-    private final TestCluster cluster;
-    private final TestAgent agent;
-
-    NoParkingTest(Planning planning) {
-        cluster = new TestCluster(3, planning);
-        agent = cluster.audience(0, 3);
-    }
+    private final TestCluster cluster = new TestCluster();
+    private final TestAgent agent = cluster.audience(0, 3);
 
     @Test
     void aRemovedChannelIsClosedAndGoesWithItsLastViewer() throws InvalidProtocolBufferException {

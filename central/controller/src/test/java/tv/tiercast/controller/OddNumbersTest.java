@@ -9,11 +9,9 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import tv.tiercast.protocol.ledger.Priority;
-import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
-import tv.tiercast.protocol.site.Mend;
-import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.site.LinkStates;
+import tv.tiercast.protocol.site.SiteSummary;
 import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** Java reads protobuf's large unsigned numbers as negative. Whatever an agent sends, it harms only its own site. */
@@ -23,7 +21,7 @@ class OddNumbersTest {
     };
 
     private final TestCluster cluster = new TestCluster();
-    private final TestAgent faulty = cluster.audience(0, 10);
+    private final WritingAgent faulty = WritingAgent.owning(cluster, 0, 10);
     private final TestAgent neighbour = cluster.audience(TestCluster.SHARDS, 1);
 
     static LongStream seeds() {
@@ -34,12 +32,13 @@ class OddNumbersTest {
     @MethodSource("seeds")
     void theShardGoesOnServingItsOtherSites(long seed) {
         Random random = new Random(seed);
-        faulty.capacityKbps = random.nextBoolean() ? null : 9000L;
         for (int round = 1; round <= 60; round++) {
-            FromSite.Builder message = soundMessage(round, random);
+            FromSite.Builder message = soundMessage(random);
             spoil(message, random);
-            faulty.send(message);
+            faulty.sendToAll(message);
             cluster.run(20);
+            faulty.version = cluster.read(0, 0, site -> site.unconfirmedLedger().version());
+            faulty.deliveredVersion = faulty.version;
         }
 
         neighbour.request(2, 1);
@@ -47,42 +46,25 @@ class OddNumbersTest {
         assertThat(neighbour.ledger.size()).isEqualTo(2);
     }
 
-    private FromSite.Builder soundMessage(int round, Random random) {
-        FromSite.Builder message = faulty.header();
-        long version = faulty.ledger.version();
-        int link = random.nextBoolean() ? random.nextInt() : 0;
+    private FromSite.Builder soundMessage(Random random) {
         return switch (random.nextInt(5)) {
             case 0 ->
-                message.setDigest(Digest.newBuilder()
-                        .setSeq(1000 + round)
-                        .setFull(true)
-                        .addVitals(NodeVitals.getDefaultInstance())
-                        .setOldestMeasurementMs(message.getNowMs())
-                        .setSurveyedVersion(version)
-                        .setLinkCapacityKbps(9000)
-                        .setSentBytes(1000)
-                        .addViewer(1 + random.nextInt(10))
-                        .addLink(link));
+                faulty.header()
+                        .setSummary(SiteSummary.newBuilder()
+                                .setEntryVersion(1)
+                                .setKnownRevision(1)
+                                .setLinkKbps(9000)
+                                .setSentBytes(1000)
+                                .addMissedCuts(1)
+                                .addVitals(NodeVitals.getDefaultInstance()));
             case 1 ->
-                message.setMend(Mend.newBuilder()
-                        .setId(round)
-                        .setHeldThrough(version)
-                        .addViewer(1 + random.nextInt(12))
-                        .addChannel(1)
-                        .addKbps(800));
-            case 2 ->
-                message.setHaveVersion(version + 1)
-                        .setAdopt(faulty.ledger.snapshot().toBuilder().setVersion(version + 1));
-            default ->
-                message.addRequests(SiteRequest.newBuilder()
-                        .setSeq(faulty.ledger.throughSeq() + 1)
-                        .setViewer(1 + random.nextInt(20))
-                        .setRequestKey(round)
-                        .setChannel(1)
-                        .setPriority(Priority.STANDARD)
-                        .setDevice("tv")
-                        .setLink(link)
-                        .setOldestMeasurementMs(message.getNowMs()));
+                faulty.header()
+                        .setLinkStates(LinkStates.newBuilder()
+                                .setId(1)
+                                .addViewer(1 + random.nextInt(10))
+                                .addLink(random.nextInt()));
+            case 2 -> faulty.append(faulty.opening(10));
+            default -> faulty.append(faulty.join(1 + random.nextInt(20), 1));
         };
     }
 

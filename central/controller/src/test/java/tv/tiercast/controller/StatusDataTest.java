@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
 import tv.tiercast.controller.operator.HealthCheck;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
@@ -16,11 +14,10 @@ import tv.tiercast.controller.query.Page;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.protocol.Concerns;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FallbackNotice;
+import tv.tiercast.protocol.site.SiteSummary;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.NodeVitals;
@@ -30,16 +27,11 @@ import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Release;
 import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.simulator.Machine;
 
 /** What controllers gather for {@code status} and {@code why}. */
-@ParameterizedClass
-@EnumSource(Planning.class)
 class StatusDataTest {
-    private final TestCluster cluster;
-
-    StatusDataTest(Planning planning) {
-        cluster = new TestCluster(3, planning);
-    }
+    private final TestCluster cluster = new TestCluster();
 
     @Test
     void everyControllerHearsOfAnothersDiskAndFailingChecks() {
@@ -132,19 +124,19 @@ class StatusDataTest {
         TestAgent agent = cluster.audience(0, 1);
         cluster.run(100);
         agent.vitals = NodeVitals.newBuilder().setRole("forwarder").build();
-        Digest.Builder digest = Digest.newBuilder().addVitals(agent.vitals);
-        digest.addLocalRefusalsBuilder()
+        SiteSummary.Builder summary = SiteSummary.newBuilder().addVitals(agent.vitals);
+        summary.addLocalRefusalsBuilder()
                 .setNumber(1)
                 .setAtMs(agent.header().getNowMs())
                 .getRefusalBuilder()
                 .setViewer(1)
                 .setChannel(7)
                 .setReason(Reason.CUT_OFF);
-        Digest.Builder later = Digest.newBuilder();
+        SiteSummary.Builder later = SiteSummary.newBuilder();
         later.addLocalRefusalsBuilder().setNumber(2).getRefusalBuilder().setViewer(2);
-        agent.send(agent.header().setDigest(later));
-        agent.send(agent.header().setDigest(digest));
-        agent.send(agent.header().setDigest(digest));
+        agent.send(agent.header().setSummary(later));
+        agent.send(agent.header().setSummary(summary));
+        agent.send(agent.header().setSummary(summary));
         cluster.run(100);
         agent.request(1, 7);
         cluster.run(100);
@@ -153,7 +145,7 @@ class StatusDataTest {
         assertThat(story)
                 .extracting(ViewerEvent::getReason)
                 .containsExactly(Reason.REQUESTED, Reason.CUT_OFF, Reason.REQUESTED);
-        assertThat(cluster.<List<NodeVitals>>read(0, 0, SiteView::vitals)).isEqualTo(digest.getVitalsList());
+        assertThat(cluster.<List<NodeVitals>>read(0, 0, SiteView::vitals)).isEqualTo(summary.getVitalsList());
     }
 
     @Test
@@ -313,5 +305,24 @@ class StatusDataTest {
 
         @Override
         public void close() {}
+    }
+
+    @Test
+    void aLostStandbyIsRememberedThoughTheOwnerAndAllControllersStopAtOnce() {
+        TestAgent agent = cluster.audience(0, 1);
+        TestAgent standby = cluster.agent(0);
+        standby.standby = true;
+        standby.address = "there:1";
+        cluster.run(1000);
+        standby.machine.kill();
+        agent.lostStandby = true;
+        cluster.run(15_000);
+
+        cluster.controllers.forEach(Machine::kill);
+        TestAgent next = agent.restarted();
+        cluster.controllers.forEach(Machine::restart);
+        cluster.await("the claim", next::owns);
+
+        assertThat(next.ledger.owner().getHadSecondAgent()).isTrue();
     }
 }

@@ -2,127 +2,118 @@ package tv.tiercast.controller;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Queue;
+import tv.tiercast.core.chain.Declared;
+import tv.tiercast.core.chain.SiteSteward;
+import tv.tiercast.core.chain.SiteWorld;
+import tv.tiercast.core.fit.Shortage;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.link.LinkState;
-import tv.tiercast.protocol.Planning;
-import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.chain.DeclaredBudget;
+import tv.tiercast.protocol.chain.SiteAppend;
+import tv.tiercast.protocol.chain.SiteClaim;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.forwarder.Installed;
+import tv.tiercast.protocol.forwarder.Table;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.Attach;
-import tv.tiercast.protocol.site.ControllerFrame;
-import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.FromSite;
-import tv.tiercast.protocol.site.ShardPresence;
+import tv.tiercast.protocol.site.LinkStates;
+import tv.tiercast.protocol.site.SiteEntry;
+import tv.tiercast.protocol.site.SiteHello;
 import tv.tiercast.protocol.site.SiteKeys;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.site.SiteSummary;
+import tv.tiercast.protocol.site.Survey;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.vitals.NodeVitals;
-import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
-import tv.tiercast.runtime.LinkHandler;
-import tv.tiercast.runtime.Loop;
-import tv.tiercast.runtime.Platform;
-import tv.tiercast.runtime.Redialer;
-import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
-import tv.tiercast.simulator.World;
 
-/** A bare agent of one site. It tells every controller everything, and a test may set how it misbehaves. */
-class TestAgent implements LinkHandler {
+/** An agent of one site, with the real {@link SiteSteward}. Its ledger is the table of a forwarder within it. */
+final class TestAgent extends LinkedAgent implements SiteWorld {
     private static final int FAST_LINK = LinkState.of(LinkState.NO_CEILING, 0);
 
-    final Machine machine;
-    final long clockId;
-    final List<ToSite> received = new ArrayList<>();
     final List<SiteRecord> records = new ArrayList<>();
-    Ledger ledger;
-    ShardPresence presence = ShardPresence.getDefaultInstance();
+    Ledger ledger = new Ledger(site);
+
+    // What a test may set.
     boolean installs = true;
-    long installedVersion;
-    long lateMs;
-    long keysVersion;
-    int topologiesHeard;
-    NetworkConfig catalog = NetworkConfig.getDefaultInstance();
-    NodeVitals vitals = NodeVitals.newBuilder().setRole("agent").build();
-    boolean keepsKeys = true;
-    Priority priority = Priority.STANDARD;
-    boolean measures = true;
-    boolean offersLedger = true;
-    boolean relays;
-    boolean standby;
-    String address = "here:1";
-    boolean tableUnread;
+    boolean forwarderDown;
     boolean restsOnDisk;
+    boolean tableUnread;
+    boolean standby;
+    boolean lostStandby;
+    boolean relays;
     boolean keepsCatalog;
-
+    long keysVersion;
+    String address = "here:1";
+    Priority priority = Priority.STANDARD;
+    NodeVitals vitals = NodeVitals.newBuilder().setRole("agent").build();
     Long capacityKbps;
-    /** What else its digests say of the link. */
-    Digest aboutLink = Digest.getDefaultInstance();
-
     FallbackNotice fallback;
 
-    final int site;
-    final Loop loop;
-    final Platform platform;
-    final Map<Integer, Link> links = new TreeMap<>();
     private final Map<Long, Integer> linkStates = new LinkedHashMap<>();
-    final List<SiteRequest> requests = new ArrayList<>();
-    private long digestSeq;
-    private boolean fenced;
+    private final List<SiteRequest> requests = new ArrayList<>();
+    private final SiteSteward steward = new SiteSteward(site, this);
+    private final Queue<ForwarderCall> calls = new ArrayDeque<>();
+    private final Measurements measurements = new Measurements();
+    private SiteTerms.Wanted settings;
+    private long clockId = platform.randomLong();
+    private long ownEpoch;
+    private long term;
+    private long settledSeq;
 
-    TestAgent(World world, int site, SiteSet certified) {
-        this(machineIn(world, certified), site);
-    }
+    /** It does not take the site back. */
+    private boolean replaced;
 
     TestAgent(Machine machine, int site) {
-        this.site = site;
-        this.ledger = new Ledger(site);
-        this.machine = machine;
-        this.platform = machine.boot();
-        this.clockId = platform.randomLong();
-        this.loop = platform.newLoop("lane");
-        for (int id = 0; id < 4; id++) {
-            new Redialer(platform.network(), TestCluster.member(id).siteAddress(), loop, 1000, this);
-        }
+        super(machine, site);
+        loop.execute(() -> steward.onForwarderLink(true));
+        loop.every(10, MILLISECONDS, this::advance);
         loop.every(250, MILLISECONDS, this::beat);
     }
 
-    static Machine machineIn(World world, SiteSet certified) {
-        String name = "agent-" + world.machines().size();
-        return world.machine(name, new Identity(Identity.Role.AGENT, name, certified));
-    }
-
-    /** Kills it, and starts another with its certificate and address. */
+    /** Kills it, and starts another with its certificate, address and table. */
     TestAgent restarted() {
         machine.kill();
-        TestAgent again = anotherOn(machine);
+        TestAgent again = new TestAgent(machine, site);
+        again.ledger = ledger;
         again.address = address;
         return again;
     }
 
-    TestAgent anotherOn(Machine same) {
-        return new TestAgent(same, site);
-    }
-
     boolean owns() {
-        return !fenced && ledger.owner().getClockId() == clockId;
+        return steward.role() == SiteSteward.Role.OWNING;
     }
 
     /** The newest budget that it has been sent, whether or not it installs that. */
     long heardKbps() {
-        return ledger.budgetKbps();
-    }
-
-    int leader() {
-        return presence.getLeader();
+        return new Declared(Collections.max(
+                        Lists.transform(received, ToSite::getDeclared),
+                        Comparator.comparingLong(DeclaredBudget::getRevision)))
+                .limitKbps(ledger.budget());
     }
 
     void request(long viewer, int channel) {
@@ -138,139 +129,255 @@ class TestAgent implements LinkHandler {
                 .setOldestMeasurementMs(nowMs())
                 .build();
         requests.add(request);
-        onAsked(request);
-    }
-
-    void onAsked(SiteRequest request) {
-        send(header().addRequests(request));
+        loop.execute(this::advance);
     }
 
     void setCeiling(long viewer, int kbps) {
         linkStates.put(viewer, LinkState.of(kbps, 0));
     }
 
-    /** Sends a digest and every unsettled request, or a claim. */
     void beat() {
-        if (!owns()) {
-            send(fenced ? header() : claim());
-            return;
+        if (isGranted()) {
+            measurements.accept(
+                    clockId,
+                    Survey.newBuilder()
+                            .setFull(true)
+                            .setOldestMeasurementMs(nowMs())
+                            .addAllViewer(linkStates.keySet())
+                            .addAllLink(linkStates.values())
+                            .build());
+            advance();
+            SiteSummary.Builder summary = SiteSummary.newBuilder()
+                    .setEntryVersion(settings == null ? 0 : settings.catalog().version())
+                    .setKnownRevision(steward.knownRevision())
+                    .setOpen(owns())
+                    .setForwarderDown(forwarderDown);
+            Optional.ofNullable(vitals).ifPresent(summary::addVitals);
+            Optional.ofNullable(fallback).ifPresent(summary::setUnstoredCut);
+            Optional.ofNullable(capacityKbps).ifPresent(summary::setLinkKbps);
+            if (owns()) {
+                summary.setShortage(Shortage.of(settings.catalog(), steward.delivered(), measurements)
+                        .toMessage());
+            }
+            send(header().setSummary(summary));
         }
-        Digest.Builder digest = survey();
-        if (vitals != null) {
-            digest.addVitals(vitals);
-        }
-        digest.mergeFrom(aboutLink);
-        if (capacityKbps != null) {
-            digest.setLinkCapacityKbps(capacityKbps);
-        }
-        int settled = (int) Math.max(0, Math.min(ledger.throughSeq(), requests.size()));
-        send(header().setDigest(digest).addAllRequests(requests.subList(settled, requests.size())));
-    }
-
-    Digest.Builder survey() {
-        Digest.Builder digest =
-                Digest.newBuilder().setSeq(++digestSeq).setFull(true).setOldestMeasurementMs(nowMs());
-        return measures ? digest.addAllViewer(linkStates.keySet()).addAllLink(linkStates.values()) : digest;
-    }
-
-    FromSite.Builder claim() {
-        FromSite.Builder claim = header().setAttach(Attach.newBuilder()
-                .setViewerAddress(address)
-                .setStandby(standby)
-                .setTableUnread(tableUnread));
-        return keepsKeys ? claim.setKeptKeys(SiteKeys.getDefaultInstance()) : claim;
     }
 
     FromSite.Builder header() {
-        FromSite.Builder header = FromSite.newBuilder();
-        return (fallback == null ? header : header.setFallback(fallback))
+        return FromSite.newBuilder()
                 .setSite(site)
                 .setClockId(clockId)
                 .setNowMs(nowMs())
-                .setHaveVersion(ledger.version())
-                .setStamp(ledger.stamp())
-                .setInstalledVersion(installedVersion)
                 .setKeysVersion(keysVersion)
                 .setRelay(relays);
     }
 
-    void send(FromSite.Builder message) {
-        sendBytes(AgentFrame.newBuilder()
-                .setProtocol(planning().protocol())
-                .setNowMs(nowMs())
-                .addMessages(message)
-                .build()
-                .toByteArray());
-    }
-
-    Planning planning() {
-        return Planning.AT_CONTROLLERS;
-    }
-
-    void sendBytes(byte[] frame) {
-        links.values().forEach(link -> link.send(frame));
-    }
-
-    @Override
-    public void onOpen(Link link) {}
-
     @Override
     public void onFrame(Link link, byte[] bytes) {
-        ControllerFrame frame = parse(bytes);
-        catalog = frame.hasConfig() ? frame.getConfig() : catalog;
-        topologiesHeard += frame.hasTopology() ? 1 : 0;
-        if (frame.hasPresence()) {
-            links.put(frame.getPresence().getController(), link);
+        boolean known = links.containsValue(link);
+        super.onFrame(link, bytes);
+        if (!known && links.containsValue(link)) {
+            send(withKept().setHello(SiteHello.getDefaultInstance()));
         }
-        for (ShardPresence shard : frame.getPresence().getShardsList()) {
-            if (shard.getShard() == site % TestCluster.SHARDS
-                    && shard.hasLeader()
-                    && shard.getTerm() > presence.getTerm()) {
-                presence = shard;
-            }
+        if (!known || term != presence.getTerm()) {
+            term = presence.getTerm();
+            steward.onNewLeader();
         }
-        frame.getMessagesList().forEach(this::onMessage);
+        advance();
     }
 
     @Override
-    public void onClose(Link link) {
-        links.values().remove(link);
-    }
-
-    static ControllerFrame parse(byte[] bytes) {
-        try {
-            return ControllerFrame.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
-            throw new AssertionError(e);
-        }
-    }
-
     void onMessage(ToSite message) {
         received.add(message);
-        boolean owned = owns();
-        fenced |= owned && message.getFencedBy().getEpoch() > ledger.owner().getEpoch();
-        if (message.getWantSnapshot() && offersLedger) {
-            send(header().setAdopt(ledger.snapshot())
-                    .setAdoptRestsOnDisk(restsOnDisk)
-                    .setKeepsCatalog(keepsCatalog));
+        SiteEntry entry = message.getEntry();
+        if (message.hasEntry()
+                && entry.getConfigVersion() == catalog.getVersion()
+                && (settings == null || settings.catalog().version() != catalog.getVersion())) {
+            settings = SiteTerms.Wanted.of(
+                    Lineup.of(catalog),
+                    entry,
+                    settings == null ? List.of() : List.of(settings.catalog().config()));
         }
-        long before = ledger.version();
-        if (message.hasSnapshot() && message.getSnapshot().getVersion() > before) {
-            ledger = Ledger.fromSnapshot(message.getSnapshot());
+        if (message.hasDeclared()) {
+            steward.onDeclared(message.getDeclared(), nowMs());
         }
-        for (SiteRecord record : message.getRecordsList()) {
-            if (record.getVersion() == ledger.version() + 1) {
-                ledger.apply(record);
-                records.add(record);
-            }
+        if (message.hasGrant()) {
+            steward.onGrant(message.getGrant(), nowMs());
         }
-        if (installs && ledger.version() > before) {
-            installedVersion = ledger.version();
-            send(header());
+        if (message.hasGranted()) {
+            replaced |= ownEpoch != 0
+                    && message.getGranted().getEpoch() > ownEpoch
+                    && !steward.isSelf(message.getGranted());
+            steward.onOwner(message.getGranted());
+        }
+        if (message.hasReceipt()) {
+            steward.onReceipt(message.getReceipt(), nowMs());
+        }
+        if (message.getWantLinkStates() != 0) {
+            send(header().setLinkStates(LinkStates.newBuilder()
+                    .setId(message.getWantLinkStates())
+                    .addAllViewer(linkStates.keySet())
+                    .addAllLink(linkStates.values())));
         }
     }
 
-    public long nowMs() {
-        return (loop.nowMs() - lateMs) & 0xff_ffff_ffffL;
+    private boolean isGranted() {
+        return owns() || steward.role() == SiteSteward.Role.OPENING;
+    }
+
+    private FromSite.Builder withKept() {
+        return header().setKeptKeys(SiteKeys.getDefaultInstance())
+                .setTableTerms(steward.tableTerms())
+                .setKeepsCatalog(keepsCatalog);
+    }
+
+    private void advance() {
+        if (!replaced) {
+            steward.onOwner(ledger.owner());
+            steward.claim(steward.knownEpoch());
+        }
+        steward.advance();
+        while (installs && !calls.isEmpty()) {
+            steward.onForwarderEvent(answer(calls.remove()).build());
+            steward.advance();
+        }
+        steward.reportDelivery();
+    }
+
+    private ForwarderEvent.Builder answer(ForwarderCall call) {
+        if (call.hasOpen()) {
+            return ForwarderEvent.newBuilder()
+                    .setTable(Table.newBuilder()
+                            .setEpoch(ledger.owner().getEpoch())
+                            .setSnapshot(ledger.snapshot())
+                            .setReloaded(restsOnDisk || ledger.version() == 0));
+        }
+        Install install = call.getInstall();
+        ledger = install.hasSnapshot() ? Ledger.fromSnapshot(install.getSnapshot()) : ledger;
+        ledger.applyAll(install.getRecordsList());
+        records.addAll(install.getRecordsList());
+        return ForwarderEvent.newBuilder().setInstalled(Installed.newBuilder().setVersion(ledger.version()));
+    }
+
+    @Override
+    public long wallMs() {
+        return platform.wallMs();
+    }
+
+    @Override
+    public Surroundings surroundings() {
+        return new Surroundings(0, 0, false, false, false, false, false);
+    }
+
+    @Override
+    public SiteTerms.Wanted settings() {
+        return settings;
+    }
+
+    @Override
+    public Budget withReading(Budget budget, boolean confirmedOnly) {
+        return Budgets.withLink(budget, capacityKbps == null ? OptionalLong.empty() : OptionalLong.of(capacityKbps));
+    }
+
+    @Override
+    public Budget withOwnFacts(Budget budget) {
+        Budget.Builder known = budget.toBuilder();
+        known.setRealAddressesOnly(
+                vitals != null && vitals.getSteersVideo() && settings.catalog().hasInventedAddresses());
+        return known.setLostStandby(budget.getLostStandby() || lostStandby).build();
+    }
+
+    @Override
+    public ByteString note() {
+        return ByteString.EMPTY;
+    }
+
+    @Override
+    public Measurements measurements() {
+        return measurements;
+    }
+
+    @Override
+    public List<SiteRequest> requestsAfter(long seq) {
+        return requests.subList((int) Math.max(seq, settledSeq), requests.size());
+    }
+
+    @Override
+    public boolean hasTimeToPlan() {
+        return true;
+    }
+
+    @Override
+    public Owner newOwner() {
+        clockId = platform.randomLong();
+        return Owner.newBuilder().setClockId(clockId).build();
+    }
+
+    @Override
+    public long claimEveryMs(boolean tableRead) {
+        return tableRead && !links.isEmpty() ? 200 : Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean isAReplicaBusy() {
+        return false;
+    }
+
+    @Override
+    public long diskMs() {
+        return 0;
+    }
+
+    @Override
+    public long patienceMs(int bytes) {
+        return 100;
+    }
+
+    @Override
+    public long forwarderUs(long siteMs) {
+        return siteMs * 1_000;
+    }
+
+    @Override
+    public void send(SiteClaim claim) {
+        send(withKept()
+                .setClaim(claim)
+                .setAttach(Attach.newBuilder()
+                        .setViewerAddress(address)
+                        .setStandby(standby)
+                        .setTableUnread(tableUnread)
+                        .setFailedEpoch(ownEpoch)));
+    }
+
+    @Override
+    public void send(SiteAppend append, boolean repeat) {
+        send(header().setAppend(append).setRelay(true));
+    }
+
+    @Override
+    public void send(ForwarderCall call) {
+        calls.add(call);
+    }
+
+    @Override
+    public void onGranted(Owner owner) {
+        ownEpoch = owner.getEpoch();
+    }
+
+    @Override
+    public void onOpening(Budget logged, Ledger table, boolean fromDisk) {}
+
+    @Override
+    public void onCutSent(Ledger cut) {}
+
+    @Override
+    public void onExpired() {}
+
+    @Override
+    public void onOpened(Ledger opened) {}
+
+    @Override
+    public void onDelivered(List<SiteRecord> delivered) {
+        delivered.forEach(record -> settledSeq = Math.max(settledSeq, record.getThroughSeq()));
     }
 }

@@ -15,9 +15,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.call.ClusterOperator;
+import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.LoadSample;
 import tv.tiercast.controller.operator.Operator;
@@ -32,19 +35,22 @@ import tv.tiercast.controller.query.Queries;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.query.Reply;
 import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.replication.ClusterSettings;
 import tv.tiercast.replication.Member;
+import tv.tiercast.replication.node.Founding;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.LinkGuard;
+import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
@@ -61,8 +67,16 @@ final class TestCluster {
     final World world = new World(1);
     final List<Machine> controllers = new ArrayList<>();
 
+    /** What any controller's history has been told of. */
+    final List<SiteRecord> chronicled = new ArrayList<>();
+
+    private final Chronicler chronicler = new Chronicler() {
+        @Override
+        public void onRecord(SiteRecord record, long loggedWallMs) {
+            chronicled.add(record);
+        }
+    };
     private final List<Member> members;
-    Planning planning;
     private final Map<Integer, LinkGuard> guards = new HashMap<>();
     private BiFunction<ShardView, SiteView, byte[]> reading = (shard, site) -> new byte[0];
 
@@ -71,11 +85,7 @@ final class TestCluster {
     }
 
     TestCluster(int founders) {
-        this(founders, Planning.AT_CONTROLLERS);
-    }
 
-    TestCluster(int founders, Planning planning) {
-        this.planning = planning;
         members = IntStream.range(0, founders).mapToObj(TestCluster::member).toList();
         members.forEach(member -> addMachine(member.id()));
         found(firstSettings());
@@ -101,11 +111,22 @@ final class TestCluster {
 
     /** Makes a new cluster on empty disks. */
     void found(Settings settings) {
+        foundBy((platform, id) -> ControllerNode.create(platform, FOLDER, id, members, SHARDS, settings));
+    }
+
+    /** The same, with this site in the first snapshot of shard 0. */
+    void foundFrom(SiteImage image) {
+        ByteString settings = ClusterOperator.encode(firstSettings(), null);
+        List<List<ByteString>> chunks = List.of(List.of(image.toByteString()), List.of());
+        foundBy((platform, id) -> Founding.create(platform, FOLDER, id, members, List.of(), settings, chunks));
+    }
+
+    private void foundBy(ObjIntConsumer<Platform> creator) {
         for (Member member : members) {
             Machine machine = controllers.get(member.id());
             machine.kill();
             machine.disk().erase();
-            ControllerNode.create(machine.boot(), FOLDER, member.id(), members, SHARDS, settings);
+            creator.accept(machine.boot(), member.id());
             machine.kill();
         }
         members.forEach(member -> start(member.id()));
@@ -137,7 +158,7 @@ final class TestCluster {
         ClusterSettings cluster = new ClusterSettings(id, FOLDER, null, peers, Map.of());
         controllers.get(id).start(platform -> {
             guards.put(id, platform.network().guard());
-            return new ControllerNode(platform, new ControllerSettings(cluster, null, handler(), null, planning));
+            return new ControllerNode(platform, new ControllerSettings(cluster, null, handler()), chronicler);
         });
     }
 
@@ -167,9 +188,7 @@ final class TestCluster {
     }
 
     TestAgent agent(int site) {
-        return planning == Planning.AT_SITES
-                ? new PlanningTestAgent(TestAgent.machineIn(world, SiteSet.ALL), site)
-                : new TestAgent(world, site, SiteSet.ALL);
+        return new TestAgent(LinkedAgent.machineIn(world, SiteSet.ALL), site);
     }
 
     /** An agent that has claimed the site and joined this many viewers, over ten channels. */

@@ -23,14 +23,14 @@ class UnrunnableSettingsTest {
     }
 
     @Test
-    void aClusterThatAnEarlierReleaseLetThemIntoStartsWithItsData() {
+    void aClusterThatAnEarlierReleaseLetThemIntoStartsWithItsData() throws Exception {
         cluster.declare(0, 1, TestCluster.declaration(1, 5_000));
         cluster.await(cluster.node(0).cluster().updateSettings(1, unrunnable().toByteString()));
         cluster.run(500);
         cluster.controllers.forEach(machine -> machine.restart());
         cluster.await("the cluster to be ready", () -> IntStream.range(0, 3).allMatch(cluster::isReady));
 
-        assertThat(cluster.ledger(2, 1).budgetKbps()).isEqualTo(5_000);
+        assertThat(cluster.state(2, 1).getBudgetKbps()).isEqualTo(5_000);
         assertThat(cluster.operator(2).settings().getConfig())
                 .isEqualTo(first.getConfig().toBuilder().setVersion(2).build());
         cluster.configure(config -> config.addSites(TestCluster.site(4)));

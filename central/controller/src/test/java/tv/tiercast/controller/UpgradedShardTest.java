@@ -10,58 +10,90 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.ViewerEvent;
-import tv.tiercast.protocol.Planning;
+import tv.tiercast.controller.site.SiteLog;
+import tv.tiercast.controller.wire.SiteImage;
+import tv.tiercast.controller.wire.SiteStep;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.core.plan.SitePlanner;
+import tv.tiercast.core.plan.Work;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.ledger.SiteSnapshot;
-import tv.tiercast.simulator.Machine;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.SiteRequest;
 
-/** Controllers that planned come back as keepers, on the same disks. */
+/** A shard starts from what release 0.5.0 has stored: twenty joins and two cuts, which its controllers planned. */
 class UpgradedShardTest {
-    private final TestCluster cluster = new TestCluster(3, Planning.AT_CONTROLLERS);
+    private final TestCluster cluster = new TestCluster();
+    private final Ledger logged = new Ledger(0);
+    private final SiteLog log = new SiteLog(0);
+    private final SitePlanner planner = new SitePlanner();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theLedgerItsStoriesAndItsDeclarationsGoOn(boolean fromASnapshot) throws Exception {
-        TestAgent before = cluster.audience(0, 20);
-        cluster.declare(0, 0, declaration(1, 9_000).setCall(5));
-        int at = fromASnapshot ? 3 : 1;
-        if (fromASnapshot) {
-            cluster.replace(0);
-        }
-        before.machine.kill();
-        cluster.declare(1, 0, declaration(2, 8_000).setCall(6));
-        SiteSnapshot logged = cluster.ledger(1, 0).snapshot();
-        cluster.run(500);
+    void theLedgerItsStoriesAndItsDeclarationsGoOn(boolean fromItsSnapshot) throws Exception {
+        log(SiteRecord.newBuilder()
+                .setVersion(1)
+                .setConfigVersion(1)
+                .setBudget(Budgets.of(TestCluster.BASE_KBPS))
+                .setOwner(Owner.newBuilder().setEpoch(1).setClockId(1).setViewerAddress("there:1")));
+        plan(Work.of(
+                IntStream.rangeClosed(1, 20).mapToObj(UpgradedShardTest::join).toList()));
+        plan(Work.of(
+                Budgets.take(logged.budget(), declaration(1, 9_000).setCall(5).build())));
+        Ledger table = new Ledger(logged);
+        plan(Work.of(
+                Budgets.take(logged.budget(), declaration(2, 8_000).setCall(6).build())));
+        SiteImage.Builder image = log.image().toBuilder();
+        cluster.foundFrom((fromItsSnapshot ? image.setFormat(1).clearKept().setLedger(logged.snapshot()) : image)
+                .clearLogIndex()
+                .build());
 
-        cluster.controllers.forEach(Machine::kill);
-        cluster.planning = Planning.AT_SITES;
-        IntStream.range(0, cluster.controllers.size()).forEach(cluster::start);
-        cluster.await("the restart", () -> cluster.isReady(at));
-        cluster.run(500);
-        List<Machine> others = cluster.controllers.stream()
-                .filter(other -> !other.equals(cluster.controllers.get(at)))
-                .toList();
-        others.forEach(Machine::pause);
-        assertThat(cluster.ledger(at, 0).snapshot()).isEqualTo(logged);
-        assertThat(cluster.state(at, 0).getUnheard())
+        assertThat(cluster.ledger(0, 0).snapshot()).isEqualTo(logged.snapshot());
+        assertThat(cluster.state(0, 0).getUnheard())
                 .as("that log does not say what was delivered")
                 .isTrue();
-        assertThat(cluster.<Collection<Declaration>>read(at, 0, SiteView::declared))
+        assertThat(cluster.<Collection<Declaration>>read(0, 0, SiteView::declared))
                 .extracting(Declaration::getCall)
                 .containsExactly(5L, 6L);
-        assertThat(cluster.<List<ViewerEvent>>read(at, 0, site -> site.story(7)))
+        assertThat(cluster.<List<ViewerEvent>>read(0, 0, site -> site.story(7)))
                 .extracting(ViewerEvent::getReason)
                 .startsWith(Reason.REQUESTED, Reason.BUDGET);
-        others.forEach(Machine::resume);
 
-        cluster.run(2_000);
         TestAgent after = cluster.agent(0);
-        after.ledger = before.ledger;
+        after.ledger = table;
         after.standby = true;
         cluster.run(900);
         assertThat(after.owns()).as("with no wait for the old owner's silence").isTrue();
         assertThat(after.ledger.size()).isEqualTo(20);
         assertThat(after.ledger.budgetKbps()).isEqualTo(8_000);
+    }
+
+    private static SiteRequest join(int viewer) {
+        return SiteRequest.newBuilder()
+                .setSeq(viewer)
+                .setViewer(viewer)
+                .setRequestKey(viewer)
+                .setChannel(1 + viewer % 10)
+                .setPriority(Priority.STANDARD)
+                .setDevice("tv")
+                .setLink(LinkState.of(LinkState.NO_CEILING, 0))
+                .build();
+    }
+
+    private void plan(Work work) {
+        log(planner.plan(logged, Lineup.of(TestCluster.firstSettings().getConfig()), new Measurements(), work, 0));
+    }
+
+    private void log(SiteRecord.Builder record) {
+        logged.apply(record.build());
+        log.inherit(
+                record.getVersion(),
+                SiteStep.newBuilder().setRecord(record.build().toByteString()).build());
     }
 }

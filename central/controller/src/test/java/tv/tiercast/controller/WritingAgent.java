@@ -16,7 +16,7 @@ import tv.tiercast.core.chain.Declared;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
-import tv.tiercast.protocol.Planning;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.DeclaredBudget;
 import tv.tiercast.protocol.chain.SiteAppend;
@@ -69,7 +69,7 @@ final class WritingAgent implements LinkHandler {
     long deliveredVersion;
     long savedRevision;
     boolean answersSurveys = true;
-    int protocol = Planning.AT_SITES.protocol();
+    int protocol = SiteProtocol.VERSION;
 
     /** Writes to this controller alone, as to a relay. */
     Integer relay;
@@ -87,7 +87,7 @@ final class WritingAgent implements LinkHandler {
     WritingAgent(TestCluster cluster, int site) {
         this.cluster = cluster;
         this.site = site;
-        machine = TestAgent.machineIn(cluster.world, SiteSet.ALL);
+        machine = LinkedAgent.machineIn(cluster.world, SiteSet.ALL);
         platform = machine.boot();
         loop = platform.newLoop("lane");
         for (int id = 0; id < 4; id++) {
@@ -278,7 +278,7 @@ final class WritingAgent implements LinkHandler {
 
     @Override
     public void onFrame(Link link, byte[] bytes) {
-        ControllerFrame frame = TestAgent.parse(bytes);
+        ControllerFrame frame = LinkedAgent.parse(bytes);
         int controller = frame.getPresence().getController();
         if (frame.hasPresence() && !link.equals(links.forcePut(controller, link))) {
             sendTo(controller, header().setHello(SiteHello.getDefaultInstance()));

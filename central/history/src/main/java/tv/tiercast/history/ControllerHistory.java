@@ -60,7 +60,10 @@ public final class ControllerHistory implements AutoCloseable {
                 () -> recording.execute(follower::onRowsLost));
         recording.scheduleWithFixedDelay(follower::takeTurn, 0, DRAIN_EVERY_MS, TimeUnit.MILLISECONDS);
         tidying.scheduleWithFixedDelay(
-                () -> housekeeper.tidy(wallMs.getAsLong()), TIDY_EVERY_S, TIDY_EVERY_S, TimeUnit.SECONDS);
+                () -> housekeeper.tidy(wallMs.getAsLong(), follower.areShardsBusy()),
+                TIDY_EVERY_S,
+                TIDY_EVERY_S,
+                TimeUnit.SECONDS);
     }
 
     /** For the node's constructor. */
@@ -106,8 +109,8 @@ public final class ControllerHistory implements AutoCloseable {
 
     private record Hearing(Chronicler tap, InquiryExchange exchange) implements Chronicler {
         @Override
-        public void onRecord(SiteRecord record, long loggedWallMs, boolean pending) {
-            tap.onRecord(record, loggedWallMs, pending);
+        public void onRecord(SiteRecord record, long loggedWallMs) {
+            tap.onRecord(record, loggedWallMs);
         }
 
         @Override

@@ -109,7 +109,7 @@ class KeptHistoryTest {
             SiteRecord unfit = three.unheard(0, SiteRecord.newBuilder().addChanges(join(5000, 1, 400))).toBuilder()
                     .setBudget(Budgets.of(1))
                     .build();
-            three.tell(chronicler -> chronicler.onRecord(unfit, three.wallMs, false));
+            three.tell(chronicler -> chronicler.onRecord(unfit, three.wallMs));
             assertThat(three.ask().gaps()).hasSize(1);
             three.pass(70);
 
@@ -125,15 +125,15 @@ class KeptHistoryTest {
         RowWriter writer = new RowWriter(folder);
         FleetFollower stalled = new FleetFollower(writer, true);
         Ledger ledger = new Ledger(0);
-        OneSiteShard shard = new OneSiteShard(Lineup.builtIn(), ledger, ledger, true);
+        OneSiteShard shard = new OneSiteShard(Lineup.builtIn(), ledger, true);
         SiteRecord.Builder idle = SiteRecord.newBuilder();
-        IntStream.range(0, 50_000)
+        IntStream.range(0, 300_000)
                 .forEach(viewer -> idle.addChangesBuilder().setViewer(viewer).setGone(true));
         for (int second = -2; second < 90; second++) {
             if (second > 60) {
                 ledger.apply(
                         SiteRecord.newBuilder().setVersion(ledger.version() + 1).build());
-                stalled.tap().onRecord(idle.setVersion(ledger.version()).build(), START_MS + second * 1000L, false);
+                stalled.tap().onRecord(idle.setVersion(ledger.version()).build(), START_MS + second * 1000L);
             }
             stalled.tap().onTick(shard, START_MS + second * 1000L, true, true);
         }
@@ -284,7 +284,7 @@ class KeptHistoryTest {
 
     /** With a day's history kept. */
     private static void tidy(ThreeHistories three, long wallMs, long maxBytes) {
-        new Housekeeper(new HistoryFolder(three.folderOf(0)), 24 * HOUR_MS, maxBytes, () -> {}).tidy(wallMs);
+        new Housekeeper(new HistoryFolder(three.folderOf(0)), 24 * HOUR_MS, maxBytes, () -> {}).tidy(wallMs, false);
     }
 
     private static List<Path> filesOf(ThreeHistories three, String table) throws IOException {

@@ -13,8 +13,7 @@ import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** A shard with one site of the same number. It has only what the history reads. */
-record OneSiteShard(Lineup lineup, Ledger ledger, Ledger appliedLedger, boolean connected)
-        implements ShardView, SiteView {
+record OneSiteShard(Lineup lineup, Ledger ledger, boolean connected) implements ShardView, SiteView {
     @Override
     public int shard() {
         return ledger.site();
@@ -32,7 +31,7 @@ record OneSiteShard(Lineup lineup, Ledger ledger, Ledger appliedLedger, boolean 
 
     @Override
     public Contact contact() {
-        return new Contact(connected, 0, appliedLedger.version(), false, false, 0, 0);
+        return new Contact(connected, 0, ledger.version(), false, false, 0, 0);
     }
 
     @Override

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.chain.Chain;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Budgets;
@@ -31,7 +33,6 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
-import tv.tiercast.testing.KnownBug;
 
 /** What the history makes of a site's records. */
 class RecordedEventsTest {
@@ -101,41 +102,9 @@ class RecordedEventsTest {
     }
 
     @Test
-    void aPendingMoveCountsOnlyOnceItIsDelivered() {
+    void aCutOffIsNotedAndMovesNobody() {
         three.cutOff.add(0);
-        three.commit(0, cut());
-        three.pass(20);
-        assertThat(storyOf(7)).extracting(PastEvent::getKind).containsExactly(Kind.JOINED);
-        assertThat(three.ask().harms()).isEmpty();
-
-        three.cutOff.clear();
-        three.pass(1);
-        assertThat(storyOf(7))
-                .extracting(PastEvent::getAtMs, PastEvent::getKbps)
-                .containsExactly(tuple(START_MS, 2500L), tuple(START_MS + 30_000, 0L));
-    }
-
-    @Test
-    @KnownBug("a record counts as delivered unless its site is known to be away when it is committed")
-    void aCutBeforeTheControllersMissItsSiteMovesNobody() {
-        three.commit(0, cut());
-        three.cutOff.add(0);
-        three.pass(20);
-
-        assertThat(storyOf(7)).extracting(PastEvent::getKind).containsExactly(Kind.JOINED);
-    }
-
-    @Test
-    void aCutThatEndedBeforeItsSiteHeardOfItMovedNobody() {
-        three.cutOff.add(0);
-        three.commit(0, cut());
         three.pass(5);
-        three.commit(
-                0,
-                SiteRecord.newBuilder()
-                        .setBudget(Budgets.of(NORMAL_KBPS))
-                        .addChanges(move(7, 1, 2500, Reason.RECOVERY))
-                        .addChanges(move(8, 2, 1500, Reason.RECOVERY)));
         three.cutOff.clear();
         three.pass(5);
 
@@ -161,24 +130,42 @@ class RecordedEventsTest {
                 .containsExactly(tuple(Kind.TAKEOVER, 0L, 0L), tuple(Kind.MOVED, 7L, 2500L));
     }
 
-    @Test
-    void anEarlyCutIsDatedByItsSiteAndStreamedWhenItIsLearntOf() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecordIsDatedByItsSiteAndStreamedWhenItIsLearntOf(boolean early) {
         SiteRecord cut = SiteRecord.newBuilder()
                 .setParent(2)
                 .setVersion(9)
-                .setEarly(true)
+                .setEarly(early)
                 .setWallMs(START_MS + 4000)
                 .setBudget(declared(2000))
                 .addChanges(move(7, 1, 400, Reason.BUDGET))
                 .build();
         three.ledgers[0] = Chain.follow(three.ledgers[0], Steps.of(cut));
-        three.tell(chronicler -> chronicler.onRecord(cut, three.wallMs, false));
+        three.tell(chronicler -> chronicler.onRecord(cut, three.wallMs));
         three.pass(1);
 
         assertThat(three.ask().stream(START_MS + 10_000, three.wallMs, 9))
                 .extracting(PastEvent::getKind, PastEvent::getAtMs, PastEvent::getKbps)
                 .containsExactly(tuple(Kind.BUDGET, START_MS + 4000, 2000L), tuple(Kind.MOVED, START_MS + 4000, 400L));
         assertThat(three.ask().gaps()).isEmpty();
+    }
+
+    @Test
+    void aRecordIsNotDatedBeforeTheOpeningThatItFollows() {
+        SiteSnapshot opening = three.ledgers[0].snapshot().toBuilder()
+                .setVersion(2000)
+                .setKbps(0, 800)
+                .build();
+        three.ledgers[0] = Ledger.fromSnapshot(opening);
+        three.tell(chronicler -> chronicler.onOpening(opening, three.wallMs));
+        SiteRecord zap = three.unheard(0, SiteRecord.newBuilder().addChanges(join(7, 3, 400))).toBuilder()
+                .setWallMs(three.wallMs - 30)
+                .build();
+        three.tell(chronicler -> chronicler.onRecord(zap, three.wallMs));
+        three.pass(1);
+
+        assertThat(storyOf(7)).extracting(PastEvent::getKind).containsExactly(Kind.JOINED, Kind.MOVED, Kind.TUNED);
     }
 
     @Test

@@ -37,7 +37,6 @@ final class ThreeHistories implements AutoCloseable {
     long wallMs = START_MS - 2000;
 
     private final Map<Integer, ControllerHistory> running = new ConcurrentSkipListMap<>();
-    private final Ledger[] applied = {new Ledger(0), new Ledger(1)};
     private final Lineup lineup = Lineup.builtIn();
     private final Path root;
     private final boolean namesViewers;
@@ -102,7 +101,7 @@ final class ThreeHistories implements AutoCloseable {
 
     void commit(int site, SiteRecord.Builder made) {
         SiteRecord record = unheard(site, made);
-        tell(chronicler -> chronicler.onRecord(record, wallMs, cutOff.contains(site)));
+        tell(chronicler -> chronicler.onRecord(record, wallMs));
     }
 
     /** As when a replica is sent a snapshot in place of the records. */
@@ -123,8 +122,7 @@ final class ThreeHistories implements AutoCloseable {
     void pass(int seconds) {
         for (int second = 0; second < seconds; second++) {
             for (int site = 0; site < 2; site++) {
-                applied[site] = cutOff.contains(site) ? applied[site] : new Ledger(ledgers[site]);
-                OneSiteShard shard = new OneSiteShard(lineup, ledgers[site], applied[site], !cutOff.contains(site));
+                OneSiteShard shard = new OneSiteShard(lineup, ledgers[site], !cutOff.contains(site));
                 running.forEach((id, history) ->
                         history.chronicler().onTick(shard, wallMs, true, id.equals(Collections.min(running.keySet()))));
             }

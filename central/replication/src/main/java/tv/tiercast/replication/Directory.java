@@ -2,7 +2,6 @@ package tv.tiercast.replication;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -11,7 +10,6 @@ import java.util.Optional;
  *
  * @param draining members whose shards are being moved elsewhere
  * @param gone members that the operator has given up for good
- * @param reducedShares the members that are given fewer shards because they are slow; see {@link #sharePercent}
  * @param keepers the replicas that keep the directory itself
  * @param shards by shard number; their count never changes
  * @param settingsVersion starts at 1 and rises by one with each update
@@ -22,18 +20,15 @@ public record Directory(
         List<Member> members,
         List<Integer> draining,
         List<Integer> gone,
-        Map<Integer, Integer> reducedShares,
         Placement keepers,
         List<Placement> shards,
         long settingsVersion,
         ByteString settings) {
-    public static final int FULL_SHARE = 100;
 
     public Directory {
         members = List.copyOf(members);
         draining = List.copyOf(draining);
         gone = List.copyOf(gone);
-        reducedShares = Map.copyOf(reducedShares);
         shards = List.copyOf(shards);
     }
 
@@ -49,11 +44,6 @@ public record Directory(
     /** Whether the member may be given shards. */
     public boolean isActive(int id) {
         return member(id).isPresent() && !draining.contains(id) && !gone.contains(id);
-    }
-
-    /** How much of an even share of replicas and leads the member is to have. */
-    public int sharePercent(int id) {
-        return reducedShares.getOrDefault(id, FULL_SHARE);
     }
 
     public Optional<Member> member(int id) {

@@ -32,16 +32,6 @@ public interface ShardMachine {
     /** The replica's term, leader, readiness or being served has changed. */
     void onRoleChange();
 
-    /** Whether it would be a slow leader for now. It then leads only where no other replica can. */
-    default boolean isWarmingUp() {
-        return false;
-    }
-
-    /** Grows in step with the work that the shard causes, in any unit that all shards share. */
-    default long size() {
-        return 0;
-    }
-
     /** The shard has left this controller. Nothing is called after this. */
     void onRemoved();
 }

@@ -29,7 +29,7 @@ final class Chain implements ShardMachine {
     private long hash;
     boolean restoring;
     boolean removed;
-    boolean warmingUp;
+    int snapshots;
 
     Chain(Replica replica, List<Long> history, Runnable onNewEntry, IntSupplier restoreSteps) {
         this.replica = replica;
@@ -81,6 +81,7 @@ final class Chain implements ShardMachine {
     @Override
     public List<Supplier<ByteString>> capture() {
         assertThat(restoring).isFalse();
+        snapshots++;
         ByteString state = snapshot(count, hash).get(0);
         List<Supplier<ByteString>> chunks = new ArrayList<>(List.of(() -> state));
         for (int chunk = 0; chunk < PADDING_CHUNKS; chunk++) {
@@ -111,11 +112,6 @@ final class Chain implements ShardMachine {
         if (!replica.ready()) {
             inFlight.clear();
         }
-    }
-
-    @Override
-    public boolean isWarmingUp() {
-        return warmingUp;
     }
 
     @Override

@@ -9,14 +9,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.replication.wire.Hello;
 import tv.tiercast.replication.wire.Notice;
-import tv.tiercast.runtime.Release;
 
-/** Controller 2 is made to name another release when it dials. */
+/** Controller 2 is made to greet as another release does when it dials. */
 class EarlierReleasesTest {
+    private static final Set<String> OF_FIRST_PROTOCOL = Set.of("", "0.3.0", "0.4.0", "0.5.0");
+
     private final Set<String> refusals = new HashSet<>();
 
     @ParameterizedTest
-    @CsvSource({"'', true", "0.3.0, true", "0.4.0, true", "0.5.0, false", "0.10.0, false", "1.0.0, false"})
+    @CsvSource({"'', true", "0.3.0, true", "0.4.0, true", "0.5.0, true", "0.10.0, false", "1.0.0, false"})
     void aControllerThatIsTooOldIsRefusedAndToldWhy(String release, boolean refused) {
         ReplicationCluster cluster = ReplicationCluster.started(1, 3, 1);
         cluster.world
@@ -28,15 +29,21 @@ class EarlierReleasesTest {
 
         assertThat(cluster.node(0).cluster.status().reachable().contains(2)).isEqualTo(!refused);
         assertThat(cluster.node(2).cluster.status().serves(2, 0)).isEqualTo(!refused);
-        assertThat(refusals.contains(Release.TOO_OLD)).isEqualTo(refused);
+        assertThat(refusals.stream().anyMatch(why -> why.contains("upgrade all controllers together")))
+                .isEqualTo(refused);
     }
 
     private static byte[] naming(String release, byte[] frame) {
         try {
             Hello hello = Hello.parseFrom(frame);
+            int protocol = OF_FIRST_PROTOCOL.contains(release) ? 1 : hello.getProtocol();
             return hello.getIncarnation() == 0
                     ? frame
-                    : hello.toBuilder().setRelease(release).build().toByteArray();
+                    : hello.toBuilder()
+                            .setRelease(release)
+                            .setProtocol(protocol)
+                            .build()
+                            .toByteArray();
         } catch (InvalidProtocolBufferException notAHello) {
             return frame;
         }

@@ -7,7 +7,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -83,7 +82,6 @@ class InterruptedMoveTest {
                                 moving.members(),
                                 List.of(),
                                 moving.gone(),
-                                Map.of(),
                                 replacing,
                                 List.of(replacing),
                                 1,

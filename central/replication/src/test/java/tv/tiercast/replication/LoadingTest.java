@@ -17,6 +17,7 @@ class LoadingTest {
         ReplicationCluster cluster = withOneLoading(2);
         cluster.takeLongestGapMs();
 
+        cluster.watchLeadersClosely();
         cluster.machine(0).pause();
         cluster.run(500);
 
@@ -27,6 +28,27 @@ class LoadingTest {
         cluster.machine(0).resume();
         cluster.awaitSettled(0);
         assertThat(cluster.node(2).hasLoaded).isTrue();
+    }
+
+    @Test
+    void aCalmShardLeavesLessLogToLoadThanABusyOne() {
+        ReplicationCluster cluster = ReplicationCluster.started(0, 1, 1);
+        entriesUntilASnapshot(cluster, 0);
+        entriesUntilASnapshot(cluster, 50);
+
+        int busy = entriesUntilASnapshot(cluster, 50);
+
+        assertThat(entriesUntilASnapshot(cluster, 500)).isLessThan(2 * busy / 3);
+    }
+
+    private static int entriesUntilASnapshot(ReplicationCluster cluster, long pauseMs) {
+        int entries = cluster.entries();
+        for (int before = chain(cluster, 0).snapshots; chain(cluster, 0).snapshots == before; cluster.run(pauseMs)) {
+            cluster.loaded = true;
+            cluster.run(5);
+            cluster.loaded = false;
+        }
+        return cluster.entries() - entries;
     }
 
     @Test
@@ -47,28 +69,17 @@ class LoadingTest {
     }
 
     @Test
-    void onceLoadedItStillHandsAShardToAWarmReplica() {
-        ReplicationCluster cluster = withOneFresh(2);
-        cluster.world.network().blockOneWay(List.of(cluster.machine(0)), List.of(cluster.machine(1)));
-        cluster.run(15);
-
-        cluster.machine(0).kill();
-        cluster.run(100);
-
-        assertThat(cluster.leader(0)).isEqualTo(1);
-    }
-
-    @Test
-    void amongReplicasThatAreWarmingUpTheOlderWinsATieAndKeepsTheShard() {
-        ReplicationCluster cluster = withOneFresh(1);
-        chain(cluster, 2).warmingUp = true;
+    void amongEqualLogsItLetsAnotherWin() {
+        ReplicationCluster cluster = withOneLoading(1);
         cluster.loaded = false;
         cluster.run(100);
         long term = chain(cluster, 2).replica.term();
 
-        cluster.machine(0).kill();
-        cluster.run(6_000);
+        cluster.watchLeadersClosely();
+        cluster.machine(0).pause();
+        cluster.run(50);
 
+        assertThat(chain(cluster, 1).restoring).isTrue();
         assertThat(cluster.leader(0)).isEqualTo(2);
         assertThat(chain(cluster, 2).replica.term()).isEqualTo(term + 1);
     }
@@ -107,6 +118,42 @@ class LoadingTest {
         assertThat(chain(cluster, 0).replica.term()).isEqualTo(term + 1);
     }
 
+    @Test
+    void itPutsOffLoadingWhileCommitsWaitForItButNotForEver() {
+        ReplicationCluster cluster = ReplicationCluster.started(0, 3, 12);
+        cluster.awaitSettled(0);
+        cluster.run(5_000);
+        cluster.restoreSteps = () -> LONG_RESTORE / 2;
+        cluster.machine(2).kill();
+        cluster.machine(2).restart();
+        cluster.run(400);
+
+        cluster.machine(0).pause();
+        cluster.run(4_000);
+        assertThat(cluster.node(2).chains.values()).allMatch(chain -> chain.restoring);
+        cluster.awaitProgress();
+
+        cluster.run(5_000);
+        assertThat(cluster.node(2).hasLoaded).isTrue();
+    }
+
+    @Test
+    void onceLoadedItLeavesLeadingToTheOthersUntilItIsWarm() {
+        ReplicationCluster cluster = withOneLoading(0);
+        cluster.run(10_000);
+        assertThat(chain(cluster, 0).replica.served()).isTrue();
+        assertThat(cluster.leader(0)).isEqualTo(1);
+
+        cluster.loaded = false;
+        cluster.run(100);
+        cluster.machine(1).pause();
+        cluster.run(500);
+        assertThat(cluster.leader(0)).isEqualTo(2);
+
+        cluster.run(11_000);
+        assertThat(cluster.leader(0)).isZero();
+    }
+
     private static ReplicationCluster withOneLoading(int id) {
         ReplicationCluster cluster = ReplicationCluster.started(0, 3, 1);
         cluster.awaitSettled(0);
@@ -115,16 +162,6 @@ class LoadingTest {
         cluster.machine(id).kill();
         cluster.machine(id).restart();
         cluster.world.runFor(Duration.ofMillis(400));
-        return cluster;
-    }
-
-    private static ReplicationCluster withOneFresh(int id) {
-        ReplicationCluster cluster = ReplicationCluster.started(0, 3, 1);
-        cluster.run(20_000);
-        cluster.machine(id).kill();
-        cluster.machine(id).restart();
-        cluster.run(1_000);
-        chain(cluster, id).warmingUp = true;
         return cluster;
     }
 

@@ -87,6 +87,7 @@ class MembershipTest {
                         assertThat(cluster.node(id).cluster.status().shards()).hasSize(3));
 
         cluster.takeLongestGapMs();
+        cluster.watchLeadersClosely();
         cluster.machine(cluster.node(11).directory.keepers().preferredLeader()).pause();
         cluster.run(1_000);
         assertThat(cluster.takeLongestGapMs()).isLessThanOrEqualTo(50);

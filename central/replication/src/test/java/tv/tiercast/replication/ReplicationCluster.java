@@ -175,6 +175,13 @@ final class ReplicationCluster {
         return leader;
     }
 
+    /** As an operator's cut does, which every replica hears of. */
+    void watchLeadersClosely() {
+        IntStream.range(0, machines.size())
+                .filter(id -> machine(id).isRunning())
+                .forEach(id -> node(id).chains.values().forEach(chain -> chain.replica.watchLeaderClosely()));
+    }
+
     void run(long ms) {
         world.runFor(Duration.ofMillis(ms));
     }

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.simulator.Machine;
 
 /** Controllers that are slow but never silent. Times are simulated. */
 class SlowControllerTest {
@@ -77,36 +79,8 @@ class SlowControllerTest {
         cluster.awaitSettled(1);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {3, 6, 12})
-    void aControllerAtHalfSpeedGetsHalfAShareUntilItRecovers(int controllers) {
-        ReplicationCluster cluster = ReplicationCluster.started(4, controllers, 2 * controllers);
-        cluster.machines.forEach(machine -> machine.setTaskTime(TASK));
-        cluster.run(8_000);
-        assertThat(cluster.node(0).directory.version()).isEqualTo(1);
-
-        cluster.machine(1).setTaskTime(TASK.multipliedBy(2));
-        cluster.run(8_000);
-        cluster.awaitSettled(0);
-
-        Directory shed = cluster.node(0).directory;
-        assertThat(shed.reducedShares()).containsOnlyKeys(1);
-        assertThat(shed.sharePercent(1)).isBetween(40, 60);
-        assertThat(leads(cluster, 1)).isEqualTo(1);
-        assertThat(cluster.node(1).cluster.status().shards()).hasSize(controllers == 3 ? 6 : 3);
-        if (controllers == 6) {
-            cluster.run(40_000);
-            assertThat(cluster.node(0).directory).isEqualTo(shed);
-            cluster.machine(1).setTaskTime(TASK);
-            cluster.run(35_000);
-            cluster.awaitSettled(0);
-            assertThat(cluster.node(1).cluster.status().shards()).hasSize(6);
-            assertThat(leads(cluster, 1)).isEqualTo(2);
-        }
-    }
-
     @Test
-    void aStormThatFallsUnevenlyMovesNoShardUnlessItLasts() {
+    void aStormThatFallsUnevenlyMovesNoShard() {
         ReplicationCluster cluster = ReplicationCluster.started(4, 3, 6);
         cluster.machines.forEach(machine -> machine.setTaskTime(TASK.dividedBy(2)));
         cluster.run(8_000);
@@ -114,31 +88,54 @@ class SlowControllerTest {
 
         cluster.machines.forEach(machine -> machine.setTaskTime(TASK));
         cluster.machine(1).setTaskTime(TASK.multipliedBy(2));
-        cluster.run(15_000);
+        cluster.run(45_000);
         assertThat(terms(cluster)).isEqualTo(terms);
-
-        cluster.run(30_000);
-        assertThat(cluster.node(0).directory.reducedShares()).containsOnlyKeys(1);
     }
 
-    /** Its tasks take no longer than the others', since it is stopped between them. */
-    @Test
-    void aControllerThatIsOftenGivenNoCoreShedsShardsForAsLong() {
-        ReplicationCluster cluster = ReplicationCluster.started(5, 6, 12);
-        cluster.machines.forEach(machine -> machine.setTaskTime(TASK));
+    /** As when the collector falls behind: each controller stands still about once a second, for longer and longer. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3})
+    void stallsThatGrowWithTheLoadMoveNoShard(long seed) {
+        ReplicationCluster cluster = ReplicationCluster.started(seed, 3, 6);
+        cluster.awaitSettled(0);
+        List<Long> terms = terms(cluster);
+        SplittableRandom random = new SplittableRandom(seed);
+        for (long longestMs = 40; longestMs < 1_900; longestMs += longestMs / 5) {
+            for (Machine machine : cluster.machines) {
+                machine.pause();
+                cluster.run(random.nextLong(2 * longestMs / 3, longestMs));
+                machine.resume();
+                cluster.run(random.nextLong(50, 400));
+            }
+        }
+        cluster.awaitProgress();
+        assertThat(terms(cluster)).isEqualTo(terms);
 
-        for (int ms = 0; ms < 10_000; ms += 12) {
-            cluster.machine(1).pause();
-            cluster.run(9);
-            cluster.machine(1).resume();
-            cluster.run(3);
+        cluster.takeLongestGapMs();
+        cluster.machine(0).powerLoss();
+        cluster.run(250);
+        assertThat(cluster.node(1).chains.get(0).replica.served())
+                .as("sites hear of the doubt")
+                .isFalse();
+        cluster.run(3_000);
+        assertThat(cluster.takeLongestGapMs()).as("what the patience costs").isLessThanOrEqualTo(2_025);
+    }
+
+    /** They run for too short a time to miss twenty pulses. */
+    @Test
+    void followersThatSeldomRunReplaceALeaderThatNeverDoes() {
+        ReplicationCluster cluster = ReplicationCluster.started(5, 3, 1);
+        cluster.awaitSettled(0);
+        long term = terms(cluster).get(0);
+
+        for (int spell = 0; spell < 10; spell++) {
+            cluster.machines.forEach(Machine::pause);
+            cluster.run(200);
+            cluster.others(0).forEach(Machine::resume);
+            cluster.run(4);
         }
 
-        assertThat(cluster.node(0).directory.reducedShares()).containsOnlyKeys(1);
-        assertThat(leads(cluster, 1)).isLessThan(2);
-        cluster.loaded = false;
-        cluster.run(35_000);
-        assertThat(cluster.node(0).directory.reducedShares()).isEmpty();
+        assertThat(cluster.node(1).chains.get(0).replica.term()).isGreaterThan(term);
     }
 
     private static void delay(ReplicationCluster cluster, int ms) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.simulator.Machine;
@@ -32,7 +31,17 @@ class SuccessionTest {
 
     @ParameterizedTest
     @EnumSource
-    void survivorsTakeOverQuicklyAndGiveBackQuietly(Failure failure) {
+    void survivorsTakeOverQuicklyWhileACutWaits(Failure failure) {
+        failAndRecover(failure, true, failure.allowedGapMs);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void survivorsOtherwiseSitOutATenthOfASecond(Failure failure) {
+        failAndRecover(failure, false, failure == Failure.KILL ? failure.allowedGapMs : 125);
+    }
+
+    private static void failAndRecover(Failure failure, boolean cutWaits, long allowedGapMs) {
         ReplicationCluster cluster = ReplicationCluster.started(0, 3, 6);
         cluster.awaitSettled(1);
         Machine victim = cluster.machine(0);
@@ -45,8 +54,11 @@ class SuccessionTest {
             case MUTE -> cluster.world.network().blockOneWay(List.of(victim), cluster.others(0));
             case DEAFEN -> cluster.world.network().blockOneWay(cluster.others(0), List.of(victim));
         }
+        if (cutWaits) {
+            cluster.watchLeadersClosely();
+        }
         cluster.run(3_000);
-        assertThat(cluster.takeLongestGapMs()).isLessThanOrEqualTo(failure.allowedGapMs);
+        assertThat(cluster.takeLongestGapMs()).isLessThanOrEqualTo(allowedGapMs);
 
         cluster.world.network().healAll();
         victim.resume();
@@ -174,33 +186,14 @@ class SuccessionTest {
     }
 
     @Test
-    void aControllerThatIsWarmingUpWaitsForItsShards() {
-        ReplicationCluster cluster = ReplicationCluster.started(14, 3, 1);
-        cluster.awaitSettled(0);
-        cluster.machine(0).kill();
-        cluster.run(100);
-        cluster.machine(0).restart();
-        cluster.run(500);
-        cluster.node(0).chains.get(0).warmingUp = true;
-        cluster.run(10_000);
-        assertThat(cluster.leader(0)).isIn(1, 2);
-
-        cluster.node(0).chains.get(0).warmingUp = false;
-        cluster.awaitSettled(0);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false, false, 1", "true, false, 2", "true, true, 1"})
-    void amongEqualLogsAWarmReplicaSucceeds(boolean nextIsWarmingUp, boolean lastIsWarmingUp, int successor) {
+    void amongEqualLogsTheNextInThePlacementSucceeds() {
         ReplicationCluster cluster = ReplicationCluster.started(15, 3, 1);
         cluster.awaitSettled(0);
         cluster.loaded = false;
-        cluster.node(1).chains.get(0).warmingUp = nextIsWarmingUp;
-        cluster.node(2).chains.get(0).warmingUp = lastIsWarmingUp;
         cluster.run(200);
         cluster.machine(0).pause();
-        cluster.run(50);
-        assertThat(cluster.leader(0)).isEqualTo(successor);
+        cluster.run(125);
+        assertThat(cluster.leader(0)).isEqualTo(1);
     }
 
     @Test

@@ -15,7 +15,6 @@ import tv.tiercast.lab.simulation.Mix;
 import tv.tiercast.lab.simulation.Plotter;
 import tv.tiercast.lab.simulation.SeedOutcome;
 import tv.tiercast.lab.simulation.Simulation;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.runtime.BadInputException;
 
 @Command(
@@ -47,7 +46,7 @@ public final class SimulateCommand implements Callable<Integer> {
             names = "--mix",
             paramLabel = "MIX",
             description = "The kind of plot: default, tight, restore, long, fallback, lines, unheard, stalls, slow,"
-                    + " steady, codecs, renewals or tiers.")
+                    + " steady, codecs, links, renewals, packages, emergency, planned, tiers, channels or events.")
     private Mix mix = Mix.DEFAULT;
 
     @Option(names = "--threads", paramLabel = "N", description = "How many seeds run at once.")
@@ -65,9 +64,7 @@ public final class SimulateCommand implements Callable<Integer> {
         if (seeds < 1 || threads < 1 || threads > MAX_THREADS) {
             throw new BadInputException("--seeds must be at least 1, and --threads from 1 to " + MAX_THREADS);
         }
-        Campaign campaign = seed == null
-                ? Campaign.run(mix, Planning.usual(), from, seeds, threads, this::showProgress)
-                : replay(seed);
+        Campaign campaign = seed == null ? Campaign.run(mix, from, seeds, threads, this::showProgress) : replay(seed);
         spec.commandLine().getOut().println(json ? campaign.toJson().toPrettyString() : campaign.toText());
         return campaign.passed() ? 0 : 1;
     }

@@ -27,7 +27,7 @@ import tv.tiercast.runtime.real.RealPlatform;
 
 @Command(
         name = "synthetic",
-        description = "Loads controllers with the digests and requests of a scenario's sites, with no viewers, agents"
+        description = "Loads controllers with the records and summaries of a scenario's sites, with no viewers, agents"
                 + " or forwarders. For sizing and profiling: it checks no promise.",
         subcommands = {SyntheticCommand.Init.class, SyntheticCommand.Play.class})
 public final class SyntheticCommand {
@@ -66,7 +66,7 @@ public final class SyntheticCommand {
     @Command(
             name = "play",
             description = "Joins the audience, plays its channel changes and the budget and tune events, and prints"
-                    + " the figures as JSON. Times end when a record reaches its site.")
+                    + " the figures as JSON. Times end when a site could deliver its record.")
     static final class Play implements Runnable {
         @Spec
         private CommandSpec spec;

@@ -21,6 +21,7 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.Redialer;
+import tv.tiercast.runtime.Release;
 import tv.tiercast.runtime.Urgency;
 
 /**
@@ -125,6 +126,7 @@ final class CapacityReporter implements LinkHandler {
                     site,
                     newest.toBuilder()
                             .setRun(run)
+                            .setVersion(Release.VERSION)
                             .addAllRefusedFiles(platform.refusedFiles())
                             .setSentUs(Math.max(0, loop.nowNanos() / 1_000 + aheadUs))
                             .build()));

@@ -26,14 +26,18 @@ final class InterfaceGauge implements CapacityGauge {
     private long speedKbps = UNLIMITED;
 
     InterfaceGauge(String setting) {
+        this("--interface", setting, true);
+    }
+
+    /** @param strict whether to refuse, at the first reading, an interface that is missing or has unclear shapers */
+    InterfaceGauge(String flag, String setting, boolean strict) {
         if (!System.getProperty("os.name").equals("Linux")) {
-            throw new BadInputException("--interface needs Linux");
+            throw new BadInputException(flag + " needs Linux");
         }
         Matcher parts = SETTING.matcher(setting);
         if (!parts.matches()) {
-            throw new BadInputException(
-                    "--interface takes a name, then perhaps /in or /out, then perhaps a class such as"
-                            + " /1:10 or /unshaped; not '" + setting + "'");
+            throw new BadInputException(flag + " takes a name, then perhaps /in or /out, then perhaps a class such as"
+                    + " /1:10 or /unshaped; not '" + setting + "'");
         }
         name = parts.group("name");
         if (name.isEmpty() || name.getBytes(UTF_8).length > MAX_NAME_BYTES) {
@@ -45,11 +49,12 @@ final class InterfaceGauge implements CapacityGauge {
                 ? 0
                 : Integer.parseInt(parts.group("major"), 16) << 16 | Integer.parseInt(parts.group("minor"), 16);
         kernel = new KernelLinks();
+        lastShaperKbps = strict ? null : UNLIMITED;
     }
 
     @Override
     public Reading first() {
-        if (kernel.read(name) == null) {
+        if (lastShaperKbps == null && kernel.read(name) == null) {
             throw new OperationFailedException("there is no interface '" + name + "'");
         }
         Reading reading = read();

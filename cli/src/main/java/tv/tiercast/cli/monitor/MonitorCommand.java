@@ -4,21 +4,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import tv.tiercast.cli.monitor.CapacityGauge.Reading;
-import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.cli.ReadyFile;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
@@ -29,9 +23,9 @@ import tv.tiercast.runtime.real.RealPlatform;
 @Command(
         name = "monitor",
         header = "Runs a site's link monitor, which tells its forwarder what the uplink can carry.",
-        description = "Of several interfaces and devices, the lowest reading counts.")
+        description =
+                "It takes the place of the forwarder's own reading. Of several interfaces and devices, the lowest reading counts.")
 public final class MonitorCommand implements Runnable {
-    private static final Logger LOG = LoggerFactory.getLogger(MonitorCommand.class);
     private static final long WITHDRAW_WITHIN_S = 10;
 
     @Spec
@@ -71,14 +65,12 @@ public final class MonitorCommand implements Runnable {
             paramLabel = "SHARE",
             description = "The most of the link that TV may use. The rest is slack for control traffic and bursts."
                     + " A site's own tv_share counts if it is lower.")
-    private double tvShare = 0.94;
+    private double tvShare = UplinkReader.USUAL_TV_SHARE;
 
     @Option(
             names = "--withdraw",
             description = "Takes back the readings of the site's stopped monitors, and ends. Otherwise they stand.")
     private boolean withdraw;
-
-    private final Map<CapacityGauge, Reading> readings = new LinkedHashMap<>();
 
     @Override
     public void run() {
@@ -93,11 +85,16 @@ public final class MonitorCommand implements Runnable {
         List<CapacityGauge> gauges = new ArrayList<>();
         interfaces.forEach(name -> gauges.add(new InterfaceGauge(name)));
         snmpFiles.forEach(file -> gauges.add(new SnmpGauge(new SnmpFile(file))));
-        gauges.forEach(gauge -> readings.put(gauge, gauge.first()));
+        UplinkReader reader = new UplinkReader(gauges, tvShare);
         try (RealPlatform platform = RealPlatform.startNode(credentials)) {
-            readings.values().forEach(this::log);
-            CapacityReporter reporter = new CapacityReporter(platform, forwarder, number, lowest());
-            gauges.forEach(gauge -> follow(gauge, reporter, platform));
+            CapacityReporter reporter = new CapacityReporter(
+                    platform,
+                    forwarder,
+                    number,
+                    reader.lowest().toBuilder().setWithdraws(withdraw).build());
+            if (!withdraw) {
+                reader.follow(reporter::report, e -> platform.fail("the link cannot be read: " + e, e));
+            }
             CompletableFuture<OperationFailedException> end =
                     platform.failure().applyToEither(reporter.refusal, why -> why);
             if (withdraw) {
@@ -109,16 +106,13 @@ public final class MonitorCommand implements Runnable {
             }
             CompletableFuture.anyOf(reporter.taken, end).join();
             if (!end.isDone()) {
-                spec.commandLine()
-                        .getOut()
-                        .println(
-                                withdraw
-                                        ? describeWithdrawal(number, reporter.taken.join())
-                                        : "monitor ready: reporting to " + forwarder);
+                if (withdraw) {
+                    spec.commandLine().getOut().println(describeWithdrawal(number, reporter.taken.join()));
+                    return;
+                }
+                ReadyFile.announce(spec, "reporting to " + forwarder);
             }
-            if (end.isDone() || !withdraw) {
-                throw end.join();
-            }
+            throw end.join();
         }
     }
 
@@ -138,49 +132,5 @@ public final class MonitorCommand implements Runnable {
             throw new BadInputException("the certificate in " + keys + " is not that of a monitor of site " + number);
         }
         return number;
-    }
-
-    private void follow(CapacityGauge gauge, CapacityReporter reporter, RealPlatform platform) {
-        Thread thread = new Thread(
-                () -> {
-                    try {
-                        while (true) {
-                            take(gauge, gauge.next(), reporter);
-                        }
-                    } catch (InterruptedException | RuntimeException e) {
-                        platform.fail("the link cannot be read: " + e, e);
-                    }
-                },
-                "gauge");
-        thread.setDaemon(true);
-        thread.start();
-    }
-
-    private synchronized void take(CapacityGauge gauge, Reading reading, CapacityReporter reporter) {
-        if (!reading.equals(readings.put(gauge, reading))) {
-            reporter.report(lowest());
-            log(reading);
-        }
-    }
-
-    private LinkCapacity lowest() {
-        long kbps = readings.values().stream().mapToLong(Reading::kbps).min().orElse(CapacityGauge.UNLIMITED);
-        LinkCapacity.Builder lowest = LinkCapacity.newBuilder().setWithdraws(withdraw);
-        readings.values().stream()
-                .filter(Reading::inDoubt)
-                .findFirst()
-                .ifPresent(old -> lowest.setDoubt(old.grounds()));
-        if (kbps != CapacityGauge.UNLIMITED) {
-            lowest.setUplinkKbps(kbps).setKbps(Budgets.tvKbps((double) kbps, tvShare));
-        }
-        return lowest.build();
-    }
-
-    private void log(Reading reading) {
-        LinkCapacity tv = lowest();
-        LOG.info(
-                "{}; TV {}",
-                reading.grounds(),
-                tv.hasKbps() ? "may use " + CapacityGauge.rate(tv.getKbps()) : "has no known limit");
     }
 }

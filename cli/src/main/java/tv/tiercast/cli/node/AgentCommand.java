@@ -1,13 +1,18 @@
 package tv.tiercast.cli.node;
 
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParentCommand;
@@ -17,22 +22,25 @@ import tv.tiercast.agent.AgentSettings;
 import tv.tiercast.agent.LaneSettings;
 import tv.tiercast.agent.StartingRole;
 import tv.tiercast.agent.web.WebGateway;
-import tv.tiercast.agent.web.WebSettings;
+import tv.tiercast.api.enrol.HeardControllers;
 import tv.tiercast.cli.HeapHeadroom;
 import tv.tiercast.cli.Main;
+import tv.tiercast.cli.ReadyFile;
 import tv.tiercast.cli.rehearsal.Rehearsals;
+import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
 import tv.tiercast.runtime.real.RealPlatform;
+import tv.tiercast.runtime.real.WebSettings;
 
 @Command(
         name = "agent",
         description = {
-            "Runs a site agent, which serves the viewers of one or many sites.",
-            "The flags describe one thread; --config describes several. An agent keeps no files.",
+            "Runs a site agent, which plans one or many sites and serves their viewers.",
+            "The flags describe one thread; --config describes several. An agent needs no disk.",
             "Start two for the same sites: one stands by, and takes over if the other fails."
         })
 public final class AgentCommand implements Runnable {
@@ -85,22 +93,8 @@ public final class AgentCommand implements Runnable {
     @Option(names = "--http", description = "Also serve web players, on the TCP port of the same number.")
     private boolean http;
 
-    // Hides tickets on the way, and lets HTTPS pages reach the agent. It is off since only the operator has a
-    // certificate
-    // that browsers trust. Turn it on unless a proxy ends TLS. See journal/web-players-and-their-proxy.md.
-    @Option(names = "--tls-cert", paramLabel = "PEM", description = "Serve web players over TLS, with this chain.")
-    private @Nullable Path tlsCertificate;
-
-    // Lets a proxy on another machine end TLS. It is off since anyone on the way could read a ticket's secret. Turn it
-    // on only where nobody else can. See journal/bugs/ticket-secret-in-the-clear.md.
-    @Option(
-            names = "--plain-http",
-            description =
-                    "Serve web players without TLS off loopback too, as a proxy or a trusted network protects them.")
-    private boolean plainHttp;
-
-    @Option(names = "--tls-key", paramLabel = "PEM", description = "The key of --tls-cert, in PKCS #8.")
-    private @Nullable Path tlsKey;
+    @Mixin
+    private PlayerTlsOptions tls;
 
     @Override
     public void run() {
@@ -115,18 +109,27 @@ public final class AgentCommand implements Runnable {
         checkCertificate(credentials.identity(), file);
         CompletableFuture<Object> failed = new CompletableFuture<>();
         try (RealPlatform platform = RealPlatform.startNode(credentials)) {
-            AgentNode agent = new AgentNode(main.adapt(platform), file.settings());
+            AgentNode agent = new AgentNode(main.adapt(platform), file.settings(), notingIn(file.keys()));
             WebSettings web = file.web();
             if (web != null) {
                 WebGateway.start(platform, agent.entrances(), web);
             }
             Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(agent, failed)));
-            spec.commandLine().getOut().println("agent ready: viewers at " + agent.viewerAddresses());
+            ReadyFile.announce(spec, "viewers at " + agent.viewerAddresses());
             Rehearsals.begin(credentials);
             platform.awaitFailure();
         } finally {
             failed.complete(true);
         }
+    }
+
+    private static Consumer<Topology> notingIn(Path keys) {
+        HeardControllers heard = new HeardControllers(keys);
+        Executor disk = Executors.newSingleThreadExecutor(new ThreadFactoryBuilder()
+                .setNameFormat("noting")
+                .setDaemon(true)
+                .build());
+        return topology -> disk.execute(() -> heard.note(topology));
     }
 
     /** A stuck lane must not keep the process from ending. */
@@ -149,11 +152,8 @@ public final class AgentCommand implements Runnable {
             throw new BadInputException("name the sites to serve with --sites, such as --sites 0-59");
         }
         LaneSettings lane = new LaneSettings(served, listen, advertise, forwarder, Map.of());
-        boolean web = http || plainHttp || tlsCertificate != null || tlsKey != null;
-        return new AgentFile(
-                keys,
-                new AgentSettings(controllers, List.of(lane), role),
-                web ? new WebSettings(tlsCertificate, tlsKey, plainHttp) : null);
+        boolean web = http || tls.isGiven();
+        return new AgentFile(keys, new AgentSettings(controllers, List.of(lane), role), web ? tls.settings() : null);
     }
 
     private static void checkCertificate(Identity identity, AgentFile file) {

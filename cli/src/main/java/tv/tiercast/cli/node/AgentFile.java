@@ -8,12 +8,12 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.AgentSettings;
 import tv.tiercast.agent.LaneSettings;
 import tv.tiercast.agent.StartingRole;
-import tv.tiercast.agent.web.WebSettings;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.config.yaml.YamlValue;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.runtime.real.WebSettings;
 
 /** What {@code tiercast agent --config} reads. */
 record AgentFile(

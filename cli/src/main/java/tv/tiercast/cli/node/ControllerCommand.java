@@ -19,6 +19,7 @@ import tv.tiercast.api.server.ApiServer;
 import tv.tiercast.api.setup.ClusterInit;
 import tv.tiercast.cli.HeapHeadroom;
 import tv.tiercast.cli.Main;
+import tv.tiercast.cli.ReadyFile;
 import tv.tiercast.cli.WarmStart;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.ControllerSettings;
@@ -36,7 +37,7 @@ import tv.tiercast.runtime.real.RealPlatform;
 @Command(
         name = "controller",
         description = {
-            "Runs a controller, which plans and replicates sites, and serves the API and the console.",
+            "Runs a controller, which stores the sites' decisions, and serves the API and the console.",
             "It listens at the three addresses that the cluster lists for it. A founding controller needs"
                     + " 'tiercast init' once; any other starts with an empty folder and --peer."
         })
@@ -106,7 +107,6 @@ public final class ControllerCommand implements Runnable {
             ControllerNode node = new ControllerNode(main.adapt(platform), settings, history.chronicler());
             InquiryExchange exchange = history.join(node);
             Runtime.getRuntime().addShutdownHook(new Thread(history::close));
-            node.startDrills();
             Thread joining = new Thread(() -> serveApi(platform, node, exchange, credentials, headroom), "api-start");
             joining.setDaemon(true);
             joining.start();
@@ -141,7 +141,7 @@ public final class ControllerCommand implements Runnable {
                     HEAP_BYTES_PER_SITE * node.operator().settings().getConfig().getSitesCount());
             WarmStart.begin(ControllerNode.class, ClusterSettings.class);
             ApiServer.start(node, history, credentials, keys, bind == null ? listed : new Address(bind, listed.port()));
-            spec.commandLine().getOut().println("controller ready: API at " + listed);
+            ReadyFile.announce(spec, "API at " + listed);
         } catch (RuntimeException e) {
             platform.fail("the API did not start", e);
         }

@@ -10,6 +10,7 @@ import picocli.CommandLine.ParentCommand;
 import picocli.CommandLine.Spec;
 import tv.tiercast.cli.HeapHeadroom;
 import tv.tiercast.cli.Main;
+import tv.tiercast.cli.ReadyFile;
 import tv.tiercast.cli.rehearsal.Rehearsals;
 import tv.tiercast.forwarder.ForwarderNode;
 import tv.tiercast.forwarder.ForwarderSettings;
@@ -22,7 +23,7 @@ import tv.tiercast.runtime.real.RealPlatform;
 
 @Command(
         name = "forwarder",
-        description = "Runs a forwarder, which holds sites' forwarding tables, and counts bytes or steers a bridge.")
+        description = "Runs a forwarder, which holds sites' forwarding tables, and counts bytes or steers a switch.")
 public final class ForwarderCommand implements Runnable {
     @ParentCommand
     private Main main;
@@ -52,6 +53,11 @@ public final class ForwarderCommand implements Runnable {
             description = "Threads that share the sites; 0 for up to 4, by cores.")
     private int threads;
 
+    @Option(
+            names = "--rejoin",
+            description = "In place of a forwarder that is down, repeat its bridges' joins once, and exit.")
+    private boolean rejoin;
+
     @Mixin
     private BridgeOptions bridge;
 
@@ -65,12 +71,17 @@ public final class ForwarderCommand implements Runnable {
             throw new BadInputException(
                     "the certificate in " + keys + " is not that of a forwarder of sites " + hosted);
         }
+        if (rejoin) {
+            spec.commandLine().getOut().println("Joins repeated: " + bridge.rejoin(hosted));
+            return;
+        }
         ForwarderSettings settings =
                 new ForwarderSettings(listen, data, hosted, threads, ForwarderSettings.COMPACT_AFTER_BYTES);
         try (RealPlatform platform = RealPlatform.startNode(credentials)) {
             ForwarderNode forwarder =
                     new ForwarderNode(main.adapt(platform), settings, bridge.open(platform, hosted, data));
-            spec.commandLine().getOut().println("forwarder ready: listening on " + forwarder.address());
+            bridge.readUplinks(hosted, forwarder);
+            ReadyFile.announce(spec, "listening on " + forwarder.address());
             Rehearsals.begin(credentials);
             platform.awaitFailure();
         }

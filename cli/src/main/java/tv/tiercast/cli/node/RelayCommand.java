@@ -2,20 +2,24 @@ package tv.tiercast.cli.node;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tv.tiercast.cli.HeapHeadroom;
+import tv.tiercast.cli.ReadyFile;
 import tv.tiercast.client.receive.Slate;
 import tv.tiercast.config.network.BoxAddresses;
 import tv.tiercast.relay.RelayNode;
 import tv.tiercast.relay.RelaySettings;
 import tv.tiercast.relay.linux.BridgeLines;
+import tv.tiercast.relay.linux.PhonePort;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
@@ -26,7 +30,7 @@ import tv.tiercast.runtime.real.RealPlatform;
 @Command(
         name = "relay",
         description = {
-            "Runs a relay, which serves set-top boxes that know only IGMP.",
+            "Runs a relay, which serves set-top boxes that know only IGMP, and players that know only HTTP.",
             "",
             "Run two on the forwarder's machine, with the same flags. One serves, and the other stands by."
         })
@@ -62,10 +66,18 @@ public final class RelayCommand implements Runnable {
 
     @Option(
             names = "--channels",
-            required = true,
             paramLabel = "FILE",
             description = "The addresses that boxes join: an M3U list, or a table with the columns number and address.")
-    private Path channels;
+    private @Nullable Path channels;
+
+    // Lets VLC, Kodi and browsers play. It is off since only the operator knows an address that they can reach, and has
+    // a
+    // certificate for it. Turn it on at a site with such viewers. See journal/phones.md.
+    @Option(names = "--http", paramLabel = "HOST:PORT", description = "Serve phones here, as HTTP-TS and HLS.")
+    private @Nullable Address http;
+
+    @Mixin
+    private PlayerTlsOptions tls;
 
     @Option(
             names = "--slate",
@@ -89,6 +101,10 @@ public final class RelayCommand implements Runnable {
     @SuppressWarnings("FutureReturnValueIgnored") // it only prints
     public void run() {
         HeapHeadroom.keep();
+        if (http == null && (channels == null || tls.isGiven())) {
+            throw new BadInputException(
+                    "give --channels for boxes, --http for phones, or both; the flags for TLS need --http");
+        }
         Credentials credentials = Credentials.load(keys);
         int number = siteOf(credentials.identity());
         try (RealPlatform platform = RealPlatform.startNode(credentials)) {
@@ -98,12 +114,15 @@ public final class RelayCommand implements Runnable {
                     forwarder,
                     agent,
                     standby,
-                    follow(platform, "channel list", channels, file -> BoxAddresses.read(file, LOG::info)),
+                    channels == null
+                            ? Map::of
+                            : follow(platform, "channel list", channels, file -> BoxAddresses.read(file, LOG::info)),
                     slate == null ? () -> builtIn : follow(platform, "slate", slate, Slate::read),
                     Runtime.getRuntime().maxMemory() / HEAP_PARTS_PER_CACHE);
-            RelayNode relay =
-                    new RelayNode(platform, settings, new BridgeLines(bridge, uplink, platform.newLoop("survey")));
-            relay.ready.thenRun(() -> spec.commandLine().getOut().println("relay ready: on " + bridge));
+            PhonePort door = http == null ? null : new PhonePort(platform, http, tls.settings());
+            RelayNode relay = new RelayNode(
+                    platform, settings, new BridgeLines(bridge, uplink, platform.newLoop("survey")), door);
+            relay.ready.thenRun(() -> ReadyFile.announce(spec, "on " + bridge));
             platform.awaitFailure();
         }
     }

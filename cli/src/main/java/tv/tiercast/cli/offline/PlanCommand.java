@@ -23,7 +23,7 @@ import tv.tiercast.runtime.BadInputException;
 
 @Command(
         name = "plan",
-        description = "Plans one site offline with the controllers' planner.",
+        description = "Plans one site offline with the agents' planner.",
         footer = "%nExample: tiercast plan examples/viewers.csv --budget-mbps 20")
 public final class PlanCommand implements Runnable {
     @Spec

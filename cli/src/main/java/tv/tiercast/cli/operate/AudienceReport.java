@@ -29,6 +29,7 @@ final class AudienceReport {
                                 Screen.count(tier.getLowered()),
                                 Screen.count(tier.getSites())));
         TierOptions.print(history.getDisabledTiersList(), screen);
+        ChannelRuleOptions.print(history.getRulesList(), screen);
         if (history.getCountsCount() > 0) {
             Sparklines plot = new Sparklines(
                     history.getCounts(0).getMinuteMs(), history.getToMs(), history.getStepMs(), history.getGapsList());

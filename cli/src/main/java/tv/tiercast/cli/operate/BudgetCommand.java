@@ -21,17 +21,19 @@ import tv.tiercast.runtime.SiteSet;
 @Command(
         name = "budget",
         description = {
-            "Declares or withdraws the uplink budget of sites or a region.",
+            "Declares or withdraws the uplink budget of sites, a region or a shared link.",
             "",
             "Each source has one declaration per site, and the lowest of all sources holds. 'in force' means that the"
                     + " site has applied it. 'pending' means that it is committed, and that the site, which is cut"
-                    + " off, applies it on its return. Any other outcome exits with 1, and so does a"
+                    + " off, applies it on its return. 'due' means that it is committed with a start."
+                    + " Any other outcome exits with 1, and so does a"
                     + " withdrawal that finds nothing to withdraw. A budget above the site's uplink is refused."
         },
         footerHeading = "%nExamples:%n",
         footer = {
             "  tiercast budget 3 250",
             "  tiercast budget --region north 30%% --for 2h",
+            "  tiercast budget 7 50%% --from 02:00 --for 2h -m 'new line card' --maintenance",
             "  tiercast budget 3 --withdraw"
         })
 public final class BudgetCommand extends ClientCommand {
@@ -47,6 +49,22 @@ public final class BudgetCommand extends ClientCommand {
 
     @Option(names = "--for", paramLabel = "TIME", description = "Withdraw it after this long, such as 90s, 15m or 2h.")
     private @Nullable String lasts;
+
+    @Option(
+            names = "--from",
+            paramLabel = "WHEN",
+            description =
+                    "Start it later, such as 02:00, 'sunday 02:00' or 'in 90m'. It then stands beside this source's other budgets.")
+    private @Nullable String from;
+
+    @Option(
+            names = {"-m", "--note"},
+            paramLabel = "TEXT",
+            description = "Say why, in up to 200 characters.")
+    private String note = "";
+
+    @Option(names = "--maintenance", description = "The sites page nobody while it stands. It needs --for.")
+    private boolean maintenance;
 
     @Option(
             names = "--source",
@@ -67,15 +85,28 @@ public final class BudgetCommand extends ClientCommand {
         if (withdraw == figure.hasFigure()) {
             throw new BadInputException("give either a budget in Mbit/s or --withdraw");
         }
+        long startMs = ClusterTime.comingWallMs(from, client);
         BudgetAnswer answer = OperatorClient.await(client.declare(BudgetRequest.newBuilder()
                 .setSource(source)
                 .setSequence(sequence == null ? 0 : sequence)
                 .setExpiresInS(Durations.seconds(lasts))
+                .setStartsWallMs(startMs)
+                .setNote(note)
+                .setMaintenance(maintenance)
                 .addBudgets(figure.entry())
+                .setLink(figure.link())
                 .build()));
         show(answer, (shown, screen) -> {
-            print(shown, screen);
+            if (figure.link().isEmpty()) {
+                print(shown, screen);
+            } else {
+                screen.line("link " + figure.link() + ": " + linkOutcome(shown));
+            }
             printReplaced(shown, screen);
+            if (shown.getSitesList().stream().anyMatch(site -> site.getState() == State.DUE)) {
+                screen.line("It starts at " + BudgetsCommand.time(startMs)
+                        + ". To cancel it: tiercast budgets --cancel " + shown.getSource());
+            }
             int[] aboveNormal = shown.getSitesList().stream()
                     .filter(site -> site.getNormalKbps() > 0 && site.getBudgetKbps() > site.getNormalKbps())
                     .mapToInt(BudgetOutcome::getSite)
@@ -85,12 +116,18 @@ public final class BudgetCommand extends ClientCommand {
                         "is", SiteSet.of(Arrays.stream(aboveNormal)).toString()));
             }
         });
+        return exitStatus(answer);
+    }
+
+    static int exitStatus(BudgetAnswer answer) {
         boolean committed = answer.getSitesList().stream()
-                .allMatch(site -> site.getState() == State.IN_FORCE || site.getState() == State.PENDING);
+                .allMatch(site -> site.getState() == State.IN_FORCE
+                        || site.getState() == State.PENDING
+                        || site.getState() == State.DUE);
         return committed && !answer.getSitesList().stream().allMatch(BudgetOutcome::getNothingToWithdraw) ? 0 : 1;
     }
 
-    private static void print(BudgetAnswer answer, Screen screen) {
+    static void print(BudgetAnswer answer, Screen screen) {
         if (answer.getSitesCount() <= SHOWN_SITES) {
             answer.getSitesList()
                     .forEach(site -> screen.line("site " + site.getSite() + ": " + outcome(answer.getSource(), site)));
@@ -107,6 +144,20 @@ public final class BudgetCommand extends ClientCommand {
                                 ? ""
                                 : " (site " + sites.get(0).getSite() + ": "
                                         + sites.get(0).getError() + ")")));
+    }
+
+    private static String linkOutcome(BudgetAnswer answer) {
+        for (BudgetOutcome site : answer.getSitesList()) {
+            if (site.getState() != State.IN_FORCE && site.getState() != State.PENDING) {
+                return "at site " + site.getSite() + ", " + outcome(answer.getSource(), site);
+            }
+        }
+        if (answer.getSitesList().stream().allMatch(BudgetOutcome::getNothingToWithdraw)) {
+            return "nothing to withdraw: source '" + answer.getSource() + "' has no declaration there";
+        }
+        return answer.getSitesList().stream().anyMatch(site -> site.getState() == State.IN_FORCE)
+                ? "in force"
+                : "pending until all its sites have confirmed; 'links NAME' says which have not";
     }
 
     /** One line for each earlier call, with the figure of its first site. */
@@ -136,6 +187,7 @@ public final class BudgetCommand extends ClientCommand {
         return switch (site.getState()) {
             case IN_FORCE -> "in force; " + figures;
             case PENDING -> "pending until the site is back in touch; " + figures;
+            case DUE -> "due; for now, " + figures;
             case SUPERSEDED ->
                 "no effect: this source has made a newer declaration; 'site ID --json' shows its sequence";
             case REFUSED -> "refused: " + site.getError();

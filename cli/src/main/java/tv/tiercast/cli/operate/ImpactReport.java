@@ -2,6 +2,7 @@ package tv.tiercast.cli.operate;
 
 import java.util.List;
 import tv.tiercast.api.model.Impact;
+import tv.tiercast.api.model.SharedLink;
 import tv.tiercast.api.model.SiteImpact;
 import tv.tiercast.cli.Screen;
 
@@ -18,6 +19,10 @@ final class ImpactReport {
                     + " from " + Screen.mbps(total.getBudgetNowKbps()) + " to " + Screen.mbps(total.getBudgetKbps())
                     + " Mbit/s.");
         }
+        if (!impact.getInEmergency().isEmpty()) {
+            screen.line("Sites " + impact.getInEmergency()
+                    + " show an emergency broadcast, and are judged as they will be after it.");
+        }
         if (!impact.getAboveNormal().isEmpty()) {
             screen.line(aboveNormal("would be", impact.getAboveNormal()));
         }
@@ -28,12 +33,7 @@ final class ImpactReport {
                             : " Those who were lately refused need " + Screen.mbps(total.getNeedKbps()) + " Mbit/s."));
             return;
         }
-        screen.line("Of " + Screen.count(total.getViewers()) + " viewers at " + Screen.count(impact.getSites())
-                        + (impact.getSites() == 1 ? " site, " : " sites, ") + Screen.count(total.getMoved())
-                        + " would be moved: "
-                        + Screen.count(total.getLowered()) + " lowered, " + Screen.count(total.getParked())
-                        + " parked, "
-                        + Screen.count(total.getRaised()) + " raised.")
+        screen.line(moves(impact))
                 .line("Uplink would go from " + Screen.mbps(total.getCommittedNowKbps()) + " to "
                         + Screen.mbps(total.getCommittedKbps()) + " Mbit/s. Everyone at goal needs "
                         + Screen.mbps(total.getNeedKbps())
@@ -52,6 +52,22 @@ final class ImpactReport {
         if (total.getMoved() > 0) {
             printDetail(impact, screen);
         }
+    }
+
+    /** A shared link carries each group once, so the sums of its sites' figures say nothing of it. */
+    static void print(Impact impact, SharedLink link, Screen screen) {
+        screen.line(LinksCommand.load(link)).line(moves(impact));
+        if (impact.getTotal().getMoved() > 0) {
+            printDetail(impact, screen);
+        }
+    }
+
+    private static String moves(Impact impact) {
+        SiteImpact total = impact.getTotal();
+        return "Of " + Screen.count(total.getViewers()) + " viewers at " + Screen.count(impact.getSites())
+                + (impact.getSites() == 1 ? " site, " : " sites, ") + Screen.count(total.getMoved())
+                + " would be moved: " + Screen.count(total.getLowered()) + " lowered, "
+                + Screen.count(total.getParked()) + " parked, " + Screen.count(total.getRaised()) + " raised.";
     }
 
     static String aboveNormal(String verb, String sites) {

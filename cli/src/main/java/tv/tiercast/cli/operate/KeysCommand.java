@@ -10,6 +10,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tv.tiercast.api.enrol.MachineKeys;
 import tv.tiercast.api.setup.ClusterKeys;
 import tv.tiercast.api.wire.JsonWriter;
 import tv.tiercast.api.wire.MemberAddresses;
@@ -19,17 +20,31 @@ import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.runtime.TextFile;
+import tv.tiercast.runtime.keys.Credentials;
 
 @Command(
         name = "keys",
         description = {
             "Makes and renews a cluster's keys and certificates.",
             "",
-            "These work on a folder, and need no running cluster. Keep the folder safe; give each node only its own subfolder."
+            "All but join and refresh work on the operator's folder, and need no running cluster."
+                    + " Keep the folder safe; give each node only its own subfolder."
         })
 public final class KeysCommand {
     private static final String FOLDER = "The folder that 'keys create' made.";
     private static final String DAYS = "" + ClusterKeys.DEFAULT_DAYS;
+    private static final String TOKEN_VARIABLE = "TIERCAST_ENROL_TOKEN";
+
+    /**
+     * It spares all copying of keys to sites. It is off by default because whoever steals a controller's keys can then also
+     * sign for any site, until 15 minutes after their revocation. Turn it on for more than a few sites. See
+     * journal/enrolment.md.
+     */
+    private static final String ENROL_SITES = "--enrol-sites";
+
+    private static final String ENROLS =
+            "Give each controller a key that can sign only sites' certificates, so that sites can enrol with tokens.";
 
     @Spec
     private CommandSpec spec;
@@ -54,11 +69,12 @@ public final class KeysCommand {
                             description =
                                     "Once for each controller, usually three. It takes PORT for its peers, the next"
                                             + " for agents and the next for the API; or write HOST:PEERS,SITES,API.")
-                    List<String> controllers) {
+                    List<String> controllers,
+            @Option(names = ENROL_SITES, description = ENROLS) boolean enrolsSites) {
         List<Member> members = IntStream.range(0, controllers.size())
                 .mapToObj(id -> MemberAddresses.parse(id, controllers.get(id)))
                 .toList();
-        ClusterKeys keys = ClusterKeys.create(folder, members);
+        ClusterKeys keys = ClusterKeys.create(folder, members, enrolsSites);
         members.forEach(member -> say(keys.controllerKeys(member.id()) + "  copy to "
                 + member.peerAddress().host() + ", then run 'tiercast init' there"));
         say(keys.profile() + "  the operator's profile, for --cluster or $TIERCAST_CLUSTER");
@@ -120,11 +136,22 @@ public final class KeysCommand {
                             paramLabel = "N",
                             defaultValue = DAYS,
                             description = "How long the certificates last.")
-                    int days) {
+                    int days,
+            @Option(
+                            names = ENROL_SITES,
+                            description =
+                                    ENROLS + " Later renewals keep it. With no NAME, only the controllers are renewed.")
+                    boolean enrolsSites) {
         ClusterKeys keys = ClusterKeys.open(folder);
+        if (enrolsSites) {
+            keys.letControllersEnrolSites();
+        }
         List<String> chosen = names != null
                 ? names
-                : keys.nodes(new Warnings(spec)).stream().map(Identity::name).toList();
+                : keys.nodes(new Warnings(spec)).stream()
+                        .filter(node -> !enrolsSites || node.role() == Identity.Role.CONTROLLER)
+                        .map(Identity::name)
+                        .toList();
         chosen.forEach(name -> say(keys.renew(name, days) + "  renewed"));
     }
 
@@ -137,6 +164,55 @@ public final class KeysCommand {
                 .map(node -> keys.damage(node.name()))
                 .filter(Objects::nonNull)
                 .forEach(warnings);
+        print(nodes);
+    }
+
+    @Command(
+            name = "join",
+            description = {
+                "On a site's machine: makes its nodes' keys, and has the controllers sign them.",
+                "",
+                "It is safe to repeat. The token comes from 'tiercast enrolment tokens', and may also be in $"
+                        + TOKEN_VARIABLE + "."
+            })
+    void join(
+            @Parameters(paramLabel = "DIR", description = "It gets a subfolder for each node.") Path folder,
+            @Option(names = "--token", paramLabel = "TOKEN", description = "This machine's token.") @Nullable
+                    String given,
+            @Option(names = "--token-file", paramLabel = "FILE", description = "A file that holds it.") @Nullable
+                    Path file) {
+        String token = file != null ? TextFile.read(file, 1) : given != null ? given : System.getenv(TOKEN_VARIABLE);
+        if (token == null || (given != null && file != null)) {
+            throw new BadInputException("give one of --token, --token-file and $" + TOKEN_VARIABLE);
+        }
+        MachineKeys keys = MachineKeys.join(folder, token);
+        keys.roles()
+                .forEach(role -> say(keys.folderOf(role) + "  give it to site " + keys.site() + "'s "
+                        + Screen.words(role) + " as --keys"));
+    }
+
+    @Command(
+            name = "refresh",
+            description = {
+                "On a site's machine: renews the certificates that are due. Running nodes take them up.",
+                "",
+                "Run it every five minutes, or once with --keep."
+            })
+    void refresh(
+            @Parameters(paramLabel = "DIR", description = "The folder that 'keys join' made.") Path folder,
+            @Option(names = "--keep", description = "Keep them renewed until this is stopped.") boolean keep) {
+        MachineKeys keys = MachineKeys.open(folder);
+        if (keep) {
+            keys.renewUntilInterrupted();
+        } else {
+            say(keys.refresh() ? "Renewed." : "None is due.");
+            print(keys.roles().stream()
+                    .map(role -> Credentials.load(keys.folderOf(role)).identity())
+                    .toList());
+        }
+    }
+
+    private void print(List<Identity> nodes) {
         say(new Screen()
                 .table(
                         "NAME|ROLE|SITES|EXPIRES",

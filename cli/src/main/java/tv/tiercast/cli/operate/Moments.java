@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAdjusters;
 import java.util.Locale;
 import java.util.Objects;
@@ -19,6 +20,7 @@ final class Moments {
     static final String FORMS = "such as 7d, 90m, 20:15, 'yesterday 20:15', 'friday 20:15' or '2027-01-08 20:15'";
 
     private static final Pattern AGO = Pattern.compile("(\\d+) ?([smhd])(?: ago)?");
+    private static final Pattern LATER = Pattern.compile("in (\\d+) ?([smhd])");
     private static final Pattern DAY_AND_TIME = Pattern.compile(
             "(?<day>\\d{4}-\\d\\d-\\d\\d|[a-z]+)?[ t]?(?:(?<time>\\d?\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?) ?(?<zone>z|utc|[+-]\\d\\d(?::?\\d\\d)?)?)?");
 
@@ -29,13 +31,35 @@ final class Moments {
         return text == null ? 0 : wallMs(text, ZonedDateTime.now(ZoneId.systemDefault()));
     }
 
+    /** The same for a time to come. */
+    static long comingWallMs(@Nullable String text) {
+        return text == null ? 0 : comingWallMs(text, ZonedDateTime.now(ZoneId.systemDefault()));
+    }
+
+    /** A time of day alone, or with a weekday, is the next such time. The present minute still counts. */
+    static long comingWallMs(String text, ZonedDateTime now) {
+        if (AGO.matcher(text.strip()).matches()) {
+            throw new BadInputException("'" + text + "' is not a time such as 19:30, 'saturday 19:30' or 'in 90m'");
+        }
+        Matcher later = LATER.matcher(text.strip());
+        return later.matches()
+                ? now.plusSeconds(Durations.seconds(later.group(1) + later.group(2)))
+                        .toInstant()
+                        .toEpochMilli()
+                : wallMs(text, now, true);
+    }
+
     /** A time of day alone, or with a weekday, is the last such time that has passed. */
     static long wallMs(String text, ZonedDateTime now) {
+        return wallMs(text, now, false);
+    }
+
+    private static long wallMs(String text, ZonedDateTime now, boolean coming) {
         String plain = text.strip().toLowerCase(Locale.ROOT).replaceAll("\\s+", " ");
         try {
             long wallMs = plain.matches("\\d{13}")
                     ? Long.parseLong(plain)
-                    : read(plain, now).toInstant().toEpochMilli();
+                    : read(plain, now, coming).toInstant().toEpochMilli();
             if (wallMs <= 0) {
                 throw new BadInputException("'" + text + "' is too long ago");
             }
@@ -45,7 +69,7 @@ final class Moments {
         }
     }
 
-    private static ZonedDateTime read(String text, ZonedDateTime here) {
+    private static ZonedDateTime read(String text, ZonedDateTime here, boolean coming) {
         Matcher ago = AGO.matcher(text);
         if (text.equals("now") || ago.matches()) {
             return text.equals("now") ? here : here.minusSeconds(Durations.seconds(ago.group(1) + ago.group(2)));
@@ -61,17 +85,23 @@ final class Moments {
                 ? LocalTime.MIDNIGHT
                 : LocalTime.parse(parts.group("time").replaceFirst("^(\\d):", "0$1:"));
         LocalDate latest = now.toLocalDate().minusDays(time.isAfter(now.toLocalTime()) ? 1 : 0);
+        LocalDate next =
+                now.toLocalDate().plusDays(time.isBefore(now.toLocalTime().truncatedTo(ChronoUnit.MINUTES)) ? 1 : 0);
         String day = Objects.requireNonNullElse(parts.group("day"), "");
-        LocalDate date = switch (day) {
-            case "" -> latest;
-            case "today" -> now.toLocalDate();
-            case "yesterday" -> now.toLocalDate().minusDays(1);
-            default ->
-                day.contains("-")
-                        ? LocalDate.parse(day)
-                        : latest.with(
-                                TemporalAdjusters.previousOrSame(DayOfWeek.valueOf(day.toUpperCase(Locale.ROOT))));
-        };
+        LocalDate date = coming && day.equals("tomorrow")
+                ? now.toLocalDate().plusDays(1)
+                : switch (day) {
+                    case "" -> coming ? next : latest;
+
+                    case "today" -> now.toLocalDate();
+                    case "yesterday" -> now.toLocalDate().minusDays(1);
+                    default ->
+                        day.contains("-")
+                                ? LocalDate.parse(day)
+                                : (coming ? next.plusDays(6) : latest)
+                                        .with(TemporalAdjusters.previousOrSame(
+                                                DayOfWeek.valueOf(day.toUpperCase(Locale.ROOT))));
+                };
         return date.atTime(time).atZone(now.getZone());
     }
 }

@@ -18,7 +18,7 @@ import tv.tiercast.runtime.BadInputException;
 @Command(
         name = "priority",
         description = {
-            "Changes or revokes one viewer's priority, with no re-tune.",
+            "Changes or revokes one viewer's priority, or ends its session.",
             "",
             "It overrides all of the viewer's tickets for the site, old and new, until it is cleared. Without a viewer,"
                     + " it lists the site's overrides."
@@ -31,6 +31,7 @@ public final class PriorityCommand extends ClientCommand {
         STANDARD,
         BASIC,
         REVOKE,
+        STOP,
         CLEAR
     }
 
@@ -42,8 +43,8 @@ public final class PriorityCommand extends ClientCommand {
             arity = "0..1",
             paramLabel = "RULING",
             description =
-                    "critical, premium, standard or basic; revoke, to let it only watch on, as basic; or clear, to"
-                            + " let its tickets count again.")
+                    "critical, premium, standard or basic; revoke, to let it only watch on, as basic; stop, to end its session"
+                            + " and refuse it another; or clear, to let its tickets count again.")
     private @Nullable Ruling ruling;
 
     @Option(names = "--site", required = true, paramLabel = "ID", description = "The site's number or name.")
@@ -55,7 +56,8 @@ public final class PriorityCommand extends ClientCommand {
             return list(client);
         }
         if (ruling == null) {
-            throw new BadInputException("after the viewer, give critical, premium, standard, basic, revoke or clear");
+            throw new BadInputException(
+                    "after the viewer, give critical, premium, standard, basic, revoke, stop or clear");
         }
         if (ruling == Ruling.CLEAR) {
             return show(
@@ -74,7 +76,11 @@ public final class PriorityCommand extends ClientCommand {
                 .setSite(site)
                 .setViewer(viewer)
                 .setRevoked(ruling == Ruling.REVOKE)
-                .setPriority(ruling == Ruling.REVOKE ? Priority.BASIC : Priority.valueOf(ruling.name()))
+                .setStopped(ruling == Ruling.STOP)
+                .setPriority(
+                        ruling == Ruling.REVOKE || ruling == Ruling.STOP
+                                ? Priority.BASIC
+                                : Priority.valueOf(ruling.name()))
                 .build();
         return show(client.call(Endpoints.PRIORITY_SET, request), (outcome, screen) -> screen.line(words(outcome)));
     }
@@ -89,7 +95,9 @@ public final class PriorityCommand extends ClientCommand {
                         list.getOverridesList(),
                         each -> List.of(
                                 Long.toString(each.getViewer()),
-                                each.getRevoked() ? "revoked" : Screen.words(each.getPriority()))));
+                                each.getStopped()
+                                        ? "stopped"
+                                        : each.getRevoked() ? "revoked" : Screen.words(each.getPriority()))));
     }
 
     private static String words(PriorityOutcome outcome) {

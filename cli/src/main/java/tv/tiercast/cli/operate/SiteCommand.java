@@ -14,8 +14,10 @@ import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.cli.Screen;
 import tv.tiercast.controller.operator.StandingFallback;
+import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.PlannedStart.Stage;
 
 @Command(name = "site", description = "Shows one site: budget, load, the forwarder's counter, scores and groups.")
 public final class SiteCommand extends ClientCommand {
@@ -44,7 +46,7 @@ public final class SiteCommand extends ClientCommand {
         SiteSummary summary = site.getSummary();
         screen.line(Screen.site(summary.getSite(), summary.getName())
                         + (summary.getRegion().isEmpty() ? "" : " in " + summary.getRegion()) + ": "
-                        + Screen.words(summary.getCondition())
+                        + Screen.words(summary.getCondition()) + (summary.getMaintenance() ? ", under maintenance" : "")
                         + (summary.getStale()
                                 ? " (STALE: its shard has no quorum, and these figures may be far out of date)"
                                 : ""))
@@ -57,6 +59,7 @@ public final class SiteCommand extends ClientCommand {
         printDeclarations(site, screen);
         screen.line("Committed  " + Screen.mbps(summary.getCommittedKbps()) + " Mbit/s in " + summary.getGroups()
                 + " groups");
+        ChannelRuleOptions.print(site.getBudget().getTiers(), screen);
         if (site.hasHoldEndsWallMs()) {
             screen.line("Hold       its viewers are raised by " + Screen.time(site.getHoldEndsWallMs()));
         }
@@ -110,17 +113,21 @@ public final class SiteCommand extends ClientCommand {
     private static void printDeclarations(Site site, Screen screen) {
         Budget budget = site.getBudget();
         for (Declaration declared : budget.getDeclarationsList()) {
-            if (!declared.getWithdrawn()) {
+            if (!PlannedBudgets.isOver(declared)) {
                 boolean overdue = site.getOverdueList().contains(declared.getSource());
                 screen.line("           " + Screen.mbps(declared.getKbps()) + " from " + declared.getSource()
+                        + (PlannedBudgets.stageOf(declared) == Stage.STARTED
+                                ? ""
+                                : ", DUE at " + Screen.time(declared.getStart().getWallMs()))
                         + (declared.getExpiresWallMs() == 0
                                 ? ""
                                 : ", until " + Screen.time(declared.getExpiresWallMs()))
+                        + PlannedBudgets.remark(declared)
                         + (overdue ? ", OVERDUE since " + Screen.time(declared.getOverdueWallMs()) : ""));
             }
         }
         if (budget.hasLinkKbps()) {
-            screen.line("           " + Screen.mbps(budget.getLinkKbps()) + " from the site's link monitor");
+            screen.line("           " + Screen.mbps(budget.getLinkKbps()) + " from the site's link reading");
         }
     }
 

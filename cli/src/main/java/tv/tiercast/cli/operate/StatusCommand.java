@@ -99,10 +99,6 @@ public final class StatusCommand extends ClientCommand {
         }
     }
 
-    private static String share(int percent) {
-        return percent == 100 ? "" : ", slow: " + percent + "% share";
-    }
-
     private static String version(String reported) {
         return reported.isEmpty() ? "not reported" : reported;
     }
@@ -114,8 +110,7 @@ public final class StatusCommand extends ClientCommand {
                 controller -> List.of(
                         controller.getId(),
                         (controller.getReachable() ? "up" : controller.getGone() ? "GONE" : "UNREACHABLE")
-                                + (controller.getDraining() ? ", draining" : "")
-                                + share(controller.getSharePercent()),
+                                + (controller.getDraining() ? ", draining" : ""),
                         version(controller.getVersion()),
                         controller.getAddresses().getApi(),
                         controller.getShardsHeld(),

@@ -17,18 +17,16 @@ final class TierOptions {
     @Option(names = "--disable-tier", paramLabel = "KBPS", description = "Move viewers off this tier, at every site.")
     private @Nullable Integer disable;
 
-    @Option(
-            names = "--for",
-            paramLabel = "TIME",
-            description = "Enable it again after this long, such as 90s, 15m or 2h.")
-    private @Nullable String lasts;
-
     @Option(names = "--enable-tier", paramLabel = "KBPS", description = "Put a disabled tier back into service.")
     private @Nullable Integer enable;
 
+    boolean areGiven() {
+        return disable != null || enable != null;
+    }
+
     /** Null if none of the options was given. */
     @Nullable
-    DisabledTiers apply(OperatorClient client, String channel) {
+    DisabledTiers apply(OperatorClient client, String channel, @Nullable String lasts) {
         if (disable != null && enable != null) {
             throw new BadInputException("give --disable-tier or --enable-tier, not both");
         }
@@ -42,7 +40,7 @@ final class TierOptions {
                             .build());
         }
         if (lasts != null) {
-            throw new BadInputException("--for goes with --disable-tier");
+            throw new BadInputException("--for goes with --disable-tier, --priority or --reserve");
         }
         return enable == null
                 ? null
@@ -73,7 +71,7 @@ final class TierOptions {
         }
     }
 
-    private static int rate(int kbps) {
+    static int rate(int kbps) {
         if (kbps <= 0) {
             throw new BadInputException("a tier is named by its rate in kbit/s, which cannot be " + kbps);
         }

@@ -5,6 +5,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tv.tiercast.api.client.OperatorClient;
+import tv.tiercast.api.model.Impact;
 import tv.tiercast.api.model.WhatIfRequest;
 import tv.tiercast.api.wire.Endpoints;
 
@@ -32,12 +33,25 @@ public final class WhatIfCommand extends ClientCommand {
                     "Preview this source's declaration, or without MBPS its withdrawal, beside all else that binds the sites.")
     private @Nullable String source;
 
+    @Option(
+            names = "--at",
+            paramLabel = "WHEN",
+            description = "Take the budgets that will stand then, such as 02:30, with the present audience.")
+    private @Nullable String at;
+
     @Override
     int run(OperatorClient client) {
         WhatIfRequest request = WhatIfRequest.newBuilder()
                 .addBudgets(figure.entry())
+                .setAtWallMs(ClusterTime.comingWallMs(at, client))
+                .setLink(figure.link())
                 .setSource(source == null ? "" : source)
                 .build();
-        return show(client.call(Endpoints.WHAT_IF, request), ImpactReport::print);
+        Impact impact = client.call(Endpoints.WHAT_IF, request);
+        return figure.link().isEmpty()
+                ? show(impact, ImpactReport::print)
+                : show(
+                        impact,
+                        (shown, screen) -> ImpactReport.print(shown, LinksCommand.read(client, figure.link()), screen));
     }
 }

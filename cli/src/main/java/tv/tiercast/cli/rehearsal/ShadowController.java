@@ -1,5 +1,6 @@
 package tv.tiercast.cli.rehearsal;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -7,11 +8,16 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
-import tv.tiercast.protocol.Planning;
+import tv.tiercast.protocol.SiteProtocol;
+import tv.tiercast.protocol.chain.BrokenRule;
+import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
+import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Echo;
@@ -28,52 +34,89 @@ import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
 
-/** Stands in for the cluster of a {@link ShadowSite}. */
-abstract class ShadowController implements LinkHandler {
+/** Stands in for the cluster of a {@link ShadowSite}, and keeps the site's chain as a replica does. */
+final class ShadowController implements LinkHandler {
     static final long BUDGET_KBPS = 100_000_000;
     static final NetworkConfig CATALOG = BuiltIn.network(100);
 
     private static final long PRESENCE_MS = 50;
 
-    final LongSupplier wallMs;
+    /** Further than a site may run ahead of its controllers. */
+    private static final int VERSIONS_AHEAD = 1_024;
 
-    private final Planning planning;
+    private final LongSupplier wallMs;
+
     private final TicketKey master;
     private final Loop loop;
 
     private @Nullable Link agent;
     private long servingSinceMs;
     private long agentMs;
+    private ChainKeeper keeper = new ChainKeeper(new Ledger(ShadowSite.SITE));
+    private @Nullable SiteSnapshot uncut;
 
-    ShadowController(Planning planning, TicketKey master, Loop loop, LongSupplier wallMs) {
-        this.planning = planning;
+    ShadowController(TicketKey master, Loop loop, LongSupplier wallMs) {
+
         this.master = master;
         this.loop = loop;
         this.wallMs = wallMs;
         loop.every(PRESENCE_MS, MILLISECONDS, this::announce);
     }
 
-    abstract Ledger ledger();
+    Ledger ledger() {
+        return keeper.chain().base();
+    }
 
     /** Whether the site has an owner, which has installed the newest budget. */
-    abstract boolean isInStep();
+    boolean isInStep() {
+        return keeper.isInForce(keeper.declared().revision());
+    }
 
-    /** As an operator does. */
-    abstract void declareCut(long kbps);
+    void declareCut(long kbps) {
+        Declaration cut = Declaration.newBuilder()
+                .setSource("rehearsal")
+                .setSequence(1)
+                .setKbps(kbps)
+                .build();
+        send(ToSite.newBuilder()
+                .setDeclared(keeper.revise(declared -> declared.declare(cut)).message()));
+    }
 
-    /** Gives every viewer its tier back at once. */
-    abstract void liftCut();
+    /** A site recovers from a cut only over many seconds, so this has it opened again from its earlier ledger, which rehearses a takeover too. */
+    void liftCut() {
+        long asker = keeper.granted().getClockId();
+        keeper = new ChainKeeper(Ledger.fromSnapshot(requireNonNull(uncut).toBuilder()
+                .clearOwner()
+                .setVersion(keeper.chain().end().version() + VERSIONS_AHEAD)
+                .build()));
+        send(ToSite.newBuilder()
+                .setReceipt(SiteReceipt.newBuilder().setAsker(asker).setBroken(BrokenRule.HISTORY_LOST)));
+    }
 
-    abstract void onMessage(FromSite message);
-
-    /** Takes in the cuts that the site has made, if it waits for that. */
-    void answerIfAsked() {}
+    private void onMessage(FromSite message) {
+        if (message.hasClaim()) {
+            ToSite.Builder answer =
+                    ToSite.newBuilder().setKeys(keys()).setGrant(keeper.claim(message.getClaim(), wallMs.getAsLong()));
+            answer.getEntryBuilder()
+                    .setConfigVersion(CATALOG.getVersion())
+                    .getConfigBuilder()
+                    .setUplinkKbps(BUDGET_KBPS)
+                    .setTvShare(1);
+            send(answer);
+        }
+        if (message.hasAppend()) {
+            send(ToSite.newBuilder().setReceipt(keeper.append(message.getAppend(), (step, rows, before) -> {})));
+            if (uncut == null && ledger().size() == ShadowViewers.COUNT) {
+                uncut = ledger().snapshot();
+            }
+        }
+    }
 
     void announce() {
         send(ControllerFrame.newBuilder());
     }
 
-    SiteKeys.Builder keys() {
+    private SiteKeys.Builder keys() {
         return MasterKeys.forSite(List.of(master), 1, ShadowSite.SITE).toBuilder()
                 .setOverrides(ViewerOverrides.getDefaultInstance());
     }
@@ -112,15 +155,15 @@ abstract class ShadowController implements LinkHandler {
         throw new OperationFailedException("its agent's link closed");
     }
 
-    void send(ToSite.Builder message) {
+    private void send(ToSite.Builder message) {
         send(ControllerFrame.newBuilder().addMessages(message.setSite(ShadowSite.SITE)));
     }
 
-    void send(ControllerFrame.Builder frame) {
+    private void send(ControllerFrame.Builder frame) {
         if (agent != null) {
             frame.setEcho(Echo.newBuilder().setAgentMs(agentMs))
                     .setPresence(Presence.newBuilder()
-                            .setProtocol(planning.protocol())
+                            .setProtocol(SiteProtocol.VERSION)
                             .setWallMs(wallMs.getAsLong())
                             .addShards(ShardPresence.newBuilder()
                                     .setTerm(1)

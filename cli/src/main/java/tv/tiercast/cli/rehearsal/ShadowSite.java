@@ -10,10 +10,8 @@ import java.util.stream.IntStream;
 import tv.tiercast.agent.AgentNode;
 import tv.tiercast.agent.AgentSettings;
 import tv.tiercast.agent.LaneSettings;
-import tv.tiercast.agent.StartingRole;
 import tv.tiercast.forwarder.ForwarderNode;
 import tv.tiercast.forwarder.ForwarderSettings;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
@@ -70,32 +68,27 @@ public final class ShadowSite implements LinkHandler {
     private final ShadowViewers viewers;
     private final Redialer monitor;
     private final int cuts;
-    private final int requestsPerCut;
+
     private int cutsMade;
     private int operatorCutsMade;
     private int depth;
     private long steppedMs;
     private long readingKbps = ShadowController.BUDGET_KBPS;
 
-    private ShadowSite(Function<Identity.Role, Platform> parts, int cuts, Planning planning) {
-        this.requestsPerCut = planning == Planning.AT_SITES ? REQUESTS_PER_CUT : 0;
+    private ShadowSite(Function<Identity.Role, Platform> parts, int cuts) {
+
         this.cuts = cuts;
         Platform outside = parts.apply(Identity.Role.CONTROLLER);
         TicketKey master = MasterKeys.generate(1, outside::randomLong);
         SiteSet sites = SiteSet.of(IntStream.of(SITE));
         loop = outside.newLoop("outside");
-        controller = planning == Planning.AT_SITES
-                ? new ShadowKeeper(master, loop, outside::wallMs)
-                : new ShadowPlanner(master, loop, outside::wallMs);
+        controller = new ShadowController(master, loop, outside::wallMs);
         outside.network().listen(CONTROLLER, () -> loop, controller);
         new ForwarderNode(parts.apply(Identity.Role.FORWARDER), new ForwarderSettings(FORWARDER, Path.of(""), sites));
         AgentNode agent = new AgentNode(
                 parts.apply(Identity.Role.AGENT),
                 new AgentSettings(
-                        List.of(CONTROLLER),
-                        List.of(new LaneSettings(sites, Address.loopback(0), FORWARDER)),
-                        StartingRole.ANY,
-                        planning));
+                        List.of(CONTROLLER), List.of(new LaneSettings(sites, Address.loopback(0), FORWARDER))));
         viewers = new ShadowViewers(
                 outside,
                 loop,
@@ -113,14 +106,11 @@ public final class ShadowSite implements LinkHandler {
      * @throws OperationFailedException if the site fails or stands still
      */
     public static int play(Credentials credentials, int cuts) {
-        return play(credentials, cuts, Planning.usual());
-    }
 
-    static int play(Credentials credentials, int cuts, Planning planning) {
         try (Backstage unused = Backstage.enter();
                 RealPlatform real = RealPlatform.start(credentials)) {
             PrivateNetwork network = new PrivateNetwork(real, credentials.identity());
-            ShadowSite site = new ShadowSite(role -> new ShadowPlatform(real, network.viewOf(role)), cuts, planning);
+            ShadowSite site = new ShadowSite(role -> new ShadowPlatform(real, network.viewOf(role)), cuts);
             site.loop.every(STEP_MS, MILLISECONDS, site::step);
             Object outcome = CompletableFuture.anyOf(site.finished, real.failure())
                     .exceptionally(Throwable::getCause)
@@ -138,9 +128,7 @@ public final class ShadowSite implements LinkHandler {
             finished.completeExceptionally(new OperationFailedException("it stood still after " + cutsMade + " cuts"));
         }
         boolean inRound = depth > 0 && depth < CUTS_PER_ROUND;
-        if (!inRound) {
-            controller.answerIfAsked();
-        }
+
         if (!controller.isInStep() || monitor.link() == null) {
             return;
         }
@@ -174,7 +162,7 @@ public final class ShadowSite implements LinkHandler {
 
     private void cutLink(long fromKbps) {
         read((long) (fromKbps * SHARE_PER_CUT));
-        viewers.askAgain(requestsPerCut);
+        viewers.changeChannels(REQUESTS_PER_CUT);
         depth++;
         cutsMade++;
     }

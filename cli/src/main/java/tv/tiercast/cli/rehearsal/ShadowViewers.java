@@ -25,6 +25,7 @@ import tv.tiercast.runtime.Platform;
 final class ShadowViewers {
     static final int COUNT = 240;
     private static final int JOINING_AT_ONCE = 20;
+    private static final int MOST_WATCHED = 7;
     private static final int BANDWIDTH_KBPS = 50_000;
 
     private final List<Extra> extras = new ArrayList<>();
@@ -56,10 +57,10 @@ final class ShadowViewers {
         return committed.get().size() == COUNT && extras.stream().allMatch(Extra::knowsItsPlace);
     }
 
-    /** Has the next viewers in turn report, and ask for their channels again. */
-    void askAgain(int count) {
-        for (int i = 0; i < count; i++) {
-            extras.get(asked++ % COUNT).ask();
+    /** Has the next viewers in turn report, and change to one of the most watched channels, which a few have already. */
+    void changeChannels(int count) {
+        for (int i = 0; i < count; i++, asked++) {
+            extras.get(asked % COUNT).ask(1 + asked % MOST_WATCHED);
         }
     }
 
@@ -81,23 +82,23 @@ final class ShadowViewers {
 
     private final class Extra implements SessionHost {
         private final int id;
-        private final int channel;
         private final ViewerSession session;
+        private int channel;
         private int kbps = -1;
 
         Extra(int id) {
             this.id = id;
-            // Most watch the first channels, as real viewers do.
-            channel = (int) Math.pow(ShadowController.CATALOG.getChannelsCount(), (double) id / COUNT);
             Priority priority = Priority.forNumber(1 + id / 4 % Priorities.COUNT);
             String device = ShadowController.CATALOG
                     .getDevices(id % ShadowController.CATALOG.getDevicesCount())
                     .getName();
             session = new ViewerSession(key.issue(id, priority, 0), device, this);
-            ask();
+            // Most watch the first channels, as real viewers do.
+            ask((int) Math.pow(ShadowController.CATALOG.getChannelsCount(), (double) id / COUNT));
         }
 
-        void ask() {
+        void ask(int wanted) {
+            channel = wanted;
             session.measured(nowUs(), BANDWIDTH_KBPS, Measurement.UNKNOWN, 0, 0);
             session.request(channel, nowUs());
         }
@@ -135,7 +136,7 @@ final class ShadowViewers {
 
         @Override
         public void onSettled(Answer answer) {
-            if (answer.getOutcome() != Answer.Outcome.ADMITTED) {
+            if (answer.getOutcome() != Answer.Outcome.ADMITTED && kbps < 0) {
                 session.request(channel, nowUs());
             }
         }

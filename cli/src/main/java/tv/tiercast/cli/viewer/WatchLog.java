@@ -16,7 +16,6 @@ import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.Reasons;
 import tv.tiercast.protocol.config.ChannelConfig;
-import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.Identify;
@@ -24,6 +23,7 @@ import tv.tiercast.runtime.Address;
 
 /** What {@code watch} prints: a line for each assignment as it comes, or one JSON value at the end. */
 final class WatchLog implements ViewerListener {
+    private static final String RENUMBERED = "nothing changed but the assignment's number";
     private static final int MOST_KEPT = 10_000;
     private static final DateTimeFormatter TIME =
             DateTimeFormatter.ofPattern("HH:mm:ss.SSS", Locale.ROOT).withZone(ZoneId.systemDefault());
@@ -100,10 +100,11 @@ final class WatchLog implements ViewerListener {
     @Override
     public synchronized void onAssignment(Assignment next) {
         Instant now = Instant.now();
-        // This viewer asks only to join, so any later request is its agent's.
-        boolean reranked = next.getReason() == Reason.REQUESTED && held.getChannel() != 0;
-        say(TIME.format(now) + "  " + describe(next) + ": "
-                + (reranked ? Reasons.NEW_PRIORITY : Reasons.describe(next.getReason())));
+        boolean reranked = held.getChannel() != 0 && next.getChannel() != 0 && next.getPriority() != held.getPriority();
+        boolean renumbered =
+                next.equals(held.toBuilder().setNumber(next.getNumber()).build());
+        String cause = reranked ? Reasons.NEW_PRIORITY : renumbered ? RENUMBERED : Reasons.describe(next.getReason());
+        say(TIME.format(now) + "  " + describe(next) + ": " + cause);
         if (assignments.size() == MOST_KEPT) {
             assignments.remove(0);
         }

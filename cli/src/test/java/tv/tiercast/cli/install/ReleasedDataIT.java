@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -27,7 +28,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.cli.Distribution;
-import tv.tiercast.protocol.Planning;
 
 /** Starts this build on the keys, data folders, backups and tickets of earlier releases. */
 class ReleasedDataIT {
@@ -38,10 +38,9 @@ class ReleasedDataIT {
     private static final int CLAIM_PORT = 19100;
     private static final Pattern CLOCKS = Pattern.compile(".*holds\\.(now|wall|site)_ms");
 
-    /** An adoption is a new record, and a version and a stamp together name a record. An opening also numbers every viewer anew. */
-    private static final Pattern RENEWED_BY_A_RESTORE = Pattern.compile(
-            "config/versions|config.version|.*ledger.(version|stamp|config_version|owner|through_seq|holds)"
-                    + (Planning.usual() == Planning.AT_SITES ? "|.*ledger.number" : ""));
+    /** An opening is a new step under a new owner. */
+    private static final Pattern RENEWED_BY_A_RESTORE =
+            Pattern.compile("config/versions|config.version|.*ledger.(stamp|config_version|owner|through_seq|holds)");
 
     private final HttpClient http = HttpClient.newHttpClient();
 
@@ -70,7 +69,7 @@ class ReleasedDataIT {
         ReleasedData.unpack(version, home);
         startControllers("data");
 
-        assertAnswersAsBefore(CLOCKS);
+        assertAnswersAsBefore(false);
         startSite();
         assertTicketsAndTokensCount();
     }
@@ -86,7 +85,7 @@ class ReleasedDataIT {
         startControllers("restored");
         startSite();
 
-        assertAnswersAsBefore(RENEWED_BY_A_RESTORE);
+        assertAnswersAsBefore(true);
         assertTicketsAndTokensCount();
     }
 
@@ -114,16 +113,29 @@ class ReleasedDataIT {
                 .containsExactly("0-3", "0-3"));
     }
 
-    private void assertAnswersAsBefore(Pattern renewed) throws Exception {
+    private void assertAnswersAsBefore(boolean restored) throws Exception {
         Path answers = home.resolve("answers");
         for (Path file : ReleasedData.filesIn(answers)) {
             String call = answers.relativize(file).toString().replace(".json", "");
             JsonNode before = JSON.readTree(file.toFile());
             eventually(() -> {
-                assertHolds(get(call), before, renewed, call);
+                JsonNode now = get(call);
+                JsonNode kept = restored && call.endsWith("/ledger") ? withoutRisenNumbers(before, now) : before;
+                assertHolds(now, kept, restored ? RENEWED_BY_A_RESTORE : CLOCKS, call);
                 return before;
             });
         }
+    }
+
+    /** Viewers follow only rising numbers, so an opening must give each one above all that the old ledger had used. */
+    private static JsonNode withoutRisenNumbers(JsonNode before, JsonNode now) {
+        long oldVersion = before.path("version").asLong();
+        long version = now.path("version").asLong();
+        assertThat(version).isGreaterThan(oldVersion);
+        assertThat(now.path("number"))
+                .hasSameSizeAs(before.path("number"))
+                .allSatisfy(number -> assertThat(number.asLong()).isBetween(oldVersion + 1, version));
+        return before.<ObjectNode>deepCopy().remove(List.of("version", "number"));
     }
 
     /** A later release may add fields, and a list may have grown at its end. */

@@ -48,6 +48,8 @@ class AcrossMachinesIT {
             assertThat(summary.get("faults").asInt()).isEqualTo(4);
             assertThat(summary.at("/failovers/agent_takeovers").asInt()).isGreaterThanOrEqualTo(3);
             assertThat(summary.at("/time_to_fit_ms/n").asInt()).isGreaterThan(100);
+            assertThat(summary.at("/busiest_cores/controller").asDouble()).isPositive();
+            assertThat(summary.at("/tune_agent_lost_ms/n").asInt()).isPositive();
             assertThat(summary.get("violations")).allMatch(count -> count.asLong() == 0);
         }
     }

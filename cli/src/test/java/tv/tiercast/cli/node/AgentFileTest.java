@@ -8,9 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tv.tiercast.agent.web.WebSettings;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.real.WebSettings;
 
 class AgentFileTest {
     private static final String GOOD = """

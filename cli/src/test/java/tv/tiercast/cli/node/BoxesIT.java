@@ -2,8 +2,8 @@ package tv.tiercast.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,13 +14,20 @@ import tv.tiercast.cli.Distribution;
 class BoxesIT {
     @Test
     void unmodifiedPlayersAreAdmittedAndPlayThroughEveryKindOfMove(@TempDir Path home) throws Exception {
-        try (Distribution shell = new Distribution(home)) {
-            String said = shell.startProgram(List.of(
-                            Distribution.ROOT.resolve("tools/boxes/story.py").toString()))
-                    .ends(0)
-                    .all();
+        assertThat(run(home, "story.py")).contains("A standard tv on ch1 at 1,500 kbit/s", "the site carries nothing");
+    }
 
-            assertThat(said).contains("A standard tv on ch1 at 1,500 kbit/s", "the site carries nothing");
+    @Test
+    void anUploadedPortsTableReachesPlayersAndBoxesAndOutlastsEveryLoss(@TempDir Path home) throws Exception {
+        assertThat(run(home, "ports.py")).contains("never lost its group", "once that is allowed");
+    }
+
+    /** What a script in {@code tools/boxes} prints. It must succeed. */
+    static String run(Path home, String script, String... arguments) throws Exception {
+        String program =
+                Distribution.ROOT.resolve("tools/boxes").resolve(script).toString();
+        try (Distribution shell = new Distribution(home)) {
+            return shell.startProgram(Lists.asList(program, arguments)).ends(0).all();
         }
     }
 }

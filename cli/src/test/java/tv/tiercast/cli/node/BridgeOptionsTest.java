@@ -8,6 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.SiteSet;
 
 class BridgeOptionsTest {
     @Test
@@ -22,6 +23,20 @@ class BridgeOptionsTest {
         assertThatThrownBy(parse("--leave-ms=" + ms)::leaveTime)
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining("from 0 to 30000, not " + ms);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--observe", "--ports=p", "--driver-arg=a --ports=p", "--driver=d --ports=p --observe"})
+    void refusesFlagsThatLackOthersOrClash(String flags) {
+        assertThatThrownBy(() -> parse(flags.split(" ")).open(null, SiteSet.parse("0"), null))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("--ports");
+    }
+
+    @Test
+    void aTrialRepeatsNoJoins() {
+        assertThat(parse("--observe", "--bridge=absent", "--uplink=absent").rejoin(SiteSet.parse("0")))
+                .isZero();
     }
 
     @ParameterizedTest

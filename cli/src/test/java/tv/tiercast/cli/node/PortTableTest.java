@@ -12,7 +12,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.forwarder.linux.LinuxBridge;
 import tv.tiercast.forwarder.plane.BoxScreen;
+import tv.tiercast.forwarder.plane.PortMap;
+import tv.tiercast.protocol.forwarder.LinePackages;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.runtime.LiveFiles;
 
@@ -24,7 +27,7 @@ class PortTableTest {
 
     @Test
     void aChangeIsTakenOnceItStandsStillAndABadOneNever() throws Exception {
-        LiveFiles<PortTable.Rows> table = start("\uFEFFName;Port;Viewer\r\nAda;p1;9007199254740991\r\n");
+        LiveFiles<PortMap> table = start("\uFEFFName;Port;Viewer\r\nAda;p1;9007199254740991\r\n");
         write("viewer,port\n9007199254740991,p2\n2,p1\n");
         table.look();
         assertThat(table.get().ports()).isEqualTo(Map.of(9_007_199_254_740_991L, "p1"));
@@ -49,10 +52,10 @@ class PortTableTest {
                 "viewer,port\n1,p1\n1,p2\n"
             })
     void aFailedExportTakesNoPortAwayEvenAtTheNextStart(String export) throws Exception {
-        LiveFiles<PortTable.Rows> running = start(THREE);
+        LiveFiles<PortMap> running = start(THREE);
         replace(running, export);
 
-        for (LiveFiles<PortTable.Rows> table : List.of(running, start(export))) {
+        for (LiveFiles<PortMap> table : List.of(running, start(export))) {
             assertThat(table.get().ports()).hasSize(3);
             assertThat(table.refusal()).contains("ports.csv");
         }
@@ -65,14 +68,14 @@ class PortTableTest {
         assertThat(start("viewer,port\n1,p1\n").refusal()).isNull();
 
         Files.delete(folder.resolve("ports.csv"));
-        LiveFiles<PortTable.Rows> table = open();
+        LiveFiles<PortMap> table = open();
         assertThat(table.get().ports()).isEqualTo(Map.of(1L, "p1"));
         assertThat(table.refusal()).contains("ports.csv");
     }
 
     @Test
     void mostLinesGoOnceTheOperatorHasConfirmedIt() throws Exception {
-        LiveFiles<PortTable.Rows> table = start(THREE);
+        LiveFiles<PortMap> table = start(THREE);
         replace(table, "viewer,port\n");
         assertThat(table.refusal()).contains(copy().toString());
 
@@ -93,7 +96,7 @@ class PortTableTest {
 
     @Test
     void aRowWithAnIgmpDeviceIsABoxsScreen() throws Exception {
-        PortTable.Rows rows = start(
+        PortMap rows = start(
                         "Viewer;Port;IGMP device;Priority;Line Mbit/s\n1;p1;TV;Premium;12,5\n2;p1;tv;;\n3;p2;;gold;fast\n")
                 .get();
 
@@ -111,6 +114,23 @@ class PortTableTest {
                         .get()
                         .boxes())
                 .isEmpty();
+    }
+
+    @Test
+    void linesAreGroupedByTheirPackages() throws Exception {
+        String heading = "viewer,port,igmp_device,Line packages,package\n";
+        assertThatThrownBy(() -> start(heading + "1,p1,tv,basic,\n2,p1,tv,,\n"))
+                .hasMessageContainingAll("ports.csv:3", "differ");
+        assertThatThrownBy(() -> start(heading + "1,p1,,=basic,\n")).hasMessageContainingAll("ports.csv:2", "=basic");
+        assertThat(start(heading + "9,p1,,Sport basic,x\n2,p2,,,x\n3,p3,tv,\"basic, sport\",x\n")
+                        .get()
+                        .packages())
+                .containsExactly(LinePackages.newBuilder()
+                        .addNames("basic")
+                        .addNames("sport")
+                        .addViewers(3)
+                        .addViewers(9)
+                        .build());
     }
 
     @Test
@@ -133,13 +153,14 @@ class PortTableTest {
         }
     }
 
-    private LiveFiles<PortTable.Rows> start(String text) throws Exception {
+    private LiveFiles<PortMap> start(String text) throws Exception {
         write(text);
         return open();
     }
 
-    private LiveFiles<PortTable.Rows> open() {
-        return PortTable.open(folder.resolve("ports.csv"), folder.resolve("data"), Runnable::run);
+    private LiveFiles<PortMap> open() {
+        return PortTable.open(
+                folder.resolve("ports.csv"), folder.resolve("data"), Runnable::run, LinuxBridge::requireName);
     }
 
     private void replace(LiveFiles<?> table, String text) throws Exception {

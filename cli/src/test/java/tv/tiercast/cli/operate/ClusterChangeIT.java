@@ -95,8 +95,8 @@ class ClusterChangeIT {
                 .run("cluster", "safe-to-restart", "forwarder", "all", "--wait", "1m")
                 .says("A Linux bridge keeps pictures running");
         cluster.tiercast.start("cluster", "gone", 1).ends(1).says("controller 1 is running");
-        // With one lost, a restart of another stops the shards until the operator gives the first up.
-        cluster.kill(1, 2);
+        // One that is lost while another restarts stops the shards until the operator gives it up.
+        cluster.kill(2, 1);
         cluster.startControllers(2);
         cluster.profile().without(3).save(cluster.profileFile());
         cluster.awaitStatus(

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
@@ -12,11 +14,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tv.tiercast.api.client.ClientProfile;
 import tv.tiercast.api.client.OperatorClient;
+import tv.tiercast.api.model.ConfigChange;
+import tv.tiercast.api.model.ConfigRequest;
 import tv.tiercast.api.model.ReadingsRequest;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.cli.Browser;
 import tv.tiercast.config.network.NetworkExport;
 import tv.tiercast.config.network.NetworkFile;
+import tv.tiercast.protocol.config.LinkConfig;
+import tv.tiercast.protocol.config.NetworkConfig;
 
 /** The console in a real browser, against real processes. */
 @Tag("browser")
@@ -41,14 +47,55 @@ class ConsoleIT {
                 aRefreshKeepsFocusAndAlarmsLeadToSites(browser, cluster);
                 backKeepsThePlaceAndAWrongSiteHasNoForm(browser);
                 aFigureAboveNormalIsNoCut(browser, cluster);
+                aChannelsRuleShowsAtItsSitesAndOnItsPage(browser, cluster);
+                workIsPlannedListedAndCancelled(browser);
+                aSharedLinkHasAPage(browser, cluster);
                 withdrawalsOnAPhone(browser, cluster);
                 aReadOnlyUserOnAPhone(browser, cluster);
                 crowd.assertPromisesKept();
+                aSessionIsEndedOnlyOnceThatIsConfirmed(browser, cluster);
+                anEmergencyBroadcastBeginsAndEnds(browser);
                 declareWithoutTheAgent(browser, cluster);
                 signingOutAtAnotherControllerLeavesNoTokenBehind(browser, cluster);
                 loseControllers(browser, cluster);
             }
         }
+    }
+
+    private static void aChannelsRuleShowsAtItsSitesAndOnItsPage(Browser browser, LocalCluster cluster)
+            throws Exception {
+        Object page = browser.script("return location.hash");
+        cluster.tiercast.run("channel", 3, "--priority", "premium", "--reserve", 2_400, "--region", "north");
+        browser.script("location.hash = '#/site/1'");
+        browser.shows("#favoured", "premium.*2\\.4");
+        browser.click("#favoured a");
+        browser.shows("main", "north\\s+at once\\s+it is cleared");
+        cluster.tiercast.run("channel", 3, "--clear");
+        browser.script("location.hash = arguments[0]", page);
+    }
+
+    private static void aSharedLinkHasAPage(Browser browser, LocalCluster cluster) throws Exception {
+        Object page = browser.script("return location.hash");
+        NetworkConfig network = cluster.call(Endpoints.CONFIG, ConfigRequest.getDefaultInstance());
+        LinkConfig.Builder ring = LinkConfig.newBuilder()
+                .setName("ring:ø")
+                .setKbps(500_000)
+                .setTvShare(1)
+                .addSites(0)
+                .addSites(1);
+        cluster.call(
+                Endpoints.CONFIG_APPLY,
+                ConfigChange.newBuilder()
+                        .setConfig(network.toBuilder().addLinks(ring))
+                        .build());
+        browser.script("location.hash = '#/'");
+        browser.shows("#links", "ring:ø");
+        browser.click("#links a");
+        browser.shows("main", "500 Mbit/s\\s+in force");
+        cluster.call(
+                Endpoints.CONFIG_APPLY,
+                ConfigChange.newBuilder().setConfig(network).build());
+        browser.script("location.hash = arguments[0]", page);
     }
 
     private static void signIn(Browser browser, LocalCluster cluster) throws Exception {
@@ -86,6 +133,32 @@ class ConsoleIT {
         browser.click("#preview");
         browser.shows("#outcome", "The budget would be 500 Mbit/s, because a lower limit also holds");
         browser.shows("#declarations", "^500 Mbit/s from noc \\(by \\S+\\)\\s+Withdraw$");
+        browser.click("nav a");
+    }
+
+    private static void aSessionIsEndedOnlyOnceThatIsConfirmed(Browser browser, LocalCluster cluster) throws Exception {
+        cluster.tiercast.run("watch", "--site", 1, "--viewer", 9001, "--for", 0);
+        browser.open(cluster.profile().consoleUrl(0));
+        browser.shows("#caller", "operator");
+        browser.script("location.hash = '#/viewer/9001/1'");
+        browser.click("#stop button");
+        browser.click("#stop .danger");
+        browser.shows("#why", "An operator has stopped it");
+        browser.shows("#stop", "Let it watch again");
+        browser.click("#stop button");
+        browser.shows("#stop", "End its session");
+        browser.click("nav a");
+    }
+
+    private static void anEmergencyBroadcastBeginsAndEnds(Browser browser) throws Exception {
+        browser.click("a[href='#/emergency']");
+        browser.find("#region option");
+        browser.find("#channel").sendKeys("1\n");
+        browser.click(".danger");
+        browser.shows("#broadcasts", "is broadcast in .* It reaches [1-9]");
+        browser.click("#end");
+        browser.click(".danger");
+        browser.shows("#broadcasts", "None is running");
         browser.click("nav a");
     }
 
@@ -206,6 +279,29 @@ class ConsoleIT {
         cluster.tiercast.run("budget", 1, 900).says("is ABOVE NORMAL at sites 1");
         browser.shows(".tiles", "900 Mbit/s\\s+above the normal 800");
         cluster.tiercast.run("budget", 1, "--withdraw");
+    }
+
+    private static void workIsPlannedListedAndCancelled(Browser browser) throws Exception {
+        browser.script("location.hash = '#/site/0'");
+        browser.shows("h1", "harbour");
+        browser.script(
+                "document.querySelector('#from').value = arguments[0]",
+                LocalDate.now(ZoneOffset.UTC).plusDays(3) + "T02:00");
+        browser.find("#minutes").sendKeys("120");
+        browser.find("#note").sendKeys(MARKUP);
+        browser.click("#maintenance");
+        browser.find("#mbps").sendKeys("3.5\n");
+        browser.shows("#outcome", "would lower [1-9].*start at \\S+ 02:00:00.*page nobody.*until \\S+ 0[345]:00:00");
+        browser.click("#declare:enabled");
+        browser.shows("#outcome", "Due at \\S+ 02:00:00");
+        browser.click("a[href='#/budgets']");
+        browser.shows("#budgets", "(?s)Due, maintenance.*3.5 Mbit/s.*" + Pattern.quote(MARKUP));
+        browser.click("#budgets a[href='#/site/0']");
+        browser.shows("#declarations", "(?s)due at .*" + Pattern.quote(MARKUP) + ".*Cancel");
+        browser.click("#declarations button");
+        browser.click("#declare:enabled");
+        browser.shows("#outcome", "Withdrawn");
+        browser.script("location.hash = '#/site/1'");
     }
 
     private static void withdrawalsOnAPhone(Browser browser, LocalCluster cluster) throws Exception {

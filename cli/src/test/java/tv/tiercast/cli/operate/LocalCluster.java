@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -60,7 +61,34 @@ final class LocalCluster implements AutoCloseable {
     }
 
     void start(Path network) throws Exception {
+        List<Distribution.Command> steps = found(network);
+        for (String role : List.of("agent", "forwarder", "monitor")) {
+            steps.add(tiercast.start("keys", "enrol", keys, role, role, "--sites", SITES));
+        }
+        steps.add(tiercast.start("keys", "enrol", keys, "agent", "standby", "--sites", SITES));
+        for (Distribution.Command step : steps) {
+            step.ends(0);
+        }
+        startForwarder("forwarder", forwarder, "tables");
+        agentProcess = startAgent("agent", agent, "any");
+        standbyProcess = startAgent("standby", standby, "standby");
+        startControllers(0, 1, 2);
+        awaitStatus(status -> status.getServing() && status.getTotals().getSitesConnected() == SITES.size());
+    }
+
+    /** Starts only the controllers, which can enrol sites. */
+    void startCentre(Path network) throws Exception {
+        for (Distribution.Command step : found(network, "--enrol-sites")) {
+            step.ends(0);
+        }
+        startControllers(0, 1, 2);
+        awaitStatus(Status::getServing);
+    }
+
+    /** Makes the keys, and returns the controllers' running {@code init} commands. */
+    private List<Distribution.Command> found(Path network, String... flags) throws Exception {
         List<Object> create = new ArrayList<>(List.of("keys", "create", keys));
+        create.addAll(List.of(flags));
         for (int id = 0; id < 3; id++) {
             String addresses = freeAddresses();
             founders.add(MemberAddresses.parse(id, addresses));
@@ -73,25 +101,7 @@ final class LocalCluster implements AutoCloseable {
             steps.add(tiercast.start(
                     "init", "--keys", keysOf(id), "--data", dataOf(id), "--network", network, "--shards", 4));
         }
-        for (String role : List.of("agent", "forwarder", "monitor")) {
-            steps.add(tiercast.start("keys", "enrol", keys, role, role, "--sites", SITES));
-        }
-        steps.add(tiercast.start("keys", "enrol", keys, "agent", "standby", "--sites", SITES));
-        for (Distribution.Command step : steps) {
-            step.ends(0);
-        }
-        tiercast.start(
-                "forwarder",
-                "--keys",
-                keys.resolve("forwarder"),
-                "--listen",
-                forwarder,
-                "--data",
-                home.resolve("tables"));
-        agentProcess = startAgent("agent", agent, "any");
-        standbyProcess = startAgent("standby", standby, "standby");
-        startControllers(0, 1, 2);
-        awaitStatus(status -> status.getServing() && status.getTotals().getSitesConnected() == SITES.size());
+        return steps;
     }
 
     /** Starts a second standby. */
@@ -100,6 +110,16 @@ final class LocalCluster implements AutoCloseable {
         Distribution.Command process = startAgent("third", third, "standby");
         process.says("standing by");
         return process;
+    }
+
+    /** Moves every site to a new agent and a new forwarder. */
+    void moveSites() throws Exception {
+        Address otherForwarder = ports.take();
+        for (String role : List.of("agent", "forwarder")) {
+            tiercast.run("keys", "enrol", keys, role, "other-" + role, "--sites", SITES);
+        }
+        startForwarder("other-forwarder", otherForwarder, "other-tables");
+        startAgent("other-agent", ports.take(), "take_over", otherForwarder);
     }
 
     /** Starts a standby that may open so many files, with sites 0 and 1 in a lane each. */
@@ -124,6 +144,11 @@ final class LocalCluster implements AutoCloseable {
     }
 
     private Distribution.Command startAgent(String name, Address listen, String role) throws Exception {
+        return startAgent(name, listen, role, forwarder);
+    }
+
+    private Distribution.Command startAgent(String name, Address listen, String role, Address itsForwarder)
+            throws Exception {
         return tiercast.start(
                 "agent",
                 "--keys",
@@ -138,7 +163,11 @@ final class LocalCluster implements AutoCloseable {
                 "--role",
                 role,
                 "--forwarder",
-                forwarder);
+                itsForwarder);
+    }
+
+    private void startForwarder(String name, Address listen, String folder) throws Exception {
+        tiercast.start("forwarder", "--keys", keys.resolve(name), "--listen", listen, "--data", home.resolve(folder));
     }
 
     /** Waits until tickets name the standby. */
@@ -214,14 +243,17 @@ final class LocalCluster implements AutoCloseable {
     }
 
     void kill(int... ids) {
-        Arrays.stream(ids)
-                .forEach(id ->
-                        controllers.get(id).process().destroyForcibly().onExit().join());
+        end(Process::destroyForcibly, ids);
     }
 
     /** As a service manager stops them. */
     void stop(int... ids) {
-        Arrays.stream(ids).forEach(id -> controllers.get(id).process().destroy());
+        end(Process::destroy, ids);
+    }
+
+    /** All at once, or the last would have time to adjust to the loss of the first. */
+    private void end(Consumer<Process> signal, int... ids) {
+        Arrays.stream(ids).forEach(id -> signal.accept(controllers.get(id).process()));
         Arrays.stream(ids).forEach(id -> controllers.get(id).process().onExit().join());
     }
 

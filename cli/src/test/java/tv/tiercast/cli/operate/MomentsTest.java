@@ -36,6 +36,21 @@ class MomentsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "19:30, 2027-03-28T17:30:00Z",
+        "9:30, 2027-03-28T07:30:00Z",
+        "02:00, 2027-03-29T00:00:00Z",
+        "tomorrow 19:30, 2027-03-29T17:30:00Z",
+        "sunday 19:30, 2027-03-28T17:30:00Z",
+        "sunday 8:00, 2027-04-04T06:00:00Z",
+        "saturday 19:30, 2027-04-03T17:30:00Z",
+        "in 90m, 2027-03-28T09:00:00Z"
+    })
+    void aTimeToComeIsTheNextSuchTime(String text, Instant meant) {
+        assertThat(Instant.ofEpochMilli(Moments.comingWallMs(text, NOW))).isEqualTo(meant);
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {"", "7", "25:00", "tomorrow", "2027-02-30", "1/8/2027", "999999d", "1969-01-01", "1800000000"})
     void refusesTheRestByName(String text) {

@@ -123,6 +123,11 @@ class OwnNetworkIT {
         Path tiny =
                 Files.writeString(home.resolve("tiny.yaml"), exported.replace("uplink_mbps: 100,", "uplink_mbps: 1,"));
         tiercast.start("config", "apply", tiny).ends(1).says("not applied: it would park 8 viewers");
+        String dearer = exported.replaceAll(
+                "kbps: \\d+(?<rest>,.*239.20).3.(?<tier>\\d):", "kbps: 500${tier}${rest}.9.${tier}:");
+        tiercast.start("config", "apply", Files.writeString(home.resolve("dearer.yaml"), dearer))
+                .ends(1)
+                .says("not applied: it would take their lowest tier");
         Path fewer = Files.writeString(home.resolve("fewer.yaml"), exported.replaceFirst(".*hillside.*\n", ""));
         tiercast.start("config", "apply", fewer).ends(1).says("sites that still have viewers, or may have: 3");
     }

@@ -69,6 +69,15 @@ class PrometheusIT {
                                 .map(api -> "https://" + api + "/runbook#viewers_parked")
                                 .toList());
             });
+
+            cluster.tiercast.run("budget", "all", "100%", "--source", "works", "--for", "1h", "--maintenance");
+            eventually(() ->
+                    assertThat(value("count(ALERTS{severity='critical'})")).isNaN());
+            cluster.killBothAgents();
+            eventually(() -> assertThat(value(
+                            "count(tiercast_alarm_detail{alarm='maintenance',detail=~'.*site_cut_off.*'} offset 3s)"))
+                    .isEqualTo(3));
+            assertThat(value("count(ALERTS{severity='critical'})")).isNaN();
         }
     }
 

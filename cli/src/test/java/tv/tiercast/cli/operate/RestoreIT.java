@@ -14,7 +14,7 @@ import tv.tiercast.api.model.Place;
 import tv.tiercast.api.model.Viewer;
 import tv.tiercast.api.model.ViewerRequest;
 import tv.tiercast.api.wire.Endpoints;
-import tv.tiercast.protocol.Planning;
+import tv.tiercast.protocol.viewer.Assignment;
 
 class RestoreIT {
     private static final String NETWORK = """
@@ -48,27 +48,66 @@ class RestoreIT {
             cluster.startControllers(0, 1, 2);
             cluster.awaitStatus(status -> status.getTotals().getViewers() == 2 && status.getAlarmsCount() == 0);
 
-            if (Planning.usual() == Planning.AT_SITES) {
-                // An opening numbers everyone anew. A move in it shows in the place, and one after it is dated.
-                assertThat(places(cluster))
-                        .zipSatisfy(
-                                before,
-                                (now, was) -> assertThat(now.toBuilder()
-                                                .setNumber(was.getNumber())
-                                                .build())
-                                        .isEqualTo(was));
-                assertThat(viewers(cluster))
-                        .flatMap(Viewer::getEventsList)
-                        .isNotEmpty()
-                        .allMatch(event -> event.getRecord().getWallMs() == 0);
-            } else {
-                assertThat(places(cluster)).as("not moved, even for a moment").isEqualTo(before);
-            }
+            // An opening numbers everyone anew. A move in it shows in the place, and one after it is dated.
+            assertThat(places(cluster))
+                    .zipSatisfy(
+                            before,
+                            (now, was) -> assertThat(now.toBuilder()
+                                            .setNumber(was.getNumber())
+                                            .build())
+                                    .isEqualTo(was));
+            assertThat(viewers(cluster))
+                    .flatMap(Viewer::getEventsList)
+                    .isNotEmpty()
+                    .allMatch(event -> event.getRecord().getWallMs() == 0);
+
             cluster.tiercast.run("audit").says("which an agent had kept");
             cluster.tiercast
                     .start("watch", "--viewer", 3, "--site", 3, "--channel", 2)
                     .says("700 kbit/s");
         }
+    }
+
+    @Test
+    void aClusterThatIsFoundedAnewWithoutABackupKeepsViewersAndBudgetsAndItsSitesCanMove(@TempDir Path home)
+            throws Exception {
+        try (LocalCluster cluster = new LocalCluster(home)) {
+            Path network = LocalCluster.EXAMPLE.resolve("network.yaml");
+            cluster.start(network);
+            try (ViewerCrowd crowd = new ViewerCrowd(cluster)) {
+                crowd.gather();
+                String exported = Files.readString(
+                        cluster.tiercast.run("config", "export").outFile());
+                Path renamed = Files.writeString(home.resolve("renamed.yaml"), exported.replace("harbour", "haven"));
+                cluster.tiercast.run("config", "apply", renamed);
+                cluster.tiercast.run("budget", 0, 20);
+                crowd.assertPromisesKept();
+                Assignment lowered = crowd.heard(1);
+
+                cluster.kill(0, 1, 2);
+                for (int id = 0; id < 3; id++) {
+                    MoreFiles.deleteRecursively(cluster.dataOf(id), RecursiveDeleteOption.ALLOW_INSECURE);
+                    cluster.tiercast.run(
+                            "init", "--keys", cluster.keysOf(id), "--data", cluster.dataOf(id), "--network", renamed);
+                }
+                cluster.startControllers(0, 1, 2);
+                assertOpenedAsItWas(cluster, crowd, lowered);
+
+                Assignment reopened = crowd.heard(1);
+                cluster.moveSites();
+                assertOpenedAsItWas(cluster, crowd, reopened);
+                cluster.killBothAgents();
+                crowd.tune(1, 2);
+            }
+        }
+    }
+
+    private static void assertOpenedAsItWas(LocalCluster cluster, ViewerCrowd crowd, Assignment first)
+            throws Exception {
+        LocalCluster.eventually(() -> assertThat(crowd.heard(1).getNumber()).isGreaterThan(first.getNumber()));
+        crowd.assertPromisesKept();
+        assertThat(crowd.heard(1).getAddress()).isEqualTo(first.getAddress());
+        cluster.tiercast.run("site", 0).says("Budget +20.0");
     }
 
     private static Stream<Viewer> viewers(LocalCluster cluster) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.model.IssuedTicket;
 import tv.tiercast.api.model.SiteRequest;
@@ -16,6 +17,8 @@ import tv.tiercast.client.Viewer;
 import tv.tiercast.client.ViewerListener;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.forwarder.GroupCounter;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Answer;
@@ -53,6 +56,28 @@ final class ViewerCrowd implements AutoCloseable {
     }
 
     void join(Ticket ticket, String device, int channel) throws Exception {
+        seat(ticket, device);
+        tune(ticket.viewer(), channel);
+    }
+
+    /** A new TV asks once, unless its site is not ready to judge the request. */
+    Answer ask(long viewer, int site, Priority priority, int channel) throws InterruptedException {
+        try (OperatorClient client = new OperatorClient(cluster.profile())) {
+            seat(Ticket.parse(client.ticket(viewer, site, priority).getTicket()), "tv");
+        }
+        AtomicReference<Answer> answer = new AtomicReference<>();
+        LocalCluster.eventually(() -> {
+            answer.set(viewers.get(viewer)
+                    .tune(channel)
+                    .orTimeout(2, TimeUnit.MINUTES)
+                    .join());
+            assertThat(answer.get().getReason())
+                    .isNotIn(Reason.CUT_OFF, Reason.AGENT_CHANGED, Reason.OVERLOAD, Reason.FORWARDER_DOWN);
+        });
+        return answer.get();
+    }
+
+    private void seat(Ticket ticket, String device) {
         viewers.put(ticket.viewer(), new Viewer(platform, cluster.agent, ticket, device, new ViewerListener() {
             @Override
             public void onAssignment(Assignment assignment) {
@@ -64,7 +89,6 @@ final class ViewerCrowd implements AutoCloseable {
                 return Measurement.ofBandwidth(100_000);
             }
         }));
-        tune(ticket.viewer(), channel);
     }
 
     /** Asks until it is admitted, as a site that has only just come back may still refuse. */

@@ -14,7 +14,6 @@ import tv.tiercast.api.model.Viewer;
 import tv.tiercast.api.model.ViewerRequest;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.cli.Distribution;
-import tv.tiercast.protocol.Planning;
 
 /** What an operator is told of a viewer, against real processes. */
 class WhyIT {
@@ -47,18 +46,13 @@ class WhyIT {
             cluster.tiercast.start("budget", 0, 0).says("pending");
             eventually(() -> assertThat(why(cluster).getSite().getCondition()).isEqualTo(Condition.BUDGET_PENDING));
             assertThat(why(cluster).getPlace().getKbps()).isPositive().isEqualTo(heldKbps);
-            if (Planning.usual() == Planning.AT_SITES) { // nobody plans for a site that has no agent
-                assertThat(why(cluster).getExplanation())
-                        .contains("Mbit/s is pending, so it may be lowered or parked")
-                        .doesNotContain("It is parked");
-                assertThat(lastEvent(cluster)).doesNotContain("parked");
-                cluster.tiercast.run("site", 0).says("Pending +0");
-            } else {
-                assertThat(why(cluster).getExplanation())
-                        .contains("it will be parked")
-                        .doesNotContain("It is parked");
-                assertThat(lastEvent(cluster)).startsWith("pending, not yet made: parked");
-            }
+            // Nobody plans for a site that has no agent.
+            assertThat(why(cluster).getExplanation())
+                    .contains("Mbit/s is pending, so it may be lowered or parked")
+                    .doesNotContain("It is parked");
+            assertThat(lastEvent(cluster)).doesNotContain("parked");
+            cluster.tiercast.run("site", 0).says("Pending +0");
+
             Site site = cluster.call(
                     Endpoints.SITE, SiteRequest.newBuilder().setSite("0").build());
             assertThat(site.getSummary().getParked()).isZero();

@@ -12,9 +12,6 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.runtime.Backstage;
 import tv.tiercast.runtime.CutStage;
 import tv.tiercast.runtime.Identity;
@@ -33,13 +30,12 @@ class ShadowSiteTest {
         return Credentials.load(folder.resolve("edge"));
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void itsViewersHearOfCutsAndNobodyElseDoes(Planning planning) {
+    @Test
+    void itsViewersHearOfCutsAndNobodyElseDoes() {
         List<CutStage> announced = new CopyOnWriteArrayList<>();
         CutStage.listen((stage, site) -> announced.add(stage));
         try {
-            assertThat(ShadowSite.play(credentials(), 6, planning)).isGreaterThan(ShadowViewers.COUNT);
+            assertThat(ShadowSite.play(credentials(), 6)).isGreaterThan(ShadowViewers.COUNT);
         } finally {
             CutStage.listen((stage, site) -> {});
         }

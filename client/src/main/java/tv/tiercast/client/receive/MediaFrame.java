@@ -107,7 +107,7 @@ final class MediaFrame implements StreamPiece {
 
     /** How far one timestamp is after another, across a wrap too. */
     static long since(long earlier, long later) {
-        return (later - earlier) << 31 >> 31;
+        return TsPackets.ticksSince(earlier, later);
     }
 
     static long wrapped(long ticks) {
@@ -133,12 +133,12 @@ final class MediaFrame implements StreamPiece {
 
     /** When it is shown. */
     long pts() {
-        return read(PTS_AT);
+        return TsPackets.timestamp(header, PTS_AT);
     }
 
     /** When it is decoded. */
     long dts() {
-        return read(hasDts() ? DTS_AT : PTS_AT);
+        return TsPackets.timestamp(header, hasDts() ? DTS_AT : PTS_AT);
     }
 
     void restamp(long pts, long dts) {
@@ -146,14 +146,6 @@ final class MediaFrame implements StreamPiece {
         if (hasDts()) {
             write(DTS_AT, dts);
         }
-    }
-
-    private long read(int at) {
-        return (header[at] & 0x0EL) << 29
-                | (header[at + 1] & 0xFFL) << 22
-                | (header[at + 2] & 0xFEL) << 14
-                | (header[at + 3] & 0xFFL) << 7
-                | (header[at + 4] & 0xFFL) >> 1;
     }
 
     private void write(int at, long ticks) {

@@ -12,6 +12,9 @@ import tv.tiercast.protocol.relay.PlayPosition;
  * splices as a {@link GroupReceiver} does. One thread uses it, with times from the machine's monotonic clock.
  */
 public final class PacedPlayer {
+    /** Where the stream has its program's map. */
+    public static final int MAP_PID = OutputPids.MAP_PID;
+
     private final PacedOutlet outlet = new PacedOutlet();
     private final Playout playout = new Playout(outlet);
     private final Splicer splicer = new Splicer(playout);

@@ -26,6 +26,10 @@ public final class Reasons {
             case CATALOG -> "the configuration changed";
             case LEFT -> "it left";
             case EXPIRED -> "it was silent for 260 s";
+            case EMERGENCY -> "an emergency broadcast began";
+            case EMERGENCY_OVER -> "the emergency broadcast ended";
+            case STOPPED -> "an operator has stopped it";
+            case NOT_ENTITLED -> "the channel is in none of the packages of its ticket, or of its line";
             case CUT_OFF -> "the site is cut off from the controllers";
             case UNPLAYABLE -> "its device is unknown, or can play no tier of the channel";
             case NO_ADDRESS -> "the configuration gives a tier of the channel no multicast address";

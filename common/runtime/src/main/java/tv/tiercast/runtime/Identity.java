@@ -2,14 +2,33 @@ package tv.tiercast.runtime;
 
 import java.time.Instant;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node's certificate says of it.
  *
  * @param sites limits agents, forwarders, monitors and relays
  * @param serial in hex; empty, with no dates, until a certificate has been issued
+ * @param issued for a node of an enrolled machine, when that enrolled, so that no renewal escapes a revocation
+ * @param overdue when it should have been renewed, and raises an alarm
+ * @param issuer null if the cluster's authority signed it
  */
-public record Identity(Role role, String name, SiteSet sites, String serial, Instant issued, Instant expires) {
+public record Identity(
+        Role role,
+        String name,
+        SiteSet sites,
+        String serial,
+        Instant issued,
+        Instant overdue,
+        Instant expires,
+        @Nullable Issuer issuer) {
+    /** The controller that has signed for an enrolled site, and when its own certificate was issued. */
+    public record Issuer(String controller, Instant since) {}
+
+    public Identity(Role role, String name, SiteSet sites, String serial, Instant issued, Instant expires) {
+        this(role, name, sites, serial, issued, expires.minus(LinkGuard.EXPIRY_WARNING), expires, null);
+    }
+
     public Identity(Role role, String name, SiteSet sites) {
         this(role, name, sites, "", Instant.EPOCH, Instant.MAX);
     }

@@ -24,7 +24,7 @@ import tv.tiercast.runtime.keys.Revocation;
  * revocations that it knows only ever grow, so they may come from anywhere, in any order. Any thread may call it.
  */
 public final class LinkGuard {
-    /** A certificate's expiry raises an alarm this long before. */
+    /** A certificate's expiry raises an alarm this long before, unless it renews by itself. */
     public static final Duration EXPIRY_WARNING = Duration.ofDays(30);
 
     private static final Logger LOG = LoggerFactory.getLogger(LinkGuard.class);
@@ -32,7 +32,15 @@ public final class LinkGuard {
     /** After a renewal, each sweep replaces one in this many of the redialled links that show the old certificate. */
     private static final int REOPENED_ONE_IN = 10;
 
-    private record Ends(Identity own, Identity peer) {}
+    private record Ends(Identity own, Identity peer, Instant opened) {
+        /** An enrolled peer should have renewed by then. If it has not, it is tried again in half the time that is left. */
+        boolean areOutdated(Identity present, Instant now) {
+            return !own.serial().equals(present.serial())
+                    || (peer.issuer() != null
+                            && now.isAfter(peer.overdue())
+                            && now.plus(Duration.between(opened, now)).isAfter(peer.expires()));
+        }
+    }
 
     private final Predicate<Revocation> genuine;
     private final Map<Link, Ends> links = new LinkedHashMap<>();
@@ -51,7 +59,7 @@ public final class LinkGuard {
 
     /** Watches a new link, or returns why it must not open. */
     public synchronized @Nullable String admit(Link link, Identity own, Identity peer, Instant now) {
-        Ends ends = new Ends(own, peer);
+        Ends ends = new Ends(own, peer, now);
         String objection = objection(ends, now);
         if (objection == null) {
             links.put(link, ends);
@@ -63,7 +71,9 @@ public final class LinkGuard {
     public synchronized void onClosed(Link link) {
         Ends ends = links.remove(link);
         // A peer closes its links when its certificate expires, and may do so before our sweep.
-        if (ends != null && expiring.contains(ends.peer) && !isLinked(ends.peer.name())) {
+        if (ends != null
+                && expiring.contains(ends.peer)
+                && peersNamed(ends.peer.name()).isEmpty()) {
             lapsed.put(ends.peer.name(), ends.peer);
         }
         informed.remove(link);
@@ -113,12 +123,20 @@ public final class LinkGuard {
         return enforce(news);
     }
 
+    /** What the open links' peers of this name have shown. */
+    public synchronized List<Identity> peersNamed(String name) {
+        return links.values().stream()
+                .map(Ends::peer)
+                .filter(peer -> peer.name().equals(name))
+                .toList();
+    }
+
     /** As of the last sweep: this node's and its peers' certificates that expire soon or have, the soonest first. */
     public List<Identity> expiring() {
         return expiring;
     }
 
-    /** Closes the links whose certificates have expired, and has a few of those from before {@code own} replaced. */
+    /** Closes the links whose certificates have expired, and has a few of those from before a renewal replaced. */
     public synchronized void sweep(Identity own, Instant now) {
         int reopenings = Math.max(1, redialled.size() / REOPENED_ONE_IN);
         for (Map.Entry<Link, Ends> open : List.copyOf(links.entrySet())) {
@@ -129,16 +147,14 @@ public final class LinkGuard {
             }
             if (objection != null) {
                 close(open.getKey(), objection);
-            } else if (redialled.containsKey(open.getKey())
-                    && !ends.own.serial().equals(own.serial())
-                    && reopenings-- > 0) {
+            } else if (redialled.containsKey(open.getKey()) && ends.areOutdated(own, now) && reopenings-- > 0) {
                 requireNonNull(redialled.remove(open.getKey())).run();
             }
         }
         lapsed.values().removeIf(this::isRevoked);
         expiring = Stream.of(Stream.of(own), links.values().stream().map(Ends::peer), lapsed.values().stream())
                 .flatMap(some -> some)
-                .filter(certificate -> now.plus(EXPIRY_WARNING).isAfter(certificate.expires()))
+                .filter(certificate -> now.isAfter(certificate.overdue()))
                 .distinct()
                 .sorted(Comparator.comparing(Identity::expires))
                 .toList();
@@ -177,11 +193,18 @@ public final class LinkGuard {
                 return end.certificate() + " expired at " + end.expires();
             }
         }
+        Identity.Issuer issuer = ends.peer.issuer();
+        if (issuer != null && isPastItsGrace(issuer, now)) {
+            return ends.peer.certificate() + " was signed by " + issuer.controller() + ", which is revoked";
+        }
         return isRevoked(ends.peer) ? ends.peer.certificate() + " is revoked" : null;
     }
 
-    private boolean isLinked(String name) {
-        return links.values().stream().anyMatch(ends -> ends.peer.name().equals(name));
+    private boolean isPastItsGrace(Identity.Issuer issuer, Instant now) {
+        Revocation revocation = byName.get(issuer.controller());
+        return revocation != null
+                && revocation.covers(issuer)
+                && now.isAfter(revocation.issuedBefore().plus(Revocation.SITES_GRACE));
     }
 
     private boolean isRevoked(Identity certificate) {

@@ -15,11 +15,6 @@ public interface Loop extends Executor {
         return Math.floorDiv(nowNanos(), 1_000_000L);
     }
 
-    /** The time that its tasks have taken so far. Any thread may call it. */
-    default long busyNanos() {
-        return 0;
-    }
-
     /** Queues the task; it never runs inside this call. */
     @Override
     void execute(Runnable task);

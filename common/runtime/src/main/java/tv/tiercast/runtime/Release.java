@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.regex.Pattern;
 
 /** The release that this code belongs to. */
 public final class Release {
@@ -16,13 +15,7 @@ public final class Release {
     public static final String TOO_OLD =
             "nodes of 0.4.0 and older cannot work with this release; upgrade every node to 0.5.0 first, or stop them all and start this one";
 
-    private static final Pattern REFUSED = Pattern.compile("0\\.[1-4]\\..*");
-
     private Release() {}
-
-    public static boolean isTooOld(String version) {
-        return REFUSED.matcher(version).matches();
-    }
 
     private static String read() {
         try {

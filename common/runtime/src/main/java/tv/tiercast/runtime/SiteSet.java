@@ -1,9 +1,11 @@
 package tv.tiercast.runtime;
 
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.StringJoiner;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Site numbers, written as {@code all} or a list such as {@code 3,10-19,100-199/4} (every fourth). */
@@ -16,6 +18,14 @@ public final class SiteSet {
     private static final int MAX_NAMED = 10 * (MAX_SITE + 1);
 
     private static final Pattern PART = Pattern.compile("(\\d{1,9})(?:\\s*-\\s*(\\d{1,9})(?:/([1-9]\\d{0,8}))?)?");
+
+    /** Every {@code step}th site from the first to the last. */
+    public record Range(int first, int last, int step) {
+        @Override
+        public String toString() {
+            return first == last ? "" + first : first + "-" + last + (step == 1 ? "" : "/" + step);
+        }
+    }
 
     private final BitSet sites;
 
@@ -92,8 +102,13 @@ public final class SiteSet {
         if (size() == MAX_SITE + 1) {
             return "all";
         }
+        return size() == 0 ? "none" : ranges().stream().map(Range::toString).collect(Collectors.joining(","));
+    }
+
+    /** The set as ranges, in rising order. Fewer than three sites make no range, and stand singly. */
+    public List<Range> ranges() {
         int[] all = stream().toArray();
-        StringJoiner text = new StringJoiner(",").setEmptyValue("none");
+        List<Range> ranges = new ArrayList<>();
         int from = 0;
         while (from < all.length) {
             int step = from + 1 < all.length ? all[from + 1] - all[from] : 1;
@@ -104,9 +119,9 @@ public final class SiteSet {
             if (to - from < 2) {
                 to = from;
             }
-            text.add(to == from ? "" + all[from] : all[from] + "-" + all[to] + (step == 1 ? "" : "/" + step));
+            ranges.add(new Range(all[from], all[to], to == from ? 1 : step));
             from = to + 1;
         }
-        return text.toString();
+        return ranges;
     }
 }

@@ -13,6 +13,11 @@ import java.nio.file.Path;
 public final class TextFile {
     private TextFile() {}
 
+    /** For a file's text that has come some other way, and may still have its byte-order mark. */
+    public static String withoutMark(String text) {
+        return text.startsWith("\uFEFF") ? text.substring(1) : text;
+    }
+
     /** UTF-8, without its byte-order mark. It stops at the limit, also in a pipe that never ends. */
     public static String read(Path file, int maxMib) {
         if (Files.isDirectory(file)) {
@@ -27,7 +32,7 @@ public final class TextFile {
                     .newDecoder()
                     .decode(ByteBuffer.wrap(bytes))
                     .toString();
-            return text.startsWith("\uFEFF") ? text.substring(1) : text;
+            return withoutMark(text);
         } catch (CharacterCodingException e) {
             throw new BadInputException(file + ": is not UTF-8 text", e);
         } catch (IOException e) {

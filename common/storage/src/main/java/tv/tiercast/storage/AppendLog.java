@@ -69,7 +69,7 @@ public final class AppendLog {
             String name,
             LogRecovery.Result found,
             int reserveBytes,
-            boolean seals,
+            @Nullable LogCopy copy,
             Loops loops,
             Consumer<IOException> onFailure)
             throws IOException {
@@ -79,7 +79,7 @@ public final class AppendLog {
         writer = loops.writer();
         upkeep = loops.upkeep();
         lastFinishedMs = writer.nowMs();
-        segments = new Segments(disk, new SegmentNames(name), found, reserveBytes, seals, upkeep, onFailure);
+        segments = new Segments(disk, new SegmentNames(name), found, reserveBytes, copy, upkeep, onFailure);
     }
 
     /**
@@ -95,26 +95,28 @@ public final class AppendLog {
                 name,
                 found,
                 0,
-                true,
+                null,
                 Loops.named(name, platform),
                 error -> platform.fail("cannot write the " + name + " log: " + error.getMessage(), error));
     }
 
     /**
      * The same for a node that can do without its log. On a failure, which any thread may report, it calls {@link #abandon}.
-     * It seals no write, so a damaged last one is cut off like a torn one.
+     * Such a node has no peer with the same log, so it keeps a {@link LogCopy}, and only damage to both is reported.
      *
      * @param reserveBytes taken from the disk beforehand, so that this much can be written after the disk has filled
      */
     public static AppendLog open(
             Loops loops, Disk disk, String name, int reserveBytes, Reader reader, Consumer<IOException> onFailure)
             throws IOException {
+        LogCopy copy = new LogCopy(disk, new SegmentNames(name), loops.upkeep());
+        copy.mend();
         return new AppendLog(
                 disk,
                 name,
                 LogRecovery.run(disk, new SegmentNames(name), reader),
                 reserveBytes,
-                false,
+                copy,
                 loops,
                 onFailure);
     }
@@ -137,6 +139,7 @@ public final class AppendLog {
     public static void setAside(Disk disk, String name) throws IOException {
         SegmentNames names = new SegmentNames(name);
         for (long number : names.list(disk)) {
+            LogCopy.deleteFor(disk, names.of(number));
             disk.rename(names.of(number), names.of(number) + ".damaged");
         }
         disk.syncFolder();

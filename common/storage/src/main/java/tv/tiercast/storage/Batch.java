@@ -70,23 +70,6 @@ record Batch(long position, List<byte[]> records) {
         return new Found(file.getLong(offset + CHECKED_FROM + Integer.BYTES), records, HEADER_BYTES + bodyBytes);
     }
 
-    /** The records of batches that fail their checksums, as far as their lengths lead. */
-    static List<byte[]> guessRecords(ByteBuffer damaged) {
-        List<byte[]> records = new ArrayList<>();
-        for (int at = HEADER_BYTES; at < damaged.limit() - Integer.BYTES; ) {
-            int length = damaged.getInt(at);
-            if (length == MAGIC) {
-                at += HEADER_BYTES;
-            } else if (length > 0 && length <= damaged.limit() - at - Integer.BYTES) {
-                records.add(WholeFiles.toArray(damaged.slice(at + Integer.BYTES, length)));
-                at += span(length);
-            } else {
-                break;
-            }
-        }
-        return records;
-    }
-
     private int bodyBytes() {
         int bytes = 0;
         for (byte[] record : records) {

@@ -29,6 +29,7 @@ final class Segments {
     private final Disk disk;
     private final int reserveBytes;
     private final boolean seals;
+    private final @Nullable LogCopy copy;
     private final SegmentNames names;
     private final Loop upkeep;
     private final Consumer<IOException> onFailure;
@@ -53,13 +54,14 @@ final class Segments {
             SegmentNames names,
             LogRecovery.Result found,
             int reserveBytes,
-            boolean seals,
+            @Nullable LogCopy copy,
             Loop upkeep,
             Consumer<IOException> onFailure)
             throws IOException {
         this.disk = disk;
         this.reserveBytes = reserveBytes;
-        this.seals = seals;
+        this.seals = copy == null; // a copy too shows that a batch was durable
+        this.copy = copy;
         this.names = names;
         this.upkeep = upkeep;
         this.onFailure = onFailure;
@@ -90,8 +92,12 @@ final class Segments {
         if (!seals) {
             makeRoomFor(batch.fileBytes());
         }
-        current.file().write(offset, batch.encode(offset));
+        ByteBuffer bytes = batch.encode(offset);
+        current.file().write(offset, bytes);
         current.file().sync();
+        if (copy != null) {
+            copy.add(current.number(), offset, bytes.rewind());
+        }
         offset += batch.fileBytes();
         end = batch.end();
         retireFinished();
@@ -118,6 +124,9 @@ final class Segments {
             try {
                 while (!stopped && !full.isEmpty() && full.element().end() <= position) {
                     Segment oldest = full.remove();
+                    if (copy != null) {
+                        LogCopy.deleteFor(disk, names.of(oldest.number()));
+                    }
                     disk.delete(names.of(oldest.number()));
                     disk.syncFolder(); // one at a time, or a crash could leave a hole in the log
                     start = oldest.end();
@@ -137,6 +146,9 @@ final class Segments {
     void close() {
         close(current.file());
         upkeep.execute(() -> {
+            if (copy != null) {
+                copy.close();
+            }
             Open unused = spare;
             if (unused != null) {
                 close(unused.file());

@@ -1,5 +1,7 @@
 package tv.tiercast.core.chain;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -7,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.CutRecord;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LedgerDifference;
 import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.ChainStep;
@@ -30,9 +33,17 @@ public final class Chain {
         }
     }
 
+    /** A replica makes the ledger of a step in the middle of its tail by applying at most this much to a copy of the base. */
+    private static final int NEAR_BYTES = 256 << 10;
+
     private final List<Entry> tail = new ArrayList<>();
     private Ledger base;
     private Ledger end;
+    private int tailBytes;
+
+    // The last budget that was found within the last declarations.
+    private @Nullable Budget obedient;
+    private @Nullable Declared obeyed;
 
     /** Takes the ledger over. */
     Chain(Ledger base) {
@@ -64,6 +75,10 @@ public final class Chain {
     /** The steps that are not known to be delivered. They may yet be voided. */
     public List<ChainStep> tail() {
         return tail.stream().map(Entry::step).toList();
+    }
+
+    int tailBytes() {
+        return tailBytes;
     }
 
     List<Entry> entries() {
@@ -99,59 +114,117 @@ public final class Chain {
         return steps;
     }
 
+    /** Whether a table has the version of a record here but not its effect, as when a void was installed only in part. */
+    boolean isSkippedBy(Ledger table) {
+        if (countThrough(table.version()) == 0) {
+            return false;
+        }
+        Ledger logged = at(table.version());
+        return logged.throughSeq() != table.throughSeq()
+                || logged.budgetKbps() != table.budgetKbps()
+                || logged.budget().getRevision() != table.budget().getRevision()
+                || !LedgerDifference.moves(table, logged).isEmpty();
+    }
+
     /** Makes the first step of the tail the base. */
     ChainStep advance() {
         ChainStep step = tail.remove(0).step;
-        base = follow(base, step);
+        tailBytes -= step.getSerializedSize();
+        if (Steps.needsCopy(step)) {
+            base = follow(base, step);
+        } else {
+            base.applyChecked(step.getRecord());
+        }
         return step;
     }
 
-    /** A copy of the base, on which the record of this version can be planned. */
-    Ledger baseBefore(long version) {
-        Ledger copy = new Ledger(base);
+    /** A copy, on which the record of this version can be planned. */
+    static Ledger copyBefore(Ledger parent, long version) {
+        Ledger copy = new Ledger(parent);
         skipTo(copy, version - 1);
         return copy;
     }
 
-    /** A cut of the base, with a change for each viewer. */
+    /** A cut that has yet to be added, with a change for each viewer. */
     SiteRecord inRows(SiteRecord cut) {
-        return CutRecord.applyTo(baseBefore(cut.getVersion()), cut).inRows(base);
+        Ledger parent = parentOf(cut);
+        return requireNonNull(apply(new Ledger(parent), cut)).inRows(parent);
     }
 
-    /** A record follows the end, or voids the tail and follows the base. */
+    /** Whether a void may follow this version without showing that it was delivered. */
+    boolean isInReach(long version) {
+        if (version == base.version() || version == end.version()) {
+            return true;
+        }
+        int count = countThrough(version);
+        return count > 0 && bytesOfFirst(count) <= NEAR_BYTES;
+    }
+
+    /** The ledger of the base, or of a step in the tail. */
+    Ledger at(long version) {
+        if (version == end.version() || version == base.version()) {
+            return version == end.version() ? end : base;
+        }
+        Ledger ledger = new Ledger(base);
+        for (Entry entry : tail.subList(0, countThrough(version))) {
+            ledger = follow(ledger, entry.step);
+        }
+        return ledger;
+    }
+
     Ledger parentOf(SiteRecord record) {
-        if (record.getParent() != end.version() && record.getParent() != base.version()) {
+        if (!isInReach(record.getParent())) {
             throw new BrokenRuleException(BrokenRule.UNKNOWN_PARENT, "version " + record.getParent() + " is not kept");
         }
-        return record.getParent() == end.version() ? end : base;
+        return at(record.getParent());
     }
 
     private void addRecord(ChainStep step, @Nullable Declared declared) {
         SiteRecord record = step.getRecord();
         Ledger parent = parentOf(record);
         Budget budget = record.hasBudget() ? record.getBudget() : end.budget();
-        boolean obeys = declared == null || Budgets.effectiveKbps(budget) <= declared.limitKbps(budget);
-        if (record.getVersion() == record.getParent() + 1 && !isCut(record) && obeys) {
+
+        if (record.getVersion() == record.getParent() + 1 && !isCut(record) && obeys(budget, declared)) {
             // The usual record, which the ledger's own check judges whole, needs no copy.
             end.apply(record);
             tail.add(new Entry(step, end.loadKbps(), budget, null));
+            tailBytes += step.getSerializedSize();
             return;
         }
         Ledger next = new Ledger(parent);
         CutRecord cut = apply(next, record);
         requireWithin(next, record.getEarly() ? null : declared);
-        replaceTail(parent == end ? tail.size() : 0, next, step, cut);
+        replaceTail(countThrough(record.getParent()), next, step, cut);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // both are replaced only when they change
+    private boolean obeys(Budget budget, @Nullable Declared declared) {
+        if (declared != null && (budget != obedient || declared != obeyed)) {
+            if (Budgets.effectiveKbps(budget) > declared.limitKbps(budget)) {
+                return false;
+            }
+            obedient = budget;
+            obeyed = declared;
+        }
+        return true;
     }
 
     private void replaceTail(int kept, Ledger next, ChainStep step, @Nullable CutRecord cut) {
         tail.subList(kept, tail.size()).clear();
         tail.add(new Entry(step, next.loadKbps(), next.budget(), cut));
+        tailBytes = bytesOfFirst(tail.size());
         end = next;
+    }
+
+    private int bytesOfFirst(int steps) {
+        return tail.subList(0, steps).stream()
+                .mapToInt(entry -> entry.step.getSerializedSize())
+                .sum();
     }
 
     /** How many steps of the tail lead to this version; 0 if it is not in the tail. */
     int countThrough(long version) {
-        int count = tail.size();
+        int count = version > base.version() ? tail.size() : 0;
         while (count > 0 && tail.get(count - 1).version() != version) {
             count--;
         }

@@ -8,6 +8,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.KeptSite;
+import tv.tiercast.protocol.chain.LateInstall;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.chain.SiteGrant;
@@ -26,7 +27,8 @@ public final class ChainKeeper {
         /**
          * An opening is the base already, and a record is about to be applied to it.
          *
-         * @param inRows the step's record, with a change for each viewer that its rules for cohorts move
+         * @param inRows the step's record, with a change for each viewer that its rules for cohorts move, and
+         *     about the time of its delivery
          */
         void accept(ChainStep step, SiteRecord inRows, Ledger before);
     }
@@ -116,7 +118,8 @@ public final class ChainKeeper {
 
     /** Stores the steps up to the first that breaks a rule. It throws nothing, whatever the append holds. */
     public SiteReceipt append(SiteAppend append, Delivery onDelivered) {
-        SiteReceipt.Builder receipt = SiteReceipt.newBuilder().setAsker(append.getClockId());
+        SiteReceipt.Builder receipt =
+                SiteReceipt.newBuilder().setAsker(append.getClockId()).setInquiry(append.getInquiry());
 
         if (isFromFormerOwner(append)) {
             return receipt.setBroken(BrokenRule.NOT_THE_OWNER).setOwner(granted).build();
@@ -129,7 +132,7 @@ public final class ChainKeeper {
         try {
             for (ChainStep step : append.getStepsList()) {
                 followDelivery(append, onDelivered);
-                store(step, onDelivered);
+                store(step, append, onDelivered);
             }
         } catch (BrokenRuleException e) {
             receipt.setBroken(e.rule()).setDetail(String.valueOf(e.getMessage()));
@@ -160,14 +163,14 @@ public final class ChainKeeper {
         }
     }
 
-    private void store(ChainStep step, Delivery onDelivered) {
+    private void store(ChainStep step, SiteAppend append, Delivery onDelivered) {
         long version = Steps.versionOf(step);
         if (version <= chain.end().version() || version < firstVersion) {
             return; // it is stored already, or was voided
         }
         long parent = step.hasRecord() ? step.getRecord().getParent() : newestVersion();
-        if (step.hasRecord() && parent != chain.end().version()) {
-            advanceTo(parent, onDelivered); // a void goes back only to what was delivered
+        if (step.hasRecord() && !chain.isInReach(parent)) {
+            advanceTo(parent, append, onDelivered); // its owner has waited for it to be delivered
         }
         if (Long.compareUnsigned(version - parent, VersionSpans.ACCEPTED) > 0) {
             throw new BrokenRuleException(BrokenRule.TOO_FAR_AHEAD, "version " + version + " is too far ahead");
@@ -177,12 +180,12 @@ public final class ChainKeeper {
     }
 
     private void followDelivery(SiteAppend append, Delivery onDelivered) {
-        advanceTo(append.getDeliveredVersion(), onDelivered);
+        advanceTo(append.getDeliveredVersion(), append, onDelivered);
         long baseRevision = chain.base().budget().getRevision();
         savedRevision = Math.max(savedRevision, Math.min(append.getSavedRevision(), baseRevision));
     }
 
-    private void advanceTo(long version, Delivery onDelivered) {
+    private void advanceTo(long version, SiteAppend append, Delivery onDelivered) {
         for (int left = chain.countThrough(version); left > 0; left--) {
             Chain.Entry next = chain.entries().get(0);
             CutRecord cut = next.cut();
@@ -190,10 +193,21 @@ public final class ChainKeeper {
             if (next.step().hasOpening()) {
                 onDelivered.accept(chain.advance(), SiteRecord.getDefaultInstance(), before);
             } else {
-                onDelivered.accept(next.step(), cut == null ? next.step().getRecord() : cut.inRows(before), before);
+                SiteRecord inRows = cut == null ? next.step().getRecord() : cut.inRows(before);
+                onDelivered.accept(next.step(), dated(inRows, append), before);
                 chain.advance();
             }
         }
+    }
+
+    private static SiteRecord dated(SiteRecord record, SiteAppend append) {
+        for (int i = 0; i < Math.min(append.getLateCount(), StepLimits.MAX_TAIL_STEPS); i++) {
+            LateInstall late = append.getLate(i);
+            if (late.getFirstVersion() <= record.getVersion() && record.getVersion() <= late.getLastVersion()) {
+                return record.toBuilder().setWallMs(late.getWallMs()).build();
+            }
+        }
+        return record;
     }
 
     /** An owner that 0.5.0 named has no first version, and was granted nothing. */

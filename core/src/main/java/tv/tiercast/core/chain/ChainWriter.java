@@ -12,6 +12,7 @@ import tv.tiercast.core.plan.FallbackPlanner;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.core.plan.Work;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -19,11 +20,11 @@ import tv.tiercast.protocol.site.SiteRequest;
 
 /**
  * The owner of an open site. It plans on the end of its chain without waiting for commits. Its only repair is to void the
- * tail, with a record whose parent is the delivered one.
+ * tail, with a record that follows what the forwarder has.
  */
 final class ChainWriter implements Tenure {
     /** A request that is planned stays pending, so none is while the site may be about to find itself cut off. */
-    static final long SILENCE_MS = 250;
+    static final long SILENCE_MS = SiteProtocol.UNHEARD_MS;
 
     /** After so many voids in a row for old measurements, the waiting requests are planned without any. */
     private static final int MAX_AGED_VOIDS = 2;
@@ -63,6 +64,10 @@ final class ChainWriter implements Tenure {
         return chain;
     }
 
+    long leastSurveyedVersion() {
+        return planner.leastSurveyedVersion();
+    }
+
     long sentVersion() {
         return installer.sentVersion();
     }
@@ -77,12 +82,15 @@ final class ChainWriter implements Tenure {
         if (installer.outcome() != Outcome.GOES_ON) {
             return installer.outcome();
         }
-        if (parts.calls().isSaved()) {
+        if (parts.calls().isSaved()
+                && parts.limits().hasNewestGrant(chain.base().budget())) {
             appender.onSaved(chain.base().budget().getRevision());
         }
         installer.installStored();
-        if (installer.isIdle()) {
-            SiteLimits.EarlyCut cut = parts.calls().isSaved() ? parts.limits().earlyCutOf(chain.base()) : null;
+        if (installer.mayVoid()) {
+            SiteLimits.EarlyCut cut = parts.calls().isSaved() && installer.hasSentTooMuch()
+                    ? parts.limits().earlyCutOf(sent())
+                    : null;
             if (cut != null || (installer.mustVoid() && appender.wasAnswered())) {
                 if (!appender.isWithin(VersionSpans.REPAIRING)) {
                     return Outcome.OPEN_AGAIN;
@@ -97,26 +105,40 @@ final class ChainWriter implements Tenure {
 
     /** The site time at which the planner may have something to say by itself. */
     long dueAtMs() {
-        if (!mayPlan()) {
+        long dueMs = hasWorkAtMs();
+        return dueMs > world.nowMs() || mayPlan() ? dueMs : Long.MAX_VALUE;
+    }
+
+    private long hasWorkAtMs() {
+        int requests = unplanned().size();
+        if (owesRecord || newBudget() != null) {
+            return 0;
+        }
+        if (world.measurements().predate(leastSurveyedVersion())
+                || !appender.hasRoom(chain.end().size())) {
             return Long.MAX_VALUE;
         }
-        int requests = unplanned().size();
-        if (owesRecord || newBudget() != null || requests >= FULL_BATCH) {
+        if (requests >= FULL_BATCH) {
             return 0;
         }
         long dueMs = requests > 0 ? 0 : planner.dueAtMs(chain.end(), settings().catalog(), world.measurements());
         return interrupted ? dueMs : Math.max(dueMs, appender.gathersUntilMs());
     }
 
+    /** A void follows the installs that are under way, so that a cut can share the forwarder's next sync with them. */
+    private Ledger sent() {
+        return chain.at(installer.sentVersion());
+    }
+
     private void voidTail(SiteLimits.@Nullable EarlyCut early) {
-        Ledger delivered = chain.base();
-        long uncutLoadKbps = delivered.loadKbps();
+        Ledger parent = early != null ? early.uncut() : sent();
+        long uncutLoadKbps = parent.loadKbps();
         SiteRecord.Builder record = early != null
-                ? planner.cut(delivered, early.catalog(), early.budget(), world.nowMs())
+                ? planner.cut(parent, early.catalog(), early.budget(), world.nowMs())
                         .setEarly(true)
-                : refit(delivered);
+                : refit(parent);
         plansBlind |= installer.agedVoids() >= MAX_AGED_VOIDS;
-        write(record, delivered.version());
+        write(record, parent.version());
         installer.onVoided(uncutLoadKbps);
         if (early == null) {
             // The next waits for its receipt, so a site that is cut off does not use its versions up.
@@ -134,7 +156,7 @@ final class ChainWriter implements Tenure {
         if (FallbackPlanner.knows(delivered, catalog)) {
             return planner.cut(delivered, catalog, budget, world.nowMs());
         }
-        Ledger start = chain.baseBefore(appender.nextVersion());
+        Ledger start = Chain.copyBefore(delivered, appender.nextVersion());
         Work work = Work.of(parts.limits().wanted(start, settings()));
         return requireNonNull(planner.plan(start, catalog, new Measurements(), work, world.nowMs()));
     }
@@ -148,9 +170,18 @@ final class ChainWriter implements Tenure {
             }
             List<SiteRequest> requests = unplanned();
             plansBlind &= !requests.isEmpty();
-            Work work = new Work(plansBlind ? unmeasured(requests) : requests, newBudget(), null);
+            Work work = new Work(requests, newBudget());
             Measurements measurements = plansBlind ? new Measurements() : world.measurements();
-            SiteRecord.Builder record = planner.plan(chain.end(), catalog, measurements, work, world.nowMs());
+            SiteRecord.Builder record = planner.plan(
+                    chain.end(), catalog, measurements, plansBlind ? work.unmeasured() : work, world.nowMs());
+            if (plansBlind || world.outlastsReports()) {
+                record = MissedRides.avoid(
+                        record,
+                        work,
+                        chain.end(),
+                        less -> planner.plan(
+                                chain.end(), catalog, new Measurements(), less.unmeasured(), world.nowMs()));
+            }
             if (record == null && !owesRecord) {
                 break;
             }
@@ -193,14 +224,5 @@ final class ChainWriter implements Tenure {
         appender.add(step);
         owesRecord = false;
         plannedSeq = Math.max(plannedSeq, record.getThroughSeq());
-    }
-
-    private static List<SiteRequest> unmeasured(List<SiteRequest> requests) {
-        return requests.stream()
-                .map(request -> request.toBuilder()
-                        .clearLink()
-                        .clearOldestMeasurementMs()
-                        .build())
-                .toList();
     }
 }

@@ -18,6 +18,7 @@ import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Renewal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.site.UnheardCut;
 
 /**
@@ -45,7 +46,9 @@ final class Opening {
     Opening(Ledger table, Ledger delivered, @Nullable Chain stored, boolean alone) {
         Chain log = alone ? null : stored;
         logged = stored == null ? null : stored.end();
-        newest = log != null && log.end().version() > table.version() ? log.end() : delivered;
+        newest = log != null && log.end().version() > table.version()
+                ? log.end()
+                : WayBack.withOwnChannels(delivered, stored);
         // Release 0.5.0 named no revision, and its log does not say what was delivered.
         boolean logIsSurer = log != null
                 && log.base().version() > table.version()
@@ -113,8 +116,8 @@ final class Opening {
             int was = logged.slotOf(newest, slot);
             if (was != Ledger.NONE
                     && logged.rank(was) == newest.rank(slot)
-                    && newest.ticket(slot).getIssuedUs() == 0
-                    && logged.ticket(was).getIssuedUs() != 0) {
+                    && newest.ticket(slot).equals(TicketTerm.getDefaultInstance())
+                    && !logged.ticket(was).equals(TicketTerm.getDefaultInstance())) {
                 terms.add(Renewal.newBuilder()
                         .setViewer(newest.viewer(slot))
                         .setTicket(logged.ticket(was))

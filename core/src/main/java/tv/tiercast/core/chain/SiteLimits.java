@@ -5,10 +5,14 @@ import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Emergencies;
+import tv.tiercast.core.lineup.FavouredChannels;
+import tv.tiercast.core.lineup.GrantedTiers;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.core.plan.FallbackPlanner;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.chain.DeclaredBudget;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.site.FallbackObstacle;
@@ -16,19 +20,22 @@ import tv.tiercast.protocol.site.FallbackObstacle;
 /** The budget that a site should have, from the newest revision and its own reading, and when it may cut to it unheard. */
 final class SiteLimits {
     /** A site that has been out of touch for this long keeps its assignments. */
-    static final long LEASE_MS = 500;
+    static final long LEASE_MS = SiteProtocol.LEASE_MS;
 
     /** A fall that is smaller than one part in this many is a reading's wobble. */
     private static final long WOBBLE_DIVISOR = 10;
 
     /** A cut that may be delivered before it is stored, and the catalog to plan it with. */
-    record EarlyCut(Budget budget, Lineup catalog) {}
+    record EarlyCut(Ledger uncut, Budget budget, Lineup catalog) {}
 
     /** Working the terms out looks at every viewer while a change is put off. */
     private record KnownTerms(Ledger ledger, long planVersion, SiteTerms.Wanted settings, SiteTerms terms) {}
 
+    private record KnownFavoured(SiteTerms.Wanted settings, FavouredChannels channels) {}
+
     private final SiteWorld world;
     private @Nullable KnownTerms known;
+    private @Nullable KnownFavoured favoured;
     private Declared declared = Declared.NOTHING;
     private long vouchedMs;
 
@@ -59,7 +66,26 @@ final class SiteLimits {
             known = new KnownTerms(ledger, ledger.planVersion(), settings, SiteTerms.of(ledger, settings));
         }
         Budget budget = world.withOwnFacts(declared.under(known.terms, ledger.budget()));
+        budget = Emergencies.applyTo(budget, settings, world.wallMs());
+        budget = favouredUnder(settings).applyTo(budget);
+        budget = GrantedTiers.applyTo(budget, declared.grantFor(ledger.budget()));
         return withReading(TierFacts.applyTo(budget, world.foundTiers(), settings.catalog(), world.wallMs()), false);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // settings are replaced only when they change
+    private FavouredChannels favouredUnder(SiteTerms.Wanted settings) {
+        long wallMs = world.wallMs();
+        if (favoured == null || favoured.settings != settings || !favoured.channels.holdAt(wallMs)) {
+            String region = settings.entry() == null ? "" : settings.entry().getRegion();
+            favoured = new KnownFavoured(
+                    settings, FavouredChannels.of(settings.catalog().config(), region, wallMs));
+        }
+        return favoured.channels;
+    }
+
+    /** A cut takes the newest revision's number, but leaves its grant to the next record. */
+    boolean hasNewestGrant(Budget ledgers) {
+        return declared.grantFor(ledgers).equals(ledgers.getTiers().getLink());
     }
 
     /** A budget under the newest revision and reading. These bind at once, whereas settings wait their turn in the tail. */
@@ -106,7 +132,8 @@ final class SiteLimits {
             return null;
         }
         return obstacleTo(delivered) == FallbackObstacle.NO_OBSTACLE
-                ? new EarlyCut(budget, requireNonNull(world.settings()).catalog())
+                ? new EarlyCut(
+                        delivered, budget, requireNonNull(world.settings()).catalog())
                 : null;
     }
 

@@ -96,7 +96,12 @@ final class SiteOpener implements Tenure {
         long tableNumber = parts.copy().delivered().version();
         proposal = new Proposal(snapshot, Ledger.fromSnapshot(snapshot), opening.loadKbps(), tableNumber);
         // The opening ends the tail, of which history must first have what was delivered.
-        appender.onDelivered(parts.copy().table().version());
+        if (!parts.copy().mayBeUndelivered()
+                && (log == null || !log.isSkippedBy(parts.copy().table()))) {
+            appender.onDelivered(parts.copy().table().version());
+        } else {
+            appender.onDelivered(parts.copy().confirmedVersion());
+        }
         appender.add(Steps.of(snapshot));
         appender.awaitAnswer();
     }

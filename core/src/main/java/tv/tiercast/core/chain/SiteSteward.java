@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.Tenure.Outcome;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.FallbackPlanner;
 import tv.tiercast.protocol.chain.DeclaredBudget;
 import tv.tiercast.protocol.chain.SiteClaim;
@@ -32,6 +33,7 @@ public final class SiteSteward {
     }
 
     private static final int GRANT_BYTES_PER_VIEWER = 40;
+    private static final long WAY_BACK_EVERY_MS = 500;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     private final SiteParts parts;
@@ -50,6 +52,8 @@ public final class SiteSteward {
     private long knownVersion;
 
     private long plannedSeq;
+
+    private long wayBackTriedMs = LONG_AGO;
     /** The version beneath cuts that an earlier tenure could not store, while this agent opens the site again. */
     private OptionalLong beforeEarlierCut = OptionalLong.empty();
 
@@ -135,24 +139,30 @@ public final class SiteSteward {
         if (!parts.calls().isConnected()) {
             return FallbackObstacle.FORWARDER_AWAY;
         }
-        return !(tenure instanceof ChainWriter) && copy.isRead() && !isTrusted()
-                ? FallbackObstacle.DOUBTED_TABLE
+        FallbackObstacle ofTable = isTrusted() ? copy.obstacleToFallback() : FallbackObstacle.DOUBTED_TABLE;
+        return !(tenure instanceof ChainWriter) && copy.isRead() && ofTable != FallbackObstacle.NO_OBSTACLE
+                ? ofTable
                 : parts.limits().obstacleTo(delivered());
     }
 
     /** What viewers may be told that they hold; null while that is on no disk. They ignore a table that is too old. */
     public @Nullable Ledger tellable() {
-        boolean saved = parts.calls().isSaved();
         if (tenure instanceof ChainWriter writer) {
+            boolean saved = parts.calls().isSaved();
             Ledger delivered = writer.chain().base();
             return saved || delivered.version() <= writer.appender().storedVersion() ? delivered : null;
         }
-        return saved ? copy.delivered() : null;
+        return copy.isSaved() ? copy.delivered() : null;
     }
 
     /** The owner's delivered and planned ledgers; null unless it owns the site. */
     public @Nullable Chain chain() {
         return tenure instanceof ChainWriter writer ? writer.chain() : null;
+    }
+
+    /** Only budgets are planned until a ledger of this version has been surveyed. */
+    public long leastSurveyedVersion() {
+        return tenure instanceof ChainWriter writer ? writer.leastSurveyedVersion() : 0;
     }
 
     /** A request up to this one has been in a record, which a successor may carry out. The agent must not refuse it. */
@@ -267,6 +277,7 @@ public final class SiteSteward {
 
     /** Does all that is due. */
     public void advance() {
+        endEmergencyIfCutOff();
         if (!(tenure instanceof ChainWriter)) {
             fallBackIfDue();
         }
@@ -341,15 +352,10 @@ public final class SiteSteward {
 
     /** Fits a cut without owning the site, so with no round trip and no quorum. */
     private void fallBackIfDue() {
-        boolean onDuty = copy.holdsFence() || world.surroundings().ownerAbsent();
-        if (onDuty && parts.calls().isDiskUnknown() && copy.isRead()) {
+        if (isOnDuty() && parts.calls().isDiskUnknown() && copy.isRead()) {
             copy.read();
         }
-        if (!onDuty
-                || copy.isShutOut()
-                || !isTrusted()
-                || !parts.calls().isSaved()
-                || (tenure instanceof SiteOpener opener && opener.isInstalling())) {
+        if (!mayActUnheard()) {
             return;
         }
         FallbackOverlay standing = copy.fallback();
@@ -357,12 +363,42 @@ public final class SiteSteward {
                 ? Fallback.newBuilder().setTableVersion(copy.table().version())
                 : standing.message().toBuilder();
         SiteLimits.EarlyCut cut = parts.limits().earlyCutOf(copy.delivered());
-        if (cut != null && next.getRecordsCount() < FallbackOverlay.MAX_RECORDS) {
+        if (cut != null && copy.obstacleToFallback() == FallbackObstacle.NO_OBSTACLE) {
             next.addRecords(FallbackPlanner.plan(copy.delivered(), cut.catalog(), cut.budget()));
             FallbackOverlay fallback = new FallbackOverlay(copy.table(), next.build());
             copy.fallBack(fallback);
             world.onCutSent(fallback.delivered());
         }
+    }
+
+    /** The broadcast's end was stored with its start. An owner gives up its chain to carry that out, and opens the site again later. */
+    private void endEmergencyIfCutOff() {
+        if (!WayBack.isDue(delivered(), world.wallMs())
+                || !world.surroundings().cutOff()
+                || !parts.calls().isIdle()) {
+            return;
+        }
+        if (tenure instanceof ChainWriter) {
+            end(Outcome.OPEN_AGAIN);
+        } else if (mayActUnheard() && world.nowMs() - wayBackTriedMs >= WAY_BACK_EVERY_MS) {
+            wayBackTriedMs = world.nowMs();
+            Lineup catalog = world.lastCatalog();
+            if (catalog != null && catalog.version() >= delivered().configVersion()) {
+                copy.installUnheard(WayBack.unheard(copy.table(), copy.delivered(), catalog, parts));
+            }
+        }
+    }
+
+    private boolean isOnDuty() {
+        return copy.holdsFence() || world.surroundings().ownerAbsent();
+    }
+
+    private boolean mayActUnheard() {
+        return isOnDuty()
+                && !copy.isShutOut()
+                && isTrusted()
+                && parts.calls().isSaved()
+                && !(tenure instanceof SiteOpener opener && opener.isInstalling());
     }
 
     private boolean isTrusted() {

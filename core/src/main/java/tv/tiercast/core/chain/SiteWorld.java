@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.chain.SiteAppend;
@@ -27,6 +28,12 @@ public interface SiteWorld {
 
     /** The newest catalog, with the site's entry in the same version; null until they have come. */
     SiteTerms.@Nullable Wanted settings();
+
+    /** That catalog, or else the one that the forwarder has kept for an agent that starts while it is cut off. */
+    default @Nullable Lineup lastCatalog() {
+        SiteTerms.Wanted settings = settings();
+        return settings == null ? null : settings.catalog();
+    }
 
     /**
      * A budget with the link monitor's reading, which binds at once.
@@ -68,8 +75,16 @@ public interface SiteWorld {
     /** How long a message of this size may go unanswered before it is sent again. */
     long patienceMs(int bytes);
 
-    /** The leader's slowest commit of late, by its own account. */
-    long commitMs();
+    /** How long the leader's disks take over a commit; 0 if it is too busy to tell. */
+    long diskMs();
+
+    /** Whether one of the shard's controllers says that it is short of CPU. */
+    boolean isAReplicaBusy();
+
+    /** Whether storing takes so long that the {@link #measurements} lack reports which a plan needs. */
+    default boolean outlastsReports() {
+        return false;
+    }
 
     /** A moment of site time on the forwarder's clock. */
     long forwarderUs(long siteMs);

@@ -19,6 +19,9 @@ public final class StepLimits {
     /** For an opening of the largest site. A log entry must hold it. */
     public static final int MAX_STEP_BYTES = 7 << 20;
 
+    /** Of a ticket's port, which a ledger keeps. Only a ticket that the API did not make can come near it. */
+    public static final int MAX_PORT_CHARS = 256;
+
     public static final int MAX_TAIL_STEPS = VersionSpans.ACCEPTED;
     static final int MAX_TAIL_BYTES = 16 << 20;
 
@@ -53,11 +56,7 @@ public final class StepLimits {
                 Long.compareUnsigned(budgetOf(step).getRevision(), revision) <= 0,
                 "its budget has a revision that was never committed");
         if (step.hasRecord()) {
-            int tailBytes = step.getSerializedSize();
-            for (Chain.Entry entry : chain.entries()) {
-                tailBytes += entry.step().getSerializedSize();
-            }
-            require(tailBytes <= MAX_TAIL_BYTES, "too many bytes are not delivered");
+            require(chain.tailBytes() + step.getSerializedSize() <= MAX_TAIL_BYTES, "too many bytes are not delivered");
             checkRecord(step.getRecord(), chain, owner);
         }
     }
@@ -86,6 +85,9 @@ public final class StepLimits {
         require(rows <= 2 * Ledger.MAX_VIEWERS, "it has too many rows");
         record.getRefusalsList().forEach(StepLimits::checkKept);
         record.getIdleLeavesList().forEach(StepLimits::checkKept);
+        record.getChangesList().forEach(change -> checkPort(change.getTicket().getPort()));
+        record.getRenewalsList()
+                .forEach(renewal -> checkPort(renewal.getTicket().getPort()));
     }
 
     private static Budget budgetOf(ChainStep step) {
@@ -133,6 +135,10 @@ public final class StepLimits {
 
     private static void checkKept(Message kept) {
         require(kept.getSerializedSize() <= MAX_KEPT_BYTES, "a refusal or a leave is too large");
+    }
+
+    private static void checkPort(String name) {
+        require(name.length() <= MAX_PORT_CHARS, "a port's name is too long");
     }
 
     private static void checkDevice(String name) {

@@ -1,5 +1,6 @@
 package tv.tiercast.core.chain;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
@@ -9,6 +10,8 @@ import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Open;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.ledger.Fallback;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.FallbackObstacle;
 import tv.tiercast.protocol.standby.Applied;
 
 /**
@@ -31,6 +34,7 @@ final class TableCopy {
     private Match match = Match.UNKNOWN;
     private int reads;
     private boolean refilled;
+    private int maxFallbackRecords;
     private boolean readsCohorts;
     private boolean readsCohortRecords;
     private boolean mayLackFallback;
@@ -38,12 +42,17 @@ final class TableCopy {
     /** The forwarder has not restarted since an owner last installed a record or an opening. */
     private boolean unbroken;
 
+    /** The forwarder had less than this at the last read. */
+    private boolean lacking;
+
     private boolean fromDisk = true;
     private long forwardersEpoch;
     private long ownEpoch;
 
     /** Of the last step that this agent sent to the forwarder as the owner, unless that was rejected. */
     private long ownVersion = -1;
+
+    private long confirmedVersion;
 
     TableCopy(int site, ForwarderCalls calls, SiteLimits limits) {
         this.calls = calls;
@@ -75,16 +84,29 @@ final class TableCopy {
         return match == Match.SAME && (unbroken || (isOwn() && !standbyPossible));
     }
 
+    /** Whether the forwarder's disk has it. A forwarder that has lost it calls only its own table saved. */
+    boolean isSaved() {
+        return calls.isSaved() && !lacking;
+    }
+
     /** Whether it is only what a disk says, and no agent that is still running has seen it delivered. */
     boolean restsOnDisk() {
         return fromDisk && !isOwn();
     }
 
+    /** Whether the forwarder has only found it on its disk, and its switch's driver may never have carried it out. */
+    boolean mayBeUndelivered() {
+        return fromDisk && !calls.isSaved() && !lacking;
+    }
+
+    /** Of the last step that the forwarder confirmed to this agent as the owner; 0 if there is none. */
+    long confirmedVersion() {
+        return confirmedVersion;
+    }
+
     /** The epoch of the table's owner if no later step can have been delivered under it, or else 0. */
     long wholeEpoch() {
-        // Release 0.5.0 named no revision. Its log may hold what its table lacks.
-        boolean whole = (unbroken || isOwn()) && table.budget().getRevision() > 0;
-        return whole ? table.owner().getEpoch() : 0;
+        return unbroken || isOwn() ? table.owner().getEpoch() : 0;
     }
 
     /** Whether the forwarder goes on doubting its table until it has taken a record. */
@@ -95,6 +117,16 @@ final class TableCopy {
     /** Whether the forwarder runs 0.5.0, which reads no rules for cohorts in a record. */
     boolean isOfOldForwarder() {
         return !readsCohortRecords;
+    }
+
+    /** Why the forwarder would take no further record in a fallback. */
+    FallbackObstacle obstacleToFallback() {
+        if (maxFallbackRecords == 0) {
+            return FallbackObstacle.OLD_RELEASE;
+        }
+        return delivered().version() - table.version() < maxFallbackRecords
+                ? FallbackObstacle.NO_OBSTACLE
+                : FallbackObstacle.TOO_MANY_CUTS;
     }
 
     long knownEpoch() {
@@ -120,6 +152,8 @@ final class TableCopy {
     void resume(Ledger delivered, long sentVersion) {
         table = delivered;
         fallback = null;
+        lacking = false;
+        confirmedVersion = delivered.version();
         ownVersion = sentVersion;
     }
 
@@ -154,6 +188,17 @@ final class TableCopy {
                         read();
                     }
                 });
+    }
+
+    /** Asks the forwarder to deliver records that follow this table, and that end any fallback. */
+    void installUnheard(List<SiteRecord> records) {
+        boolean own = isOwn();
+        calls.install(install().addAllRecords(records).setChained(fallback == null), answer -> {
+            if (own && answer.hasInstalled()) {
+                ownVersion = answer.getInstalled().getVersion();
+            }
+        });
+        read();
     }
 
     /** Another agent's install. */
@@ -204,17 +249,19 @@ final class TableCopy {
         }
         Table theirs = answer.getTable();
         forwardersEpoch = theirs.getEpoch();
+        maxFallbackRecords =
+                FallbackOverlay.maxRecordsBeside(theirs.getTakesFallbacks(), theirs.getMaxFallbackRecords());
         readsCohorts = theirs.getReadsCohorts();
         readsCohortRecords = theirs.getReadsCohortRecords();
         mayLackFallback = theirs.getMayLackFallback();
-        boolean lacking = isNewerThan(theirs);
+        lacking = isNewerThan(theirs);
         if (!lacking) {
             take(theirs);
         }
         unbroken = !lacking && !theirs.getReloaded() && !mayLackFallback;
         match = lacking ? Match.NEWER : Match.SAME;
         if (!refilled && !isShutOut() && (lacking ? mayRefill() : theirs.getReloaded() && isOwn())) {
-            refill(lacking);
+            refill();
         }
     }
 
@@ -243,7 +290,7 @@ final class TableCopy {
      * A replaced owner cannot know that it has been replaced. So the table stays marked, and no other agent takes it for
      * whole, until an owner has opened the site again.
      */
-    private void refill(boolean lacking) {
+    private void refill() {
         Install.Builder install = install().setWitnessed(isOwn()).setMayLackFallback(true);
         if (lacking) {
             calls.addNote(install.setSnapshot(table.snapshot()).setRestores(true));

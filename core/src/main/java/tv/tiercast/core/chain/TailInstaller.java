@@ -9,6 +9,7 @@ import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /** Sends an owner's records to the forwarder once they are stored and still right, and says when the rest must be voided. */
@@ -45,9 +46,18 @@ final class TailInstaller {
         return sentVersion;
     }
 
-    /** Whether the forwarder has answered every install. Only then is it known what a void may drop. */
-    boolean isIdle() {
-        return underWay == 0;
+    /** Whether a void may follow {@link #sentVersion}. Behind a rejected install, the others must be answered first. */
+    boolean mayVoid() {
+        return (underWay == 0 || sentVersion > chain.base().version()) && chain.isInReach(sentVersion);
+    }
+
+    /** Whether the table will be above the site's limit once the installs under way are in it. */
+    boolean hasSentTooMuch() {
+        int count = chain.countThrough(sentVersion);
+        return count > 0
+                ? isOverloaded(chain.entries().get(count - 1))
+                : chain.base().loadKbps()
+                        > parts.limits().maxLoadKbps(chain.base().budget());
     }
 
     Outcome outcome() {
@@ -60,11 +70,17 @@ final class TailInstaller {
     }
 
     /** Whether the tail holds something that will never be installed, or ends above the site's limit. */
+    @SuppressWarnings("ReferenceEquality") // most steps pass their parent's budget on
     boolean mustVoid() {
-        boolean overloaded =
-                chain.end().loadKbps() > parts.limits().maxLoadKbps(chain.end().budget());
+        Budget budget = chain.end().budget();
+        long limitKbps = parts.limits().maxLoadKbps(budget);
+        boolean overloaded = chain.end().loadKbps() > limitKbps;
         for (Chain.Entry entry : chain.entries()) {
-            overloaded |= entry.version() > sentVersion && isOverloaded(entry);
+            if (entry.budget() != budget) {
+                budget = entry.budget();
+                limitKbps = parts.limits().maxLoadKbps(budget);
+            }
+            overloaded |= entry.loadKbps() > limitKbps && entry.version() > sentVersion;
         }
         return broken || overloaded || holdsEndedCut();
     }
@@ -78,7 +94,7 @@ final class TailInstaller {
         call(install, true);
     }
 
-    /** The tail is now the one record that voided it.  */
+    /** The tail now ends with the record that voided the rest of it.  */
     void onVoided(long loadBeforeKbps) {
         if (aged) {
             parts.world().onExpired();
@@ -87,9 +103,8 @@ final class TailInstaller {
         aged = false;
         broken = false;
         uncutLoadKbps = loadBeforeKbps;
-        lastVoid = chain.entries().get(0);
+        lastVoid = chain.entries().get(chain.entries().size() - 1);
         if (lastVoid.step().getRecord().getEarly()) {
-
             parts.world().onCutSent(chain.end());
         }
     }
@@ -147,8 +162,8 @@ final class TailInstaller {
         long expiryMs = Long.MAX_VALUE;
         for (Chain.Entry entry : entries) {
             SiteRecord record = entry.step().getRecord();
-            // A cut is planned on the delivered ledger, which therefore supplies its viewers.
-            add(install, entry.cut() == null || byRules ? record : entry.cut().inRows(chain.base()));
+
+            add(install, entry.cut() == null || byRules ? record : entry.cut().inRows(chain.at(record.getParent())));
             expiryMs = Math.min(expiryMs, expiryMs(record));
         }
         if (expiryMs != Long.MAX_VALUE) {
@@ -164,8 +179,20 @@ final class TailInstaller {
         install.addRecords(record);
     }
 
+    /**
+     * A forwarder of 0.5.0 ignores {@code chained}, and lets records end a fallback if they lead past its number. One record
+     * never does, so it gets the first alone, and without that it cannot take the rest.
+     */
     private void call(Install.Builder install, boolean early) {
-        long version = sentVersion;
+        if (install.getRecordsCount() > 1 && parts.copy().isOfOldForwarder()) {
+            callOnce(install.clone().clearRecords().addRecords(install.getRecords(0)), early);
+            install.removeRecords(0);
+        }
+        callOnce(install, early);
+    }
+
+    private void callOnce(Install.Builder install, boolean early) {
+        long version = install.getRecords(install.getRecordsCount() - 1).getVersion();
         underWay++;
         install.setEpoch(appender.owner().getEpoch()).setChained(true);
         parts.calls().install(install, answer -> onAnswer(answer, version, early));
@@ -174,13 +201,19 @@ final class TailInstaller {
     private void onAnswer(ForwarderEvent answer, long version, boolean early) {
         underWay--;
         if (answer.hasInstalled()) {
+
             List<SiteRecord> records =
                     chain.advanceTo(version).stream().map(ChainStep::getRecord).toList();
+            if (records.isEmpty()) {
+                return; // only a voided version was skipped
+            }
             agedVoids = records.stream().anyMatch(SiteRecord::hasOldestMeasurementMs) ? 0 : agedVoids;
             appender.onDelivered(version);
+            appender.date(records);
             if (early) {
                 appender.onCutDelivered(records.get(0).getParent(), version);
             }
+
             parts.world().onDelivered(records);
             return;
         }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.PlannedStart.Stage;
 
 /** The rules of a site's budget. A function that changes nothing returns the very budget it was given. */
 public final class Budgets {
@@ -40,7 +41,8 @@ public final class Budgets {
             if (declaration.getWithdrawn()) {
                 continue;
             }
-            if (declaration.getLinkReading()) {
+            // Like a reading, a figure that has yet to start can only lower the budget.
+            if (declaration.getLinkReading() || PlannedBudgets.stageOf(declaration) == Stage.FITTING) {
                 linkKbps = Math.min(linkKbps, declaration.getKbps());
             } else {
                 declaredKbps = Math.min(declaredKbps, declaration.getKbps());
@@ -52,6 +54,12 @@ public final class Budgets {
     /** The name under which a source's link reading is kept, beside its declaration. */
     public static String readingOf(String source) {
         return READING_PREFIX + source;
+    }
+
+    /** Whose declaration or reading it is. */
+    public static String sourceOf(Declaration call) {
+        String name = call.getSource();
+        return name.startsWith(READING_PREFIX) ? name.substring(READING_PREFIX.length()) : name;
     }
 
     /** The newest declaration of a source, withdrawn or not. */
@@ -68,14 +76,18 @@ public final class Budgets {
         if (known == null) {
             return true;
         }
-        boolean otherToken = next.getLinkReading()
-                && (next.getToken() != known.getToken() || !next.getWho().equals(known.getWho()));
-        if (otherToken) {
+        if (isOtherTokensReading(next, known)) {
             return next.getMadeWallMs() > known.getMadeWallMs();
         }
         return next.getSequence() == known.getSequence()
                 ? known.getBorrowed() != 0 && (next.getBorrowed() == 0 || next.getBorrowed() > known.getBorrowed())
                 : next.getSequence() > known.getSequence();
+    }
+
+    static boolean isOtherTokensReading(Declaration next, Declaration known) {
+        return next.getLinkReading()
+                && !LinkBudgets.isForLink(next)
+                && (next.getToken() != known.getToken() || !next.getWho().equals(known.getWho()));
     }
 
     /** Gives {@code next} the turn just after {@code known}, which takes none of the source's own numbers. */
@@ -112,16 +124,12 @@ public final class Budgets {
             return takeOvertaken(budget, before, declaration);
         }
         Budget next = budget;
-        Declaration taken = ReadingFence.handedOn(before, declaration);
-        if (declaration.getWithdrawn()) {
+        Declaration taken = ReadingFence.handedOn(before, PlannedBudgets.replacing(before, declaration));
+        if (PlannedBudgets.isOver(declaration)) {
             next = leavesReading(budget, declaration) ? budget : endReading(budget, declaration.getSource());
-            if (next.equals(budget) && (before == null || before.getWithdrawn())) {
+            if (next.equals(budget) && (before == null || PlannedBudgets.isOver(before))) {
                 taken = taken.toBuilder().setFoundNothing(true).build();
             }
-        } else if (before != null
-                && !declaration.getLinkReading()
-                && withdrewWallMs(before) > declaration.getWithdrewWallMs()) {
-            taken = taken.toBuilder().setWithdrewWallMs(withdrewWallMs(before)).build();
         }
         // The withdrawal of a reading is kept even at a full site.
         return !next.equals(budget) || SourceQuota.objection(budget, taken) == null ? declare(next, taken) : budget;
@@ -142,8 +150,7 @@ public final class Budgets {
 
     /** Whether it is a reading that a withdrawal with a later number has ended, or has come before. */
     public static boolean isFencedOff(Budget budget, Declaration call) {
-        return call.getSource().startsWith(READING_PREFIX)
-                && ReadingFence.stops(find(budget, call.getSource().substring(READING_PREFIX.length())), call);
+        return call.getSource().startsWith(READING_PREFIX) && ReadingFence.stops(find(budget, sourceOf(call)), call);
     }
 
     /** Whether it is a withdrawal, and its source has a live reading with a later number. */
@@ -152,7 +159,7 @@ public final class Budgets {
     }
 
     /** Withdraws the source's link reading, if it has one. */
-    public static Budget endReading(Budget budget, String source) {
+    private static Budget endReading(Budget budget, String source) {
         int reading = indexOf(budget, readingOf(source));
         return reading < 0 || budget.getDeclarations(reading).getWithdrawn()
                 ? budget
@@ -163,11 +170,9 @@ public final class Budgets {
                         .build();
     }
 
-    /** An expiry is no withdrawal, and ends no reading. */
-    private static long withdrewWallMs(Declaration newest) {
-        return newest.getWithdrawn() && newest.getExpiresWallMs() == 0
-                ? newest.getMadeWallMs()
-                : newest.getWithdrewWallMs();
+    /** Whether an operator has withdrawn it. An expiry is no withdrawal, and ends no reading. */
+    static boolean isWithdrawal(Declaration call) {
+        return PlannedBudgets.isOver(call) && call.getExpiresWallMs() == 0 && !call.getLinkReading();
     }
 
     /** As {@link #take}, but one that finds no room is noted, so that no copy of it is taken once there is room. */
@@ -258,13 +263,6 @@ public final class Budgets {
         return next;
     }
 
-    /** Whether the site's share bears on a reading in this budget. */
-    public static boolean hasReading(Budget budget) {
-        return budget.hasLinkKbps()
-                || budget.getDeclarationsList().stream()
-                        .anyMatch(one -> one.getUplinkKbps() > 0 && !one.getWithdrawn());
-    }
-
     public static double tvShare(Budget budget) {
         return budget.hasTvShare() ? budget.getTvShare() : 1;
     }
@@ -293,6 +291,11 @@ public final class Budgets {
         return next.build();
     }
 
+    /** Whether {@link #withUplink} has listed it, and nobody has declared it. */
+    public static boolean isUplink(Declaration listed) {
+        return listed.getSource().equals(UPLINK);
+    }
+
     /** Sets or clears the link monitor's reading. */
     public static Budget withLink(Budget budget, OptionalLong linkKbps) {
         if (linkKbps.isEmpty()) {
@@ -301,6 +304,7 @@ public final class Budgets {
                             .clearLinkKbps()
                             .clearLinkShare()
                             .clearLinkMonitor()
+                            .clearLinkWallMs()
                             .clearHigherReadings()
                             .build()
                     : budget;
@@ -335,7 +339,7 @@ public final class Budgets {
                 : declaration.getExpiresWallMs();
     }
 
-    private static int indexOf(Budget budget, String source) {
+    static int indexOf(Budget budget, String source) {
         for (int i = 0; i < budget.getDeclarationsCount(); i++) {
             if (budget.getDeclarations(i).getSource().equals(source)) {
                 return i;

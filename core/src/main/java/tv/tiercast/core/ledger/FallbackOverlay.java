@@ -96,13 +96,7 @@ public final class FallbackOverlay {
     public boolean isExtendedBy(Fallback next, Ledger table) {
         return next.getTableVersion() == message.getTableVersion()
                 && next.getRecordsCount() > message.getRecordsCount()
-                && sharesRecords(message.getRecordsCount(), next, table);
-    }
-
-    /** Whether another fallback over the same table is this one, or its beginning. */
-    public boolean startsWith(Fallback start, Ledger table) {
-        return start.getRecordsCount() <= message.getRecordsCount()
-                && sharesRecords(start.getRecordsCount(), start, table);
+                && sharesRecords(next, table);
     }
 
     /**
@@ -122,7 +116,8 @@ public final class FallbackOverlay {
     }
 
     /** A record that has been through a node which reads no rules comes back in rows. */
-    private boolean sharesRecords(int count, Fallback other, Ledger table) {
+    private boolean sharesRecords(Fallback other, Ledger table) {
+        int count = message.getRecordsCount();
         return message.getRecordsList()
                         .subList(0, count)
                         .equals(other.getRecordsList().subList(0, count))

@@ -124,7 +124,7 @@ public final class Groups {
         return rows[group * WIDTH + MEMBERS_BY_RANK + rank];
     }
 
-    /** The rank of the highest-priority member, which is the group's drop precedence. */
+    /** The rank of the highest-priority member. */
     public int topRank(int group) {
         int rank = 0;
         while (rank < Priorities.COUNT - 1 && members(group, rank) == 0) {

@@ -195,10 +195,11 @@ public final class InstallValidator {
         if (fallback != null) {
             return refuse(Rejected.Cause.FALLEN_BACK, "the cut was not planned on fallback " + fallback.number());
         }
-        if (!unsaved.isEmpty()) {
-            return refuse(Rejected.Cause.WRONG_VERSION, "the cut was not planned on what is delivered");
+        if (install.getRecords(0).getVersion() != version() + 1) {
+            return refuse(Rejected.Cause.WRONG_VERSION, "the cut does not follow the table");
         }
-        Ledger start = base;
+        Ledger start = unsaved.isEmpty() ? base : new Ledger(base);
+        start.applyAll(unsaved);
         Ledger next = new Ledger(start);
         CutRecord cut = CutRecord.applyTo(next, install.getRecordsList());
         startFrom(next);

@@ -1,7 +1,5 @@
 package tv.tiercast.core.ledger;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -47,13 +45,18 @@ public final class Ledger {
     private SavedHolds holds = new SavedHolds();
     private Departures departures = new Departures(List.of());
     private RecentRefusals refusals = new RecentRefusals(List.of());
+    private OwnChannels ownChannels = new OwnChannels();
     private int unusedSum;
 
     /** An empty ledger at version 0, with a budget of nothing. */
     public Ledger(int site) {
+        this(site, 0);
+    }
+
+    private Ledger(int site, int expectedViewers) {
         this.site = site;
         groups = new Groups();
-        members = new Members(groups);
+        members = new Members(groups, expectedViewers);
     }
 
     /** An independent copy with the same slots and group ids, made with a few array copies. */
@@ -72,12 +75,13 @@ public final class Ledger {
         holds = new SavedHolds(original.holds.toMessage());
         departures = new Departures(original.departures);
         refusals = new RecentRefusals(original.refusals);
+        ownChannels = new OwnChannels(original.ownChannels);
     }
 
     /** Throws {@link RejectedRecordException} if the snapshot is malformed or over its own budget. */
     public static Ledger fromSnapshot(SiteSnapshot snapshot) {
         RecordCheck.checkColumns(snapshot);
-        Ledger ledger = new Ledger(snapshot.getSite());
+        Ledger ledger = new Ledger(snapshot.getSite(), snapshot.getViewerCount());
         ledger.version = snapshot.getVersion();
         ledger.planVersion = snapshot.getVersion();
         ledger.stamp = snapshot.getStamp();
@@ -108,22 +112,13 @@ public final class Ledger {
                             snapshot.getDevice(i)),
                     snapshot.getNumber(i),
                     snapshot.getRequestKey(i));
-            if (snapshot.getTicketIssuedUsCount() > 0) {
-                ledger.members.tickets.set(
-                        i, snapshot.getTicketIssuedUs(i), snapshot.getTicketExpiresS(i), snapshot.getTicketKeyId(i));
+            ledger.members.tickets.read(snapshot, i);
+            if (i < snapshot.getOwnChannelCount()) {
+                ledger.ownChannels.set(snapshot.getViewer(i), snapshot.getOwnChannel(i));
             }
         }
         RecordCheck.checkLoad(ledger.site, ledger.version, ledger.loadKbps(), ledger.budgetKbps);
         return ledger;
-    }
-
-    /** The same for an encoded snapshot of this site. */
-    public static Ledger fromSnapshot(int site, ByteString encoded) {
-        try {
-            return fromSnapshot(SiteSnapshot.parseFrom(encoded));
-        } catch (InvalidProtocolBufferException e) {
-            throw RecordCheck.malformed(site, "the snapshot cannot be decoded: " + e.getMessage());
-        }
     }
 
     /** Applies the record whole, or throws {@link RejectedRecordException} and changes nothing. */
@@ -192,7 +187,7 @@ public final class Ledger {
         if (holds.saved().hasUplink()) {
             header.setHolds(holds.toMessage());
         }
-        return new LedgerImage(header.build(), members, groups);
+        return new LedgerImage(header.build(), members, groups, new OwnChannels(ownChannels));
     }
 
     /** Whether {@link #prefetch} costs less than the cache misses of work on so many viewers. */
@@ -223,15 +218,10 @@ public final class Ledger {
 
     /** The {@link #planVersion} after this record. */
     public long planVersionAfter(SiteRecordOrBuilder record) {
-        boolean placesAnyone = record.getChangesCount() > 0 || record.hasCohorts() || record.getMendId() != 0;
+        boolean placesAnyone = record.getChangesCount() > 0 || record.hasCohorts();
         boolean keepsRoom = record.hasHolds() || record.getNewClaimsCount() > 0 || record.getLapsedClaimsCount() > 0;
         boolean setsTerms = record.hasBudget() || record.hasOwner() || record.getConfigVersion() != 0;
         return placesAnyone || keepsRoom || setsTerms ? record.getVersion() : planVersion;
-    }
-
-    /** Of the last record. It tells this ledger from one of the same version in a history that was lost. */
-    public long stamp() {
-        return stamp;
     }
 
     public Budget budget() {
@@ -287,7 +277,7 @@ public final class Ledger {
         return holds;
     }
 
-    /** What a mend needs to take the uplink's hold back to this version. */
+    /** What an opening needs to take the uplink's hold back to this version. */
     public UnheardCut.Builder uplink() {
         return UnheardCut.newBuilder()
                 .setBudgetKbps(budgetKbps)
@@ -301,6 +291,17 @@ public final class Ledger {
 
     public RecentRefusals refusals() {
         return refusals;
+    }
+
+    /** Whether the record puts a viewer on a higher tier of the channel that it has here. */
+    public boolean isRaisedBy(SiteRecord record) {
+        for (Change change : record.getChangesList()) {
+            int slot = slotOf(change.getViewer());
+            if (slot != NONE && channel(slot) == change.getChannel() && kbps(slot) < change.getKbps()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public boolean contains(long viewer) {
@@ -335,6 +336,16 @@ public final class Ledger {
         return groups.channel(group(slot));
     }
 
+    /** The channel that the viewer returns to after an emergency broadcast; 0 if it is shown none. */
+    public int ownChannel(int slot) {
+        return ownChannels.of(viewer(slot));
+    }
+
+    /** Whether anyone has an {@link #ownChannel} to return to. */
+    public boolean hasDiverted() {
+        return !ownChannels.isEmpty();
+    }
+
     /** 0 for a parked viewer. */
     public int kbps(int slot) {
         return groups.kbps(group(slot));
@@ -358,7 +369,7 @@ public final class Ledger {
         return members.longAt(slot, Members.REQUEST_KEY);
     }
 
-    /** The term of the newest ticket that the viewer is known to have shown; all zeros if that has no issue time. */
+    /** The term of the newest ticket that the viewer is known to have shown; only its port if that has no issue time. */
     public TicketTerm ticket(int slot) {
         return members.tickets.get(slot);
     }
@@ -370,6 +381,16 @@ public final class Ledger {
     /** See {@link Priorities}. */
     public int rank(int slot) {
         return Members.rankOf(members.intAt(slot, Members.TRAITS));
+    }
+
+    /** The same, or its channel's if that is higher. */
+    public int plannedRank(int slot) {
+        return Math.min(rank(slot), Priorities.leastRankOn(channel(slot), budget.getTiers()));
+    }
+
+    /** The highest {@link #plannedRank} in a group, which is its drop precedence. */
+    public int topRank(int group) {
+        return Math.min(groups.topRank(group), Priorities.leastRankOn(groups.channel(group), budget.getTiers()));
     }
 
     public Reason reason(int slot) {
@@ -424,7 +445,8 @@ public final class Ledger {
         return slots;
     }
 
-    private void applyChecked(SiteRecord record) {
+    /** For a record that an equal ledger has taken, or that is otherwise known to fit. */
+    public void applyChecked(SiteRecord record) {
         version = record.getVersion();
         planVersion = planVersionAfter(record);
         stamp = record.getStamp();
@@ -467,6 +489,9 @@ public final class Ledger {
 
     private void applyChange(Change change, long wallMs) {
         int slot = slotOf(change.getViewer());
+        if (change.getGone() || change.hasOwnChannel()) {
+            ownChannels.set(change.getViewer(), change.getGone() ? 0 : change.getOwnChannel());
+        }
         if (change.getGone()) {
             departures.onGone(change, wallMs);
             if (slot != NONE) {

@@ -20,8 +20,7 @@ public final class LedgerDifference {
                     || before.channel(was) != after.channel(slot)
                     || before.rank(was) != after.rank(slot);
             if (asked || before.kbps(was) != after.kbps(slot)) {
-                Change.Builder move = placeOf(after, slot);
-                moves.add((asked ? move : move.clearPriority().clearDevice().clearRequestKey()).build());
+                moves.add((asked ? placeOf(after, slot) : stayOf(after, slot)).build());
             }
         }
         for (int slot = 0; slot < before.size(); slot++) {
@@ -51,6 +50,11 @@ public final class LedgerDifference {
                 .setPriority(ledger.priority(slot))
                 .setDevice(ledger.device(slot))
                 .setRequestKey(ledger.requestKey(slot));
+    }
+
+    /** The same as a change that carries out no request. */
+    public static Change.Builder stayOf(Ledger ledger, int slot) {
+        return placeOf(ledger, slot).clearPriority().clearDevice().clearRequestKey();
     }
 
     public static List<Refusal> refusals(Ledger before, Ledger after) {

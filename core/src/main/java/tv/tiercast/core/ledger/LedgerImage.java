@@ -9,11 +9,13 @@ public final class LedgerImage {
     private final long[] longs;
     private final int[] ints;
     private final TicketTerms tickets;
+    private final OwnChannels ownChannels;
     private final int[] groupRates;
     private final long[] groupAddresses;
     private final int[] groupSources;
 
-    LedgerImage(SiteSnapshot header, Members members, Groups groups) {
+    LedgerImage(SiteSnapshot header, Members members, Groups groups, OwnChannels ownChannels) {
+        this.ownChannels = ownChannels;
         this.header = header;
         this.longs = members.copyLongs();
         this.ints = members.copyInts();
@@ -21,10 +23,6 @@ public final class LedgerImage {
         this.groupRates = groups.copyRates();
         this.groupAddresses = groups.copyAddresses();
         this.groupSources = groups.copySources();
-    }
-
-    public int site() {
-        return header.getSite();
     }
 
     public SiteSnapshot toSnapshot() {
@@ -50,6 +48,7 @@ public final class LedgerImage {
             }
         }
         tickets.addTo(snapshot);
+        ownChannels.addTo(snapshot);
         return snapshot.build();
     }
 }

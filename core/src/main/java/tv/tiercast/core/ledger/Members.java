@@ -26,15 +26,17 @@ final class Members {
     /** Copies share the index until one of them gains or loses a viewer, which a fallback's never does. */
     private boolean sharesSlots;
 
-    private long[] longs = new long[8 * LONGS];
-    private int[] ints = new int[8 * INTS];
+    private long[] longs;
+    private int[] ints;
     private int parked;
     private int rationed;
 
-    Members(Groups groups) {
+    Members(Groups groups, int expected) {
         this.groups = groups;
         tickets = new TicketTerms();
-        slots = new ViewerIndex();
+        longs = new long[capacityFor(expected) * LONGS];
+        ints = new int[capacityFor(expected) * INTS];
+        slots = new ViewerIndex(expected);
         slots.defaultReturnValue(NONE);
     }
 
@@ -45,11 +47,15 @@ final class Members {
         slots = original.slots;
         sharesSlots = true;
         original.sharesSlots = true;
-        int capacity = size() + size() / 64 + 8;
+        int capacity = capacityFor(size());
         longs = Arrays.copyOf(original.longs, capacity * LONGS);
         ints = Arrays.copyOf(original.ints, capacity * INTS);
         parked = original.parked;
         rationed = original.rationed;
+    }
+
+    private static int capacityFor(int viewers) {
+        return viewers + viewers / 64 + 8;
     }
 
     static int traits(int rank, int reason, boolean rationed, int device) {

@@ -1,5 +1,6 @@
 package tv.tiercast.core.ledger;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import tv.tiercast.protocol.ledger.Change;
@@ -20,7 +21,7 @@ final class Preview {
     private final Long2IntOpenHashMap moved = new Long2IntOpenHashMap(0);
 
     /** For each group id, the members that it has gained. */
-    private int[] gained = IntArrays.EMPTY_ARRAY;
+    private final Int2IntOpenHashMap gained;
 
     private int[] kbpsOfNewGroup = IntArrays.EMPTY_ARRAY;
     private SiteRecord latest = SiteRecord.getDefaultInstance();
@@ -31,6 +32,7 @@ final class Preview {
         this.ledger = ledger;
         this.groups = ledger.groups();
         this.newGroups = new Long2IntOpenHashMap(Math.min(expectedChanges, groups.limit()));
+        this.gained = new Int2IntOpenHashMap(Math.min(2 * expectedChanges, groups.limit()));
         this.ratesKbps = groups.loadKbps(Charges.NONE);
         this.charges = groups.charges();
     }
@@ -48,7 +50,7 @@ final class Preview {
     /** Takes a record that names no viewer twice, with its viewers' {@link Ledger#slotsOf slots}. */
     void add(SiteRecord record, int[] slots) {
         noteMoves();
-        gained = IntArrays.ensureCapacity(gained, groups.limit() + newGroups.size() + slots.length);
+
         kbpsOfNewGroup = IntArrays.ensureCapacity(kbpsOfNewGroup, newGroups.size() + slots.length);
         for (int i = 0; i < slots.length; i++) {
             Change change = record.getChanges(i);
@@ -93,16 +95,15 @@ final class Preview {
         int known = groups.find(channel, kbps);
         int index = newGroups.getOrDefault(Charges.key(channel, kbps), NONE);
         int group = index == NONE ? known : groups.limit() + index;
-        return group != NONE
-                && (group < gained.length ? gained[group] : 0) + (known == NONE ? 0 : groups.members(known)) > 0;
+        return group != NONE && gained.get(group) + (known == NONE ? 0 : groups.members(known)) > 0;
     }
 
     private void count(int group, int step) {
         if (group != NONE) {
             boolean isNew = group >= groups.limit();
-            int before = gained[group] + (isNew ? 0 : groups.members(group));
+            int before = gained.addTo(group, step) + (isNew ? 0 : groups.members(group));
             long kbps = isNew ? kbpsOfNewGroup[group - groups.limit()] : groups.kbps(group);
-            gained[group] += step;
+
             ratesKbps += kbps * (Integer.signum(before + step) - Integer.signum(before));
         }
     }

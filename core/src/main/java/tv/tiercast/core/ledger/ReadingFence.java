@@ -25,8 +25,13 @@ final class ReadingFence {
         return isFence(withdrawal)
                 && reading != null
                 && !reading.getWithdrawn()
-                && reading.getToken() == withdrawal.getToken()
-                && reading.getSequence() - (reading.getBorrowed() == 0 ? 0 : 1) > withdrawal.getSequence();
+                && isPast(handedOn(null, withdrawal), reading);
+    }
+
+    /** Whether the reading was numbered after the fence that its source's declaration holds. */
+    static boolean isPast(Declaration holder, Declaration reading) {
+        return reading.getToken() == holder.getFenceToken()
+                && reading.getSequence() - (reading.getBorrowed() == 0 ? 0 : 1) > holder.getFenceSequence();
     }
 
     /** {@code next}, which replaces {@code before}, with the newer fence of the two. */
@@ -49,12 +54,8 @@ final class ReadingFence {
                 : null;
     }
 
-    private static boolean isFence(Declaration call) {
-        return call.getWithdrawn()
-                && call.getExpiresWallMs() == 0
-                && !call.getLinkReading()
-                && call.getBorrowed() == 0
-                && call.getToken() != 0;
+    static boolean isFence(Declaration call) {
+        return Budgets.isWithdrawal(call) && call.getBorrowed() == 0 && call.getToken() != 0;
     }
 
     private static Declaration with(Declaration holder, long token, long sequence) {

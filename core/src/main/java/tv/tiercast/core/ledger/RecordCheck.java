@@ -7,6 +7,7 @@ import tv.tiercast.core.ledger.RejectedRecordException.Kind;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.ledger.SiteTiers;
 
 /** Everything that is checked before a ledger changes, so that the change itself cannot fail. */
 final class RecordCheck {
@@ -17,10 +18,8 @@ final class RecordCheck {
         checkForm(ledger, ledger.version(), record, slots, null);
         long budgetKbps = record.hasBudget() ? Budgets.effectiveKbps(record.getBudget()) : ledger.budgetKbps();
         // Most records fit even if each change opens a group and none closes one.
-        boolean charged = (record.hasBudget() ? record.getBudget() : ledger.budget())
-                        .getTiers()
-                        .getChargesCount()
-                > 0;
+        SiteTiers tiers = (record.hasBudget() ? record.getBudget() : ledger.budget()).getTiers();
+        boolean charged = tiers.getChargesCount() > 0 || (record.hasBudget() && tiers.getReservedCount() > 0);
         long mostKbps = ledger.loadKbps();
         for (int i = 0; i < slots.length && mostKbps <= budgetKbps; i++) {
             mostKbps += record.getChanges(i).getKbps();

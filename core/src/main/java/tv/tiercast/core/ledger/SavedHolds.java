@@ -42,7 +42,10 @@ public final class SavedHolds {
     /** The lowest priority has nobody to keep room from. */
     public static Optional<Reservation> reservationFor(Refusal refusal, long atMs) {
         boolean forBudget = refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY;
-        if (!forBudget || !Priorities.isValid(refusal.getPriority()) || refusal.getPriority() == Priority.BASIC) {
+        if (!forBudget
+                || refusal.getOnSharedLink()
+                || !Priorities.isValid(refusal.getPriority())
+                || refusal.getPriority() == Priority.BASIC) {
             return Optional.empty();
         }
         return Optional.of(Reservation.newBuilder()
@@ -94,12 +97,17 @@ public final class SavedHolds {
     /** Kept room goes with its viewer's priority. */
     private void follow(Change requested, Ledger before) {
         Reservation kept = byViewer.get(requested.getViewer());
-        if (requested.getGone() || requested.getPriority() == Priority.BASIC || !onlyRenumbers(requested, before)) {
+        if (kept == null) {
+            return;
+        }
+        Priority priority = Priorities.ofRank(Math.min(
+                Priorities.rankOrLowest(requested.getPriority()),
+                Priorities.leastRankOn(kept.getChannel(), before.budget().getTiers())));
+        if (requested.getGone() || priority == Priority.BASIC || !onlyRenumbers(requested, before)) {
             byViewer.remove(requested.getViewer());
-        } else if (kept != null) {
+        } else {
             byViewer.put(
-                    kept.getViewer(),
-                    kept.toBuilder().setPriority(requested.getPriority()).build());
+                    kept.getViewer(), kept.toBuilder().setPriority(priority).build());
         }
     }
 

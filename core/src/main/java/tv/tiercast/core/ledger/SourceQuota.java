@@ -18,6 +18,9 @@ public final class SourceQuota {
     /** The live link readings of a site that one token may have. */
     public static final int MAX_READINGS_PER_TOKEN = 16;
 
+    /** How many of the declarations may be planned, so that a calendar leaves room for an urgent cut. */
+    static final int MAX_PLANNED = 48;
+
     /** No source is forgotten sooner after its last call. */
     static final long REMEMBERED_MS = TimeUnit.DAYS.toMillis(1);
 
@@ -42,9 +45,9 @@ public final class SourceQuota {
         boolean isNew = Budgets.find(budget, added.getSource()) == null;
         for (SourceQuota quota : over(added)) {
             long live = others.stream()
-                    .filter(quota.covers.and(other -> !other.getWithdrawn()))
+                    .filter(quota.covers.and(other -> !PlannedBudgets.isOver(other)))
                     .count();
-            if (!added.getWithdrawn() && !isLive(budget, added) && live >= quota.mostLive) {
+            if (!PlannedBudgets.isOver(added) && !isLive(budget, added) && live >= quota.mostLive) {
                 return "the site already has " + quota.mostLive + " live " + quota.kind;
             }
             if (isNew && quota.count(others) >= (long) REMEMBERED_PER_LIVE * quota.mostLive) {
@@ -55,10 +58,12 @@ public final class SourceQuota {
         return null;
     }
 
-    /** Whether its source is new, and the site has so many others that it may have forgotten some. */
-    public static boolean mayHaveForgotten(Budget budget, Declaration added) {
+    /** Whether the budget lacks its source because that has ended, and later ones have taken its place. */
+    public static boolean hasForgotten(Budget budget, Declaration added) {
         return Budgets.find(budget, added.getSource()) == null
-                && over(added).stream().anyMatch(quota -> quota.count(budget.getDeclarationsList()) >= quota.mostLive);
+                && over(added).stream().anyMatch(quota -> quota.count(budget.getDeclarationsList()) >= quota.mostLive)
+                && budget.getDeclarationsList().stream()
+                        .anyMatch(other -> other.getMadeWallMs() - added.getMadeWallMs() >= REMEMBERED_MS);
     }
 
     /** The other sources that the site keeps when this one is declared, oldest first. */
@@ -70,7 +75,7 @@ public final class SourceQuota {
             for (var each = kept.iterator(); surplus > 0 && each.hasNext(); ) {
                 Declaration other = each.next();
                 if (quota.covers.test(other)
-                        && other.getWithdrawn()
+                        && PlannedBudgets.isOver(other)
                         && added.getMadeWallMs() - other.getMadeWallMs() >= REMEMBERED_MS) {
                     each.remove();
                     surplus--;
@@ -82,12 +87,15 @@ public final class SourceQuota {
 
     private static boolean isLive(Budget budget, Declaration added) {
         Declaration known = Budgets.find(budget, added.getSource());
-        return known != null && !known.getWithdrawn();
+        return known != null && !PlannedBudgets.isOver(known);
     }
 
     private static List<SourceQuota> over(Declaration added) {
         if (!added.getLinkReading()) {
-            return List.of(new SourceQuota("declarations", MAX_SOURCES, other -> !other.getLinkReading()));
+            SourceQuota all = new SourceQuota("declarations", MAX_SOURCES, other -> !other.getLinkReading());
+            return added.hasStart()
+                    ? List.of(new SourceQuota("planned budgets", MAX_PLANNED, Declaration::hasStart), all)
+                    : List.of(all);
         }
         return List.of(
                 new SourceQuota(

@@ -1,6 +1,9 @@
 package tv.tiercast.core.ledger;
 
+import com.google.protobuf.CodedOutputStream;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.ledger.TicketTerm;
 
@@ -14,13 +17,18 @@ final class TicketTerms {
     private static final int KEY_ID = 2;
     private static final int WIDTH = 3;
 
+    /** With these, the largest site's opening still fits a log entry. */
+    private static final int MOST_PORT_BYTES = 1 << 20;
+
     private long[] rows = {};
+    private @Nullable String[] ports = {};
     private boolean shared;
 
     TicketTerms() {}
 
     TicketTerms(TicketTerms original) {
         rows = original.rows;
+        ports = original.ports;
         shared = true;
         original.shared = true;
     }
@@ -30,20 +38,45 @@ final class TicketTerms {
                 .setIssuedUs(at(slot, ISSUED_US))
                 .setExpiresS(at(slot, EXPIRES_S))
                 .setKeyId((int) at(slot, KEY_ID))
+                .setPort(portAt(slot))
                 .build();
     }
 
     void set(int slot, TicketTerm term) {
-        set(slot, term.getIssuedUs(), term.getExpiresS(), term.getKeyId());
+        set(slot, term.getIssuedUs(), term.getExpiresS(), term.getKeyId(), term.getPort());
     }
 
-    void set(int slot, long issuedUs, long expiresS, long keyId) {
-        if (issuedUs == at(slot, ISSUED_US) && expiresS == at(slot, EXPIRES_S) && keyId == at(slot, KEY_ID)) {
+    /** Takes one row of a snapshot. */
+    void read(SiteSnapshot snapshot, int slot) {
+        String port = slot < snapshot.getTicketPortCount() ? snapshot.getTicketPort(slot) : "";
+        if (snapshot.getTicketIssuedUsCount() == 0) {
+            set(slot, 0, 0, 0, port);
+        } else {
+            rows = rows.length == 0 ? new long[WIDTH * snapshot.getViewerCount()] : rows;
+            set(
+                    slot,
+                    snapshot.getTicketIssuedUs(slot),
+                    snapshot.getTicketExpiresS(slot),
+                    snapshot.getTicketKeyId(slot),
+                    port);
+        }
+    }
+
+    private void set(int slot, long issuedUs, long expiresS, long keyId, String port) {
+        if (issuedUs == at(slot, ISSUED_US)
+                && expiresS == at(slot, EXPIRES_S)
+                && keyId == at(slot, KEY_ID)
+                && port.equals(portAt(slot))) {
             return;
         }
         if (shared || WIDTH * slot >= rows.length) {
             rows = Arrays.copyOf(rows, WIDTH * slot < rows.length ? rows.length : WIDTH * (slot + slot / 4 + 8));
+            ports = ports.clone();
             shared = false;
+        }
+        if (!port.equals(portAt(slot))) {
+            ports = slot < ports.length ? ports : Arrays.copyOf(ports, rows.length / WIDTH);
+            ports[slot] = port;
         }
         rows[WIDTH * slot + ISSUED_US] = issuedUs;
         rows[WIDTH * slot + EXPIRES_S] = expiresS;
@@ -51,11 +84,12 @@ final class TicketTerms {
     }
 
     void copy(int from, int to) {
-        set(to, at(from, ISSUED_US), at(from, EXPIRES_S), at(from, KEY_ID));
+        set(to, at(from, ISSUED_US), at(from, EXPIRES_S), at(from, KEY_ID), portAt(from));
     }
 
-    /** Fills its columns, for the snapshot's viewers, unless no ticket has an issue time. */
+    /** Fills its columns, for the snapshot's viewers. Those that would say nothing stay empty. */
     void addTo(SiteSnapshot.Builder snapshot) {
+        addPortsTo(snapshot);
         boolean anyDated = false;
         for (int slot = 0; slot < snapshot.getViewerCount(); slot++) {
             anyDated |= at(slot, ISSUED_US) != 0;
@@ -65,6 +99,21 @@ final class TicketTerms {
                     .addTicketExpiresS(at(slot, EXPIRES_S))
                     .addTicketKeyId((int) at(slot, KEY_ID));
         }
+    }
+
+    private void addPortsTo(SiteSnapshot.Builder snapshot) {
+        int end = Math.min(ports.length, snapshot.getViewerCount());
+        while (end > 0 && portAt(end - 1).isEmpty()) {
+            end--;
+        }
+        for (int slot = 0, bytes = 0; slot < end && bytes < MOST_PORT_BYTES; slot++) {
+            snapshot.addTicketPort(portAt(slot));
+            bytes += CodedOutputStream.computeStringSize(SiteSnapshot.TICKET_PORT_FIELD_NUMBER, portAt(slot));
+        }
+    }
+
+    private String portAt(int slot) {
+        return slot < ports.length ? Objects.requireNonNullElse(ports[slot], "") : "";
     }
 
     private long at(int slot, int column) {

@@ -6,6 +6,12 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 public final class ViewerIndex extends Long2IntOpenHashMap {
     private static final long serialVersionUID = 1;
 
+    public ViewerIndex() {}
+
+    public ViewerIndex(int expected) {
+        super(Math.max(DEFAULT_INITIAL_SIZE, expected));
+    }
+
     ViewerIndex copy() {
         return (ViewerIndex) clone();
     }

@@ -1,11 +1,13 @@
 package tv.tiercast.core.lineup;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.doubles.DoubleList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.Charges;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.quality.Codec;
 import tv.tiercast.core.quality.Quality;
 import tv.tiercast.protocol.config.ChannelConfig;
@@ -30,12 +32,16 @@ public final class Ladder {
     private final double lossEventsConstant;
     private final int[] kbps;
     private final int[] costs;
+    private final int[] wholeCosts;
     private final long[] addresses;
     private final int[] sources;
     private final int[] playableByDevice;
     private final double[] scores;
-    private final boolean commonLowestTier;
+    private final int lowestTiers;
     private final int unavailable;
+    private final int closed;
+    private final int reserved;
+    private final int leastRank;
 
     /** @param lenient a tier that cannot be scored for a device is no error, and counts as one that it cannot play */
     Ladder(ChannelConfig config, List<DeviceConfig> devices, double lossEventsConstant, boolean lenient) {
@@ -45,6 +51,7 @@ public final class Ladder {
         this.lossEventsConstant = lossEventsConstant;
         this.kbps = config.getTiersList().stream().mapToInt(TierConfig::getKbps).toArray();
         this.costs = kbps;
+        this.wholeCosts = kbps;
         this.addresses =
                 config.getTiersList().stream().mapToLong(TierConfig::getAddress).toArray();
         this.sources =
@@ -73,11 +80,17 @@ public final class Ladder {
             }
         }
         this.unavailable = 0;
+        this.closed = 0;
         int lowestTiers = 0;
         for (int playable : playableByDevice) {
             lowestTiers |= Integer.lowestOneBit(playable);
         }
-        this.commonLowestTier = Integer.bitCount(lowestTiers) <= 1;
+        this.lowestTiers = lowestTiers;
+        this.reserved = 0;
+        this.leastRank = Priorities.COUNT - 1;
+        require(
+                config.getReserveKbps() == 0 || tierOf(config.getReserveKbps()) >= 0,
+                "it has no tier of " + config.getReserveKbps() + " kbit/s to reserve");
     }
 
     /** A copy that shares the tables of a ladder with equal {@link #contents}, to spare the processor's cache. */
@@ -90,18 +103,24 @@ public final class Ladder {
         this.lossEventsConstant = alike.lossEventsConstant;
         this.kbps = alike.kbps;
         this.costs = alike.costs;
+        this.wholeCosts = own.wholeCosts;
         this.playableByDevice = alike.playableByDevice;
         this.scores = alike.scores;
-        this.commonLowestTier = alike.commonLowestTier;
+        this.lowestTiers = alike.lowestTiers;
+        this.reserved = own.reserved;
+        this.leastRank = own.leastRank;
         this.unavailable = own.unavailable;
+        this.closed = own.closed;
     }
 
     /**
      * The catalog's ladder, as one site has it. No device plays a tier that is unavailable there, except as its lowest, which
      * then has the worst score. So a viewer leaves that one as it would for any raise, on a fresh report and within the budget,
-     * and no tier's loss can park anyone.
+     * and no tier's loss can park anyone. The same goes for sound alone below a broadcast's picture.
+     * A tier that a shared link has closed is played by none, and a device whose lowest
+     * tier is closed plays nothing.
      */
-    Ladder(Ladder whole, SiteTiers site, Charges charges) {
+    Ladder(Ladder whole, SiteTiers site, Charges charges, GrantedTiers granted) {
         this.config = whole.config;
         this.number = whole.number;
         this.addresses = whole.addresses;
@@ -111,17 +130,40 @@ public final class Ladder {
         this.kbps = whole.kbps;
         this.costs =
                 IntStream.of(kbps).map(rate -> charges.costKbps(number, rate)).toArray();
+        this.wholeCosts =
+                IntStream.of(kbps).map(rate -> charges.wholeKbps(number, rate)).toArray();
         this.playableByDevice = whole.playableByDevice.clone();
         this.scores = whole.scores.clone();
-        this.commonLowestTier = whole.commonLowestTier;
+        this.lowestTiers = whole.lowestTiers;
+        this.reserved = IntStream.range(0, kbps.length)
+                .map(tier -> costs[tier] == 0 ? 1 << tier : 0)
+                .sum();
+        this.leastRank = Priorities.leastRankOn(number, site);
         this.unavailable = whole.deadIn(site) | whole.disabledIn(site);
+        this.closed = granted.closed(whole);
         for (int device = 0; device < playableByDevice.length; device++) {
             int lowest = Integer.lowestOneBit(playableByDevice[device]);
             playableByDevice[device] &= ~unavailable | lowest;
-            if ((unavailable & lowest) != 0) {
+            int showing = playableByDevice[device] & ~unavailable;
+            if (site.getEmergency().getChannel() == number) {
+                showing = leastShowing(showing);
+                playableByDevice[device] = lowest | showing;
+            }
+            playableByDevice[device] &= (closed & lowest) != 0 ? 0 : ~closed;
+            if ((lowest & ~showing) != 0) {
                 scores[device * kbps.length + Integer.numberOfTrailingZeros(lowest)] = Quality.WORST;
             }
         }
+    }
+
+    /** The lowest of these tiers that has a picture, or else the lowest. An emergency broadcast needs no other. */
+    public int leastShowing(int tiers) {
+        for (int rest = tiers; rest != 0; rest &= rest - 1) {
+            if (config.getTiers(Integer.numberOfTrailingZeros(rest)).getHeight() > 0) {
+                return Integer.lowestOneBit(rest);
+            }
+        }
+        return Integer.lowestOneBit(tiers);
     }
 
     /** Throws the {@link BadInputException} that a lineup of this network would for this channel. */
@@ -155,9 +197,14 @@ public final class Ladder {
         return kbps[tier];
     }
 
-    /** What its group takes of the budget, which is its rate unless the site has measured more. */
+    /** What opening its group adds to the load; see {@link Charges}. */
     public int costKbps(int tier) {
         return costs[tier];
+    }
+
+    /** The same, were it not reserved. */
+    int wholeKbps(int tier) {
+        return wholeCosts[tier];
     }
 
     public long address(int tier) {
@@ -199,6 +246,11 @@ public final class Ladder {
         return unavailable;
     }
 
+    /** The tiers for which the site's shared link has no room, as bits. */
+    public int closed() {
+        return closed;
+    }
+
     public int deadIn(SiteTiers site) {
         int tiers = 0;
         for (DeadTier tier : site.getDeadList()) {
@@ -235,7 +287,27 @@ public final class Ladder {
 
     /** Whether all devices that can play the channel have the same lowest tier. */
     public boolean hasCommonLowestTier() {
-        return commonLowestTier;
+        return (lowestTiers & (lowestTiers - 1)) == 0;
+    }
+
+    /** The tiers that are some device's lowest, as bits. */
+    public int lowestTiers() {
+        return lowestTiers;
+    }
+
+    /** The tiers that the site has paid for in advance, as bits. They include the lowest if there are any. */
+    public int reserved() {
+        return reserved;
+    }
+
+    /** The most that opening one of its groups can cost. */
+    public int dearestKbps() {
+        return Ints.max(costs);
+    }
+
+    /** The rank with which a viewer of that rank is planned on this channel. */
+    public int rankOf(int ownRank) {
+        return Math.min(ownRank, leastRank);
     }
 
     /** The tiers at or below a rate, as bits. */
@@ -250,6 +322,15 @@ public final class Ladder {
     /** A viewer's options, as bits: the playable tiers up to its ceiling, and always the lowest playable one. */
     public int options(int device, long ceilingKbps) {
         return (playable(device) & upTo(ceilingKbps)) | Integer.lowestOneBit(playable(device));
+    }
+
+    /**
+     * Whether a viewer of this group would have to go up, whatever its line carries. A stream that keeps its address and is
+     * only given a higher rate is no move.
+     */
+    boolean forcesUp(int device, int heldKbps, long heldAddress) {
+        int lowest = Integer.numberOfTrailingZeros(playable(device));
+        return heldKbps > 0 && lowest < size() && kbps[lowest] > heldKbps && addresses[lowest] != heldAddress;
     }
 
     /** The score of a playable tier, without loss. */

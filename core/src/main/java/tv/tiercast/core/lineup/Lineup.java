@@ -5,12 +5,14 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Charges;
 import tv.tiercast.core.ledger.Groups;
@@ -34,6 +36,7 @@ public final class Lineup {
 
     private final NetworkConfig config;
     private final PortRates portRates;
+    private final int parkingRanks;
     private final List<Ladder> ladders;
     private final @Nullable Ladder[] byNumber;
     private final Map<String, Ladder> byName = new HashMap<>();
@@ -50,6 +53,15 @@ public final class Lineup {
     private final SiteTiers tiers;
     private final Charges charges;
     private final LoadingCache<SiteTiers, Lineup> byTiers;
+
+    /** A short link's grants change every few seconds, so these last only while they are used. */
+    private final LoadingCache<SiteTiers, Lineup> byGrantedTiers;
+
+    private record LastGranted(SiteTiers tiers, Lineup lineup) {}
+
+    private volatile @Nullable LastGranted lastGranted;
+    private final GrantedTiers granted;
+    private final Lineup unshared;
     private final boolean hasInventedAddresses;
 
     private Lineup(NetworkConfig config, @Nullable Lineup whole, boolean realOnly, Holdover holdover) {
@@ -77,10 +89,20 @@ public final class Lineup {
         byTiers = CacheBuilder.newBuilder()
                 .maximumSize(KNOWN_SITE_TIERS)
                 .build(CacheLoader.from(own -> new Lineup(config, catalog, realOnly, holdover, this, own)));
+        byGrantedTiers = CacheBuilder.newBuilder()
+                .weakValues()
+                .build(CacheLoader.from(own -> new Lineup(config, catalog, realOnly, holdover, this, own)));
+        granted = tiers.hasLink() ? new GrantedTiers(tiers.getLink()) : GrantedTiers.ALL;
+        unshared = tiers.hasLink()
+                ? catalog.variant(
+                        realOnly, holdover, tiers.toBuilder().clearLink().build())
+                : this;
         // Items of two versions were never checked together. They may share a name, or lack a score for each other.
         boolean mixed = !holdover.equals(Holdover.getDefaultInstance());
         hasInventedAddresses = !InventedAddresses.of(config).namesByChannel().isEmpty();
         checkPolicy(config.getPolicy());
+        config.getChannelRulesList().forEach(rule -> FavouredChannels.check(rule.getPriority()));
+        parkingRanks = config.getPolicy().getJoinsMayParkCount();
         portRates = new PortRates(config.getPolicy().getPortKbpsMap());
         require(mixed || config.getDevicesCount() <= MAX_DEVICES, "there can be at most " + MAX_DEVICES + " devices");
         for (DeviceConfig device : config.getDevicesList()) {
@@ -97,9 +119,10 @@ public final class Lineup {
             require(
                     channel.getNumber() >= 1 && channel.getNumber() <= Ledger.MAX_CHANNEL,
                     "channel " + channel.getName() + " needs a number from 1 to " + Ledger.MAX_CHANNEL);
+            FavouredChannels.check(channel.getPriority());
             Ladder scored = plain == null ? null : plain.ladder(channel.getNumber());
             Ladder ladder = scored != null
-                    ? new Ladder(scored, tiers, charges)
+                    ? new Ladder(scored, tiers, charges, granted)
                     : new Ladder(
                             channel, config.getDevicesList(), config.getPolicy().getLossEventsConstant(), mixed);
             compiled.add(new Ladder(ladder, byContents.computeIfAbsent(ladder.contents(), contents -> ladder)));
@@ -136,14 +159,43 @@ public final class Lineup {
         return with(Holdover.getDefaultInstance());
     }
 
+    /** What goals and needs are judged by: this lineup, as if the site's shared link had closed nothing. */
+    public Lineup unshared() {
+        return unshared;
+    }
+
+    /** The same as {@code under(budget).unshared()}, without compiling the grant. */
+    public Lineup unsharedUnder(Budget budget) {
+        return variant(
+                budget.getRealAddressesOnly(),
+                budget.getHoldover(),
+                budget.getTiers().toBuilder().clearLink().build());
+    }
+
+    public GrantedTiers granted() {
+        return granted;
+    }
+
     Lineup with(Holdover held) {
         return variant(realOnly, held, tiers);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // it is asked for each of a site's viewers, and a grant is slow to compare
+    private Lineup withGrant(SiteTiers own) {
+        LastGranted last = lastGranted;
+        if (last == null || last.tiers != own) {
+            last = new LastGranted(own, byGrantedTiers.getUnchecked(own));
+            lastGranted = last;
+        }
+        return last.lineup;
     }
 
     private Lineup variant(boolean real, Holdover held, SiteTiers own) {
         Lineup whole = held.equals(Holdover.getDefaultInstance()) ? catalog : catalog.byHoldover.getUnchecked(held);
         Lineup plain = real ? whole.realPart.get() : whole;
-        return own.equals(SiteTiers.getDefaultInstance()) ? plain : plain.byTiers.getUnchecked(own);
+        return own.equals(SiteTiers.getDefaultInstance())
+                ? plain
+                : own.hasLink() ? plain.withGrant(own) : plain.byTiers.getUnchecked(own);
     }
 
     /** Whether the ledger was last planned with this lineup. A leader of 0.4.0 keeps the budget's mark and ignores it. */
@@ -170,6 +222,21 @@ public final class Lineup {
 
     public boolean hasInventedAddresses() {
         return hasInventedAddresses;
+    }
+
+    SiteTiers tiers() {
+        return tiers;
+    }
+
+    /** The rank with which a viewer of that rank is planned on a channel. */
+    public int rankOn(int channel, int ownRank) {
+        Ladder ladder = tiers.getFavouredCount() == 0 ? null : ladder(channel);
+        return ladder == null ? ownRank : ladder.rankOf(ownRank);
+    }
+
+    /** The same for a viewer of a ledger, on the channel that it has. */
+    public int rankAt(Ledger ledger, int slot) {
+        return rankOn(ledger.channel(slot), ledger.rank(slot));
     }
 
     public Charges charges() {
@@ -201,6 +268,12 @@ public final class Lineup {
         return ladder != null && ladder.playable(device(device)) != 0;
     }
 
+    /** Whether all the tiers that are left for a viewer are above its own. */
+    public boolean forcesUp(Ledger ledger, int slot) {
+        Ladder ladder = ladder(ledger.channel(slot));
+        return ladder != null && ladder.forcesUp(device(ledger.device(slot)), ledger.kbps(slot), ledger.address(slot));
+    }
+
     /** The index by which ladders know a device, or -1. */
     public int device(String name) {
         return deviceByName.getOrDefault(name, -1);
@@ -227,6 +300,11 @@ public final class Lineup {
         return portRates;
     }
 
+    /** Whether a request of this rank may park lower ones. */
+    public boolean mayPark(int rank) {
+        return rank < parkingRanks;
+    }
+
     public int maxGroups() {
         return config.getPolicy().getMaxGroups();
     }
@@ -242,6 +320,15 @@ public final class Lineup {
                 policy.getMinScoreCount() == Priorities.COUNT
                         && policy.getMinScoreList().stream().allMatch(score -> score >= 1 && score <= 5),
                 "each of the four priorities needs a minimum score from 1 to 5");
+        int[] parking = policy.getJoinsMayParkList().stream()
+                .mapToInt(name -> Priorities.rank(Priorities.labelled(name)))
+                .sorted()
+                .toArray();
+        require(
+                parking.length < Priorities.COUNT
+                        && Arrays.equals(
+                                parking, IntStream.range(0, parking.length).toArray()),
+                "joins_may_park must be [critical], [critical, premium] or [critical, premium, standard]");
         require(policy.getMaxGroups() >= 1, "max_groups must be at least 1");
         require(policy.getLossEventsConstant() > 0, "the loss constant must be above 0");
     }

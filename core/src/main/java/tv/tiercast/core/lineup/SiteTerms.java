@@ -16,7 +16,7 @@ import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.site.SiteEntry;
 
 /**
- * What a site's next record is planned under. That is what the settings say, unless it would take a picture away and the
+ * What a site's next record is planned under. That is what the settings say, unless it would take a picture away or force a viewer up, and the
  * operator has not allowed that. The site then puts off just that part of the change, for as long as its viewers need it.
  * The ledger decides this with each record, so no join can slip in between a check and the change.
  *

@@ -23,13 +23,23 @@ public final class TierFacts {
      */
     public static Budget applyTo(Budget budget, @Nullable SiteTiers found, Lineup catalog, long wallMs) {
         List<DisabledTier> disabled = catalog.config().getDisabledTiersList();
-        SiteTiers next = found == null ? budget.getTiers() : found;
+        SiteTiers next = budget.getTiers();
+        if (found != null
+                && !(found.getDeadList().equals(next.getDeadList())
+                        && found.getChargesList().equals(next.getChargesList()))) {
+            next = next.toBuilder().clearDead().clearCharges().mergeFrom(found).build();
+        }
         if (!disabled.isEmpty() || next.getDisabledCount() > 0) {
             next = next.toBuilder()
                     .clearDisabled()
                     .addAllDisabled(running(disabled, wallMs))
                     .build();
         }
+        return withTiers(budget, next);
+    }
+
+    /** The very same budget if it has these already. */
+    static Budget withTiers(Budget budget, SiteTiers next) {
         if (next.equals(budget.getTiers())) {
             return budget;
         }

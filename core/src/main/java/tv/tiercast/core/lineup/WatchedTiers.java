@@ -4,28 +4,53 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import java.util.BitSet;
 import java.util.Set;
 import java.util.function.Supplier;
+import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 
 /** Which devices are on which tiers at a site, and the least uplink on which they all have a picture. */
 final class WatchedTiers {
-    /** The lineup has no set of tiers that gives all of a channel's viewers a picture. */
+    /** The lineup has no set of tiers that gives all of a channel's viewers a picture, and forces none of them up. */
     static final long NO_WAY = Integer.MAX_VALUE;
 
-    private record Watching(String device, int kbps) {}
+    private record Watching(String device, int kbps, long address) {
+        int optionsIn(Ladder ladder, int deviceIndex) {
+            return ladder.forcesUp(deviceIndex, kbps, address) ? 0 : ladder.options(deviceIndex, kbps);
+        }
+    }
 
     private final SetMultimap<Integer, Watching> byChannel = LinkedHashMultimap.create();
 
     /** A viewer that is parked only for lack of room counts too, since it must resume when a cut ends.
      *
-     * @param ahead the ledger has yet to follow that lineup, which may park those that it has no tier for
+     * @param ahead the ledger has yet to follow that lineup, which may park those that it has no tier for, or force them up
      */
     WatchedTiers(Ledger ledger, Supplier<Lineup> planned, boolean ahead) {
         for (int slot = 0; slot < ledger.size(); slot++) {
             if ((ledger.kbps(slot) > 0 && !ahead)
                     || planned.get().hasTierFor(ledger.channel(slot), ledger.device(slot))) {
-                byChannel.put(ledger.channel(slot), new Watching(ledger.device(slot), ledger.kbps(slot)));
+                int kbps = ahead && planned.get().forcesUp(ledger, slot) ? 0 : ledger.kbps(slot);
+                byChannel.put(ledger.channel(slot), new Watching(ledger.device(slot), kbps, ledger.address(slot)));
+            }
+        }
+    }
+
+    /** Those of one channel alone. */
+    WatchedTiers(Ledger ledger, Lineup lineup, int channel) {
+        Groups groups = ledger.groups();
+        for (int group = groups.first(channel); group != Ledger.NONE; group = groups.next(group)) {
+            BitSet devices = new BitSet();
+            for (int slot = groups.firstMember(group); slot != Ledger.NONE; slot = ledger.nextMember(slot)) {
+                devices.set(ledger.deviceIndex(slot));
+            }
+            for (int device : devices.stream().toArray()) {
+                if (lineup.hasTierFor(channel, ledger.deviceName(device))) {
+                    byChannel.put(
+                            channel,
+                            new Watching(ledger.deviceName(device), groups.kbps(group), groups.address(group)));
+                }
             }
         }
     }
@@ -61,7 +86,7 @@ final class WatchedTiers {
             return NO_WAY;
         }
         int[] options = byChannel.get(channel).stream()
-                .mapToInt(each -> ladder.options(lineup.device(each.device()), each.kbps()))
+                .mapToInt(each -> each.optionsIn(ladder, lineup.device(each.device())))
                 .distinct()
                 .toArray();
         return cheapestCover(ladder, options, 0, -1, lineup.maxGroups());
@@ -77,7 +102,7 @@ final class WatchedTiers {
                     int tier = Integer.numberOfTrailingZeros(unserved & untried);
                     untried &= ~(1 << tier);
                     long rest = cheapestCover(ladder, options, chosen | 1 << tier, untried, groupsLeft - 1);
-                    least = Math.min(least, ladder.costKbps(tier) + rest);
+                    least = Math.min(least, ladder.wholeKbps(tier) + rest);
                 }
                 return least;
             }

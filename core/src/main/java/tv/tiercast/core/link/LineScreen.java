@@ -59,7 +59,7 @@ public final class LineScreen {
         showsRoom = false;
     }
 
-    /** Once the line is divided, the state for the digest. */
+    /** Once the line is divided, the state for the survey. */
     public int state() {
         return state;
     }
@@ -72,6 +72,11 @@ public final class LineScreen {
     /** The most that it may come to hold. */
     int mostKbps() {
         return isMeasured() ? Math.max(heldKbps, kbpsUpTo(LinkState.ceilingKbps(state))) : heldKbps;
+    }
+
+    /** The same on any ladder. Its state outlasts the end of a broadcast, or a tier's return to service. */
+    int allowedKbps() {
+        return Math.max(mostKbps(), LinkState.isFresh(state) ? LinkState.ceilingKbps(state) : 0);
     }
 
     boolean isMeasured() {

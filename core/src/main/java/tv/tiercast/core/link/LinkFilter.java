@@ -61,6 +61,9 @@ public final class LinkFilter extends LossWindow {
     /** A paced viewer tries one tier at a time for this long after a hold-down, and its goal at once otherwise. */
     private static final long CAUTION_MS = 300_000;
 
+    /** In place of the rate that failed, after a move down that only undid a raise for loss. */
+    private static final int NO_TIER = Integer.MAX_VALUE;
+
     private static final int HEAVY_LOSS_PPM = 4_000;
     private static final int MAX_SPARE_TWENTIETHS = 16;
     private static final int SAVED_LENGTH = 8;
@@ -95,6 +98,8 @@ public final class LinkFilter extends LossWindow {
 
     /** The highest tier given up, since the last move down for the link, for any other cause. */
     private static final Column YIELDED_KBPS = LAYOUT.add(Integer.SIZE);
+    /** If the last drop only undid a raise for loss, the loss level that the raise was made for; otherwise 0. */
+    private static final Column UNDONE_LOSS_LEVEL = LAYOUT.add(Byte.SIZE);
 
     private static final int DROPPED_MS = LAYOUT.addCells(1);
     private static final int RAISED_MS = LAYOUT.addCells(1);
@@ -176,7 +181,8 @@ public final class LinkFilter extends LossWindow {
             } else if (reason == Reason.CONSOLIDATION && get(LOSS_LEVEL) < get(RAISED_FOR_LOSS_LEVEL)) {
                 // Slight loss can make a higher tier the cheapest at goal, and comes and goes. No tier has failed.
                 set(TRYING, false);
-                dropped(Integer.MAX_VALUE, true, nowMs);
+                dropped(NO_TIER, true, nowMs);
+                set(UNDONE_LOSS_LEVEL, get(RAISED_FOR_LOSS_LEVEL));
             } else if (reason != Reason.REQUESTED) {
                 set(YIELDED_KBPS, Math.max(get(YIELDED_KBPS), fromKbps));
                 set(YIELDED_FOR_BUDGET, is(YIELDED_FOR_BUDGET) || reason == Reason.BUDGET || reason == Reason.PRIORITY);
@@ -197,6 +203,7 @@ public final class LinkFilter extends LossWindow {
         set(DROPPED_FOR_LOSS, forLoss);
         set(DROPPED_ON_THIS_CHANNEL, true);
         set(FAILED_KBPS, fromKbps);
+        set(UNDONE_LOSS_LEVEL, 0);
         set(YIELDED_KBPS, 0);
         set(YIELDED_FOR_BUDGET, false);
     }
@@ -218,6 +225,7 @@ public final class LinkFilter extends LossWindow {
                     | (is(DROPPED_ON_THIS_CHANNEL) ? 2 : 0)
                     | (is(TRYING) ? 4 : 0)
                     | (is(YIELDED_FOR_BUDGET) ? 8 : 0)
+                    | (get(UNDONE_LOSS_LEVEL) << 4)
         };
     }
 
@@ -238,6 +246,7 @@ public final class LinkFilter extends LossWindow {
         set(DROPPED_ON_THIS_CHANNEL, (saved[7] & 2) != 0);
         set(TRYING, (saved[7] & 4) != 0);
         set(YIELDED_FOR_BUDGET, (saved[7] & 8) != 0);
+        set(UNDONE_LOSS_LEVEL, (int) (saved[7] >> 4) & 0xFF);
     }
 
     /** For how long it has been silent while its site was surveyed; at most {@link #LAPSE_MS}. */
@@ -285,7 +294,7 @@ public final class LinkFilter extends LossWindow {
         return count == 0 ? nowMs : measuredMs(count - 1);
     }
 
-    /** The state for a digest. */
+    /** The state for a survey. */
     int state(int[] ladderKbps, int presentKbps, int count, long nowMs) {
         set(TIER_KBPS, presentKbps);
         set(LINE_LOAD_KBPS, 0);
@@ -316,7 +325,7 @@ public final class LinkFilter extends LossWindow {
             return LinkState.of(snap(ladderKbps, kbps(0)), 0);
         }
         boolean onFormerTier = measuredMs(0) < cell(DROPPED_MS) + 1000;
-        int lossPpm = onFormerTier ? 0 : ownEventsPpm(count);
+        int lossPpm = onFormerTier || overlooksLoss(count, nowMs) ? 0 : ownEventsPpm(count);
         if (lossPpm >= HEAVY_LOSS_PPM && isTrying(nowMs)) {
             return LinkState.of(snap(ladderKbps, tierKbps() - 1), 0, LinkState.LOSSY);
         }
@@ -342,7 +351,8 @@ public final class LinkFilter extends LossWindow {
         if (!sameChannel && isBelowTier(count)) {
             return starvedState(ladderKbps, count);
         }
-        int lossPpm = is(DROPPED_FOR_LOSS) ? ownEventsPpm(count) : 0; // any other loss has not lasted
+        boolean lossHasLasted = is(DROPPED_FOR_LOSS) && !(sameChannel && overlooksLoss(count, nowMs));
+        int lossPpm = lossHasLasted ? ownEventsPpm(count) : 0;
         double offerKbps = has(0, CAPACITY) ? bestGuessKbps(nowMs) : trialKbps(ladderKbps, sameChannel, count, nowMs);
         int allowed = sameChannel ? allowedKbps(count, nowMs) : allowedOnAnyChannelKbps(nowMs);
         return held(ladderKbps, offerKbps, allowed, lossPpm, count);
@@ -454,14 +464,25 @@ public final class LinkFilter extends LossWindow {
                 || (tierKbps() > 0 && mostKbps(count) == 0)) {
             return tierKbps();
         }
-        if (nowMs - cell(DROPPED_MS) > (HOLD_MS << get(STRIKES)) + CAUTION_MS) {
+        if (get(FAILED_KBPS) == NO_TIER || nowMs - cell(DROPPED_MS) > (HOLD_MS << get(STRIKES)) + CAUTION_MS) {
             return Integer.MAX_VALUE;
         }
         return Math.max(get(YIELDED_KBPS), nowMs - cell(RAISED_MS) < HOLD_MS ? tierKbps() : next(ladderKbps));
     }
 
+    /** Loss that has come and gone is no ground for the same raise again. Unlike a hold-down, this bars no tier. */
+    private boolean overlooksLoss(int count, long nowMs) {
+        return get(UNDONE_LOSS_LEVEL) > 0
+                && is(DROPPED_ON_THIS_CHANNEL)
+                && nowMs - cell(DROPPED_MS) < LOSSY_HOLD_MS << get(LOSS_STRIKES)
+                && LinkState.levelOf(ownEventsPpm(count)) <= get(UNDONE_LOSS_LEVEL);
+    }
+
     /** The most that the hold-downs allow on the viewer's present channel. */
     private int allowedKbps(int count, long nowMs) {
+        if (get(FAILED_KBPS) == NO_TIER) {
+            return Integer.MAX_VALUE;
+        }
         boolean stillLossy = is(DROPPED_FOR_LOSS)
                 && nowMs - Math.max(cell(DROPPED_MS), cell(RAISED_MS)) < LOSSY_HOLD_MS << get(LOSS_STRIKES)
                 && showsLoss(count);
@@ -497,7 +518,7 @@ public final class LinkFilter extends LossWindow {
         return tierKbps() + tierKbps() * Integer.highestOneBit(twentieths) / 20;
     }
 
-    /** The present tier counts even if this ladder lacks it, since the leader may still plan with an older catalog. */
+    /** The present tier counts even if this ladder lacks it, since the ledger may still be under an older catalog. */
     private int keepOrRise(int[] ladderKbps, double kbps) {
         return Math.max(tierKbps(), snap(ladderKbps, kbps));
     }

@@ -2,7 +2,7 @@ package tv.tiercast.core.link;
 
 /**
  * Turns the {@link LinkFilter}s of one site into {@link LinkState}s, which leave out the {@link UpstreamLoss}. For each
- * digest, call {@link #begin}, then {@link #survey} for every admitted viewer, then {@link #oldestMeasurementMs}.
+ * survey, call {@link #begin}, then {@link #survey} for every admitted viewer, then {@link #oldestMeasurementMs}.
  */
 public final class LinkSurvey {
     private final UpstreamLoss upstream;
@@ -33,16 +33,21 @@ public final class LinkSurvey {
 
     /** For states that are dated {@code aheadMs} into the future, at {@code nowMs}, so that they outlast a slow path. */
     public void begin(long nowMs, long aheadMs) {
-        this.aheadMs = aheadMs;
         countedMs = servedMs;
         servedMs = 0;
+        resume(nowMs, aheadMs);
+    }
+
+    /** As {@link #begin}, for further viewers of the same survey at a later time. */
+    public void resume(long nowMs, long aheadMs) {
+        this.aheadMs = aheadMs;
         upstream.review(nowMs - aheadMs);
         this.nowMs = nowMs;
         oldestMs = nowMs;
     }
 
     /**
-     * One viewer's state for the digest under way.
+     * One viewer's state for the survey under way.
      *
      * @param ladderKbps the rates of its channel's tiers, rising; not empty
      * @param presentKbps the tier that it holds; 0 if parked

@@ -7,7 +7,7 @@ package tv.tiercast.core.link;
 abstract class ReportWindow extends PackedRow {
     static final int SIZE = 4;
 
-    /** Leaves 1.1 s of the 5 s rule for the digest to be used and its record to reach the site. */
+    /** Leaves 1.1 s of the 5 s rule for the survey to be used and its record to reach the site. */
     static final long MAX_AGE_MS = 3_900;
 
     /** Marks a report whose rate is what the link could carry. */
@@ -98,7 +98,7 @@ abstract class ReportWindow extends PackedRow {
 
     /** How many reports are fresh at {@code nowMs}. They have the indexes from 0, the newest first. */
     final int count(long nowMs) {
-        // Without a loop or a branch, as every viewer is counted for every digest. No report is older than the next.
+        // Without a loop or a branch, as every viewer is counted for every survey. No report is older than the next.
         long spareMs = MAX_AGE_MS - (nowMs - cell(NEWEST_MS));
         return freshBit(packed(0), spareMs)
                 + freshBit(packed(1), spareMs)

@@ -2,6 +2,7 @@ package tv.tiercast.core.link;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import tv.tiercast.protocol.site.LineLimit;
 
 /**
@@ -49,9 +50,19 @@ public final class SharedLine {
 
     /** Changes the screens' {@link LineScreen#state states}, and gives the line's limit if raises under them could overfill it. */
     public void divide(Consumer<LineLimit> limits) {
-        if (!readRate() || measured.isEmpty() || mostKbps() <= limitKbps()) {
+        if (!readRate() || measured.isEmpty()) {
             return;
         }
+        measured.forEach(screen -> screen.dueKbps = screen.mostKbps());
+        if (sumKbps(LineScreen::mostKbps) > limitKbps()) {
+            lowerCeilings();
+        }
+        if (sumKbps(LineScreen::allowedKbps) > limitKbps()) {
+            limits.accept(limit());
+        }
+    }
+
+    private void lowerCeilings() {
         LineDivision.Room room = new LineDivision.Room(keepKbps, limitKbps(), riseKbps);
         LineDivision division = new LineDivision(screens, canLower);
         // With what is spare, a screen may ride a dearer group that the uplink carries anyway.
@@ -63,9 +74,6 @@ public final class SharedLine {
         for (LineScreen screen : measured) {
             long unusedKbps = Math.min(screen.wantedKbps, division.reachKbps(screen, freeKbps));
             screen.state = limited(screen, Math.max(screen.dueKbps, unusedKbps));
-        }
-        if (mostKbps() > limitKbps()) {
-            limits.accept(limit());
         }
     }
 
@@ -158,11 +166,11 @@ public final class SharedLine {
         return screen.heldKbps == 0 || screen.filter.anyOverflowsOwnLine(screen.filter.count(nowMs));
     }
 
-    /** The load if each took all that it may, in a group of its own. */
-    private long mostKbps() {
+    /** The load if each took so much, in a group of its own. */
+    private long sumKbps(ToIntFunction<LineScreen> eachKbps) {
         long kbps = 0;
         for (LineScreen screen : screens) {
-            kbps += screen.mostKbps();
+            kbps += eachKbps.applyAsInt(screen);
         }
         return kbps;
     }

@@ -8,6 +8,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.Reserves;
 import tv.tiercast.core.plan.ration.ChannelSurvey;
 import tv.tiercast.core.plan.ration.SiteSurvey;
 import tv.tiercast.core.plan.solve.Census;
@@ -20,7 +21,7 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
  * The plan that a site may carry out by itself: a fixed function of its table and a smaller budget. It is the
- * controllers' own fit, with each viewer's ceiling at its present tier and the parked left where they are.
+ * planner's usual fit, with each viewer's ceiling at its present tier and the parked left where they are.
  *
  * <p>Without measurements, the members of a group that share a device and a priority are all alike. So it plans for
  * these <em>cohorts</em>, writes a rule for each, and looks at a viewer only to count it.
@@ -54,11 +55,14 @@ public final class FallbackPlanner {
      * @param budget below the table's load
      */
     public static SiteRecord plan(Ledger table, Lineup lineup, Budget budget) {
+        Lineup planned = lineup.under(table.budget());
+        Budget fitted = Reserves.of(planned).cut(table, budget);
+        Lineup left = fitted.equals(budget) ? planned : lineup.under(fitted);
         return SiteRecord.newBuilder()
                 .setSite(table.site())
                 .setVersion(table.version() + 1)
-                .setBudget(budget)
-                .setCohorts(new FallbackPlanner(table, lineup.under(table.budget())).fit(Budgets.effectiveKbps(budget)))
+                .setBudget(fitted)
+                .setCohorts(new FallbackPlanner(table, left).fit(Budgets.effectiveKbps(budget)))
                 .build();
     }
 
@@ -72,7 +76,7 @@ public final class FallbackPlanner {
         for (int slot = 0; slot < table.size(); slot++) {
             viewersByCohort[table.group(slot) * cohortsPerGroup + CohortRuleWriter.cohortOf(table, slot)]++;
         }
-        SiteSurvey survey = new SiteSurvey();
+        SiteSurvey survey = new SiteSurvey(lineup);
         MenuSearch search = new MenuSearch();
         for (int channel : groups.channels()) {
             Ladder ladder = lineup.ladder(channel);
@@ -130,6 +134,6 @@ public final class FallbackPlanner {
 
     private Preference wish(Ladder ladder, int heldTier, int kind) {
         int device = deviceByLedgerIndex[kind / Priorities.COUNT];
-        return cache.preference(ladder, device, ladder.kbps(heldTier), 0, kind % Priorities.COUNT);
+        return cache.preference(ladder, device, ladder.kbps(heldTier), 0, ladder.rankOf(kind % Priorities.COUNT));
     }
 }

@@ -9,17 +9,15 @@ import tv.tiercast.core.ledger.ViewerIndex;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.draft.LineLimits;
 import tv.tiercast.core.plan.draft.LinkSource;
-import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.Survey;
 
-/** A replica's picture of one site's links, built from digests. Never logged, never persisted. */
+/** The picture of one site's links, built from surveys. Never logged, never persisted. */
 public final class Measurements {
     /** The {@code fresh} promise. */
     public static final long MAX_AGE_MS = 5000;
 
     /** Time left for a record to be committed and reach its site. */
     public static final long TRANSIT_MS = 150;
-
-    private static final int MAX_LINKS = 2 * SitePlanner.MAX_VIEWERS;
 
     private final ViewerIndex links = new ViewerIndex();
     private final LongArrayList changed = new LongArrayList();
@@ -29,7 +27,7 @@ public final class Measurements {
     private boolean complete;
     private boolean news;
     private long clockId;
-    private long seq;
+
     private long oldestMs;
     private long surveyedVersion;
     private int unusedSum;
@@ -39,46 +37,36 @@ public final class Measurements {
         return siteNowMs - measuredMs <= MAX_AGE_MS - TRANSIT_MS;
     }
 
-    /**
-     * Takes a digest sent under {@code clockId}; late and repeated ones are ignored.
-     *
-     * @return false if one was missed, so that the caller must ask for a full digest. Until that comes,
-     *     the older picture stands and ages.
-     */
-    public boolean accept(long clockId, Digest digest) {
-        boolean sameAgent = complete && clockId == this.clockId;
-        if (sameAgent && digest.getSeq() <= seq) {
-            return true;
-        }
-        if (digest.getViewerCount() != digest.getLinkCount()
-                || (digest.getFull() ? 0 : links.size()) + digest.getViewerCount() > 2 * MAX_LINKS
-                || !(digest.getFull() || (sameAgent && digest.getSeq() == seq + 1))) {
-            return false;
-        }
-        if (digest.getFull()) {
+    /** Takes the next survey of the agent with this clock. */
+    public void accept(long clockId, Survey listing) {
+        if (listing.getFull()) {
             links.clear();
             allChanged = true;
         }
-        for (int i = 0; i < digest.getViewerCount(); i++) {
-            put(digest.getViewer(i), digest.getLink(i));
+        for (int i = 0; i < listing.getViewerCount(); i++) {
+            put(listing.getViewer(i), listing.getLink(i));
         }
         if (!ignored.isEmpty()) { // even an empty set is walked to the size that it once had
             ignored.forEach(this::noteChange);
             ignored.clear();
         }
         this.clockId = clockId;
-        seq = digest.getSeq();
-        oldestMs = digest.getOldestMeasurementMs();
-        surveyedVersion = digest.hasSurveyedVersion() ? digest.getSurveyedVersion() : Long.MAX_VALUE;
-        lines.onSurvey(digest.getLinesList(), surveyedVersion);
+
+        oldestMs = listing.getOldestMeasurementMs();
+        surveyedVersion = listing.hasSurveyedVersion() ? listing.getSurveyedVersion() : Long.MAX_VALUE;
+        lines.onSurvey(listing.getLinesList(), surveyedVersion);
         complete = true;
         news = true;
-        return true;
     }
 
     /** Whether the picture comes from this agent and is young enough to plan with. */
     public boolean isFresh(long ownerClockId, long siteNowMs) {
         return complete && clockId == ownerClockId && isUsable(oldestMs, siteNowMs);
+    }
+
+    /** Whether the last survey was of a ledger before this version. */
+    public boolean predate(long version) {
+        return complete && surveyedVersion < version;
     }
 
     /** The viewer's packed link state, or 0. It counts only while {@link #isFresh}. */
@@ -89,7 +77,7 @@ public final class Measurements {
     /**
      * The state of a viewer that got {@code heldKbps} by assignment {@code number}. A state made before that assignment
      * took effect allowed only for an earlier tier, so it is no ground for taking this one away, or for giving that one back.
-     * The next digest may vouch for the same state without listing it, so the viewer then counts as changed.
+     * The next survey may vouch for the same state without listing it, so the viewer then counts as changed.
      */
     int asOf(long viewer, long number, int heldKbps) {
         int link = link(viewer);
@@ -153,7 +141,7 @@ public final class Measurements {
         };
     }
 
-    /** Whether a digest came since changes were last taken. */
+    /** Whether a survey came since changes were last taken. */
     boolean hasNews() {
         return news;
     }

@@ -56,6 +56,7 @@ public final class Offline {
     private record Member(int index, Preference preference, int heldTier) {}
 
     private final int size;
+    private final long reservedKbps;
     private final List<Map.Entry<Ladder, List<Member>>> channels;
     private final Menu[] menus;
 
@@ -63,12 +64,13 @@ public final class Offline {
         MenuCache cache = MenuCache.of(lineup);
         Map<Ladder, List<Member>> byChannel = new LinkedHashMap<>();
         size = audience.size();
+        reservedKbps = lineup.charges().reservedKbps();
         for (int i = 0; i < size; i++) {
             Viewer viewer = audience.get(i);
             Ladder ladder = lineup.ladder(viewer.channel());
             if (ladder != null) {
                 int lossPpm = Math.min(viewer.lossPpm(), 1_000_000);
-                int rank = Priorities.rank(viewer.priority());
+                int rank = ladder.rankOf(Priorities.rank(viewer.priority()));
                 Preference preference = cache.preference(ladder, viewer.device(), viewer.ceilingKbps(), lossPpm, rank);
                 byChannel
                         .computeIfAbsent(ladder, watched -> new ArrayList<>())
@@ -89,12 +91,10 @@ public final class Offline {
         return new Offline(lineup, audience, viewer -> 0);
     }
 
-    /** A ledger's viewers, in the order of their slots, with a packed link state for each. */
-    public static Offline of(Lineup lineup, Ledger ledger, int[] links) {
-        return new Offline(lineup, audienceOf(lineup, ledger, links), ledger::kbps);
-    }
-
-    /** The same as if these requests had been admitted. Their links are not known, and are taken to be good. */
+    /**
+     * A ledger's viewers, in the order of their slots, with a packed link state for each. It is as if the refused requests had been
+     * admitted, and no shared link were short. Their links are not known, and are taken to be good.
+     */
     public static Offline of(Lineup lineup, Ledger ledger, int[] links, List<Refusal> refused) {
         List<Viewer> audience = audienceOf(lineup, ledger, links);
         for (Refusal refusal : refused) {
@@ -110,7 +110,7 @@ public final class Offline {
                 audience.set(slot, wish);
             }
         }
-        return of(lineup, audience);
+        return of(lineup.unshared(), audience);
     }
 
     private static List<Viewer> audienceOf(Lineup lineup, Ledger ledger, int[] links) {
@@ -129,24 +129,26 @@ public final class Offline {
 
     /** The least uplink that puts everyone at goal, or as near as max_groups lets them be. */
     public long needKbps() {
-        return Arrays.stream(menus).mapToLong(menu -> menu.kbps(menu.last())).sum();
+        return reservedKbps
+                + Arrays.stream(menus).mapToLong(menu -> menu.kbps(menu.last())).sum();
     }
 
     /** The least uplink that parks nobody. */
     public long floorKbps() {
-        return Arrays.stream(menus)
-                .mapToLong(menu -> menu.kbps(menu.stripped(menu.last(), Levels.LAST_PARKING)))
-                .sum();
+        return reservedKbps
+                + Arrays.stream(menus)
+                        .mapToLong(menu -> menu.kbps(menu.stripped(menu.last(), Levels.LAST_PARKING)))
+                        .sum();
     }
 
-    /** The controllers' plan: no worse than the optimum for a budget 1% smaller. */
+    /** The plan of a live site's refit: no worse than the optimum for a budget 1% smaller. */
     public Plan plan(long budgetKbps) {
-        return planOf(knapsack().solve(budgetKbps, budgetKbps / 100, MAX_SEARCH_STEPS));
+        return planOf(knapsack().solve(budgetKbps - reservedKbps, budgetKbps / 100, MAX_SEARCH_STEPS));
     }
 
     /** The optimum, unless finding it takes over 20 million steps: then the greedy plan. */
     public Plan optimum(long budgetKbps) {
-        return planOf(knapsack().solve(budgetKbps, 0, MAX_SEARCH_STEPS));
+        return planOf(knapsack().solve(budgetKbps - reservedKbps, 0, MAX_SEARCH_STEPS));
     }
 
     Knapsack knapsack() {
@@ -155,7 +157,7 @@ public final class Offline {
 
     Plan planOf(int[] items) {
         int[] kbps = new int[size];
-        long loadKbps = 0;
+        long loadKbps = reservedKbps;
         for (int c = 0; c < menus.length; c++) {
             for (Member member : channels.get(c).getValue()) {
                 int tier = member.preference.bestOf(menus[c].tiers(items[c]), member.heldTier);

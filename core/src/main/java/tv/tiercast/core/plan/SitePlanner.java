@@ -3,12 +3,12 @@ package tv.tiercast.core.plan;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.Reserves;
 import tv.tiercast.core.plan.draft.CohortRoster;
 import tv.tiercast.core.plan.draft.Decision;
 import tv.tiercast.core.plan.draft.Draft;
@@ -22,8 +22,8 @@ import tv.tiercast.core.plan.ration.OfferBar;
 import tv.tiercast.core.plan.ration.Rationing;
 import tv.tiercast.core.plan.ration.SiteSurvey;
 import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.UnheardCut;
 
 /**
@@ -35,9 +35,6 @@ import tv.tiercast.protocol.site.UnheardCut;
 public final class SitePlanner {
     /** Joins past this many viewers are refused. */
     public static final int MAX_VIEWERS = Ledger.MAX_VIEWERS;
-
-    /** In place of the site time, before the site's agent has been heard. Nothing is then fresh. */
-    public static final long NO_SITE_TIME = Long.MAX_VALUE;
 
     private static final int LOWEST_RANK = Priorities.COUNT - 1;
 
@@ -84,14 +81,16 @@ public final class SitePlanner {
 
     private @Nullable CohortRoster roster;
     private boolean wasFresh;
-    private long leaptMs;
-    private long setBackMs;
+    private long leastSurveyedVersion;
 
     /** The last record left too little room for the dearest tier, or someone waiting for uplink. */
     private boolean wasTight;
 
     /** The last record may have changed who should be parked. */
     private boolean mayResume;
+
+    /** It may have made room for a tier that waits to be reserved. */
+    private boolean mayReserve;
 
     public SitePlanner() {
         this(Shortcuts.ALL);
@@ -102,30 +101,64 @@ public final class SitePlanner {
     }
 
     /**
-     * Takes the steps of the site time under its present agent, in which no time passed.
-     *
-     * @param leaptMs so much of its advance has only corrected an estimate that was late
-     * @param setBackMs how far it has been set back
-     */
-    public void noteClockSteps(long leaptMs, long setBackMs) {
-        this.leaptMs = leaptMs;
-        this.setBackMs = setBackMs;
-    }
-
-    /**
      * The ledger's next record, or null if there is nothing to say. The caller adds {@code wall_ms}. Any work gives a
      * record, but not every record settles requests: the caller applies it and asks again.
      */
     public SiteRecord.@Nullable Builder plan(
             Ledger ledger, Lineup catalog, Measurements measurements, Work work, long siteNowMs) {
-        Lineup lineup = catalog.under(work.budget() == null ? ledger.budget() : work.budget());
-        long budgetKbps = work.budget() == null ? ledger.budgetKbps() : Budgets.effectiveKbps(work.budget());
+        Budget budget = work.budget() == null ? ledger.budget() : work.budget();
+        if (!Diversion.concerns(ledger, budget)) {
+            return place(ledger, catalog, measurements, work, siteNowMs);
+        }
+        Diversion diversion = new Diversion(ledger, catalog, budget);
+        SiteRecord.Builder moves = diversion.moveAll(work, siteNowMs);
+        if (moves != null) {
+            expected = null;
+            holds = null;
+            leastSurveyedVersion = ledger.version() + 1;
+            return moves;
+        }
+        if (work.budget() == null && !work.requests().isEmpty()) {
+            SiteHolds held = holdsFor(ledger, basisOf(ledger, catalog).equals(expected));
+            held.observe(ledger, ledger.budgetKbps(), siteNowMs, isFresh(measurements, ledger, siteNowMs));
+            Refusal refusal = diversion.refuseFirst(work, held.reservations(ledger));
+            if (refusal != null) {
+                SiteRecord.Builder refusing = SiteRecord.newBuilder()
+                        .setSite(ledger.site())
+                        .setVersion(ledger.version() + 1)
+                        .setThroughSeq(work.requests().get(0).getSeq())
+                        .addRefusals(refusal);
+                held.saveUplink(refusing);
+                return refusing;
+            }
+        }
+        SiteRecord.Builder record = place(ledger, catalog, measurements, diversion.redirected(work), siteNowMs);
+        if (record != null) {
+            diversion.noteOwnChannels(record, work);
+        }
+        return record;
+    }
+
+    /** The same for viewers that change channel only as the work's requests say. */
+    SiteRecord.@Nullable Builder place(
+            Ledger ledger, Lineup catalog, Measurements measurements, Work given, long siteNowMs) {
+        Budget budget = given.budget() == null ? ledger.budget() : given.budget();
+        Lineup lineup = catalog.under(budget);
+        long budgetKbps = given.budget() == null ? ledger.budgetKbps() : Budgets.effectiveKbps(budget);
         boolean asExpected = basisOf(ledger, lineup).equals(expected);
         SiteHolds holds = holdsFor(ledger, asExpected);
-        boolean timed = siteNowMs != NO_SITE_TIME;
-        boolean fresh = timed && measurements.isFresh(ledger.owner().getClockId(), siteNowMs);
-        holds.discountSteps(leaptMs, setBackMs);
-        holds.observe(ledger, budgetKbps, timed ? OptionalLong.of(siteNowMs) : OptionalLong.empty(), fresh);
+
+        boolean fresh = isFresh(measurements, ledger, siteNowMs);
+
+        holds.observe(ledger, budgetKbps, siteNowMs, fresh);
+        Work work = given;
+        if (budget.hasTiers()) {
+            Budget fitted = Reserves.of(lineup).fit(ledger, budget, given.requests(), holds.raisingCapKbps(0));
+            if (!fitted.equals(budget)) {
+                work = given.withBudget(fitted);
+                lineup = catalog.under(fitted);
+            }
+        }
         LongList listed = measurements.takeChanges();
         LongList changed = asExpected && fresh == wasFresh && !work.upsets(ledger, lineup) ? listed : null;
         wasFresh = fresh;
@@ -165,6 +198,7 @@ public final class SitePlanner {
         long planVersion = silent ? ledger.planVersion() : ledger.planVersionAfter(record);
         expected = new Basis(planVersion, draft.loadKbps(), draft.size(), budgetKbps, lineup.version());
         mayResume = !silent;
+        mayReserve = !silent && budget.hasTiers() && !Reserves.of(lineup).areComplete();
         links.lines().onPlanned(silent ? ledger.version() : record.getVersion());
         return silent ? null : record;
     }
@@ -177,9 +211,9 @@ public final class SitePlanner {
      */
     public SiteRecord.Builder cut(Ledger ledger, Lineup catalog, Budget budget, long siteNowMs) {
         SiteHolds holds = holdsFor(ledger, false);
-        holds.discountSteps(leaptMs, setBackMs);
-        holds.observe(ledger, Budgets.effectiveKbps(budget), OptionalLong.of(siteNowMs), false);
-        holds.noteShortage();
+
+        holds.observe(ledger, Budgets.effectiveKbps(budget), siteNowMs, false);
+        holds.noteCut();
         expected = null;
         SiteRecord.Builder record = FallbackPlanner.plan(ledger, catalog, budget).toBuilder();
         holds.saveUplink(record);
@@ -198,7 +232,7 @@ public final class SitePlanner {
         boolean cut = draft.loadKbps() > holds.budgetKbps();
         noteChanges(draft, holds, now.changed);
         if (cut || now.work.upsets(ledger, now.lineup)) {
-            return refit(now, draft, holds, cut || now.work.mendsCut(holds.budgetKbps()));
+            return refit(now, draft, holds, cut);
         }
         if (!holds.wasScarce() && ledger.parked() == 0) {
             int settled = AmplePlan.plan(draft, now.changed, now.work.requests(), holds.placingCapKbps(LOWEST_RANK));
@@ -217,34 +251,22 @@ public final class SitePlanner {
             rationing.raiseChanged(new LongLinkedOpenHashSet(now.changed));
         }
         boolean idle = now.work.budget() == null && !draft.movesAnyone();
-        return rationing.finish(idle && rationing.admitFirst(now.work.requests()) ? 1 : 0);
+        return rationing.finish(idle ? rationing.admit(now.work.requests(), now.work.frugal()) : 0);
     }
 
-    /** A cut, a mend, an opening or a new lineup: everyone is placed anew, and requests wait. */
+    /** A cut, an opening or a new lineup: everyone is placed anew, and requests wait. */
     private @Nullable Decision refit(Occasion now, Draft draft, SiteHolds holds, boolean cut) {
-        Mend mend = now.work.mend();
-        if (mend != null) {
-            if (mend.getFallen()) {
-                holds.noteShortage();
-            }
-            if (mend.hasUnheardCut()) {
-                holds.forget(mend.getUnheardCut());
-            } else if (mend.hasBeforeFallback()) {
-                holds.forgetAllButFallback(mend.getBeforeFallback());
-            }
-            DraftRepairs.mend(draft, mend);
-        }
+
         UnheardCut opening = now.work.opening();
         if (opening != null && opening.getCutKbps() < opening.getLoadKbps()) {
-            holds.forgetAllButFallback(opening);
+            holds.followFallback(opening);
             holds.noteShortage();
         }
         if (draft.hasNewLineup() || opening != null) {
             DraftRepairs.followLineup(draft);
         }
         Rationing rationing = rationing(now, draft, holds);
-        // Solving afresh after a fallback would move its viewers a second time.
-        rationing.settle(cut && (mend == null || !mend.getFallen()));
+        rationing.settle(cut);
         if (draft.hasNewLineup() || !(cut || holds.wasScarce())) {
             rationing.raiseAll();
         }
@@ -268,29 +290,44 @@ public final class SitePlanner {
     }
 
     private Rationing rationing(Occasion now, Draft draft, SiteHolds holds) {
-        survey = survey == null || shortcuts == Shortcuts.NONE ? new SiteSurvey() : survey;
+        survey = survey == null || shortcuts == Shortcuts.NONE ? new SiteSurvey(now.lineup) : survey;
         return new Rationing(draft, survey, holds, now.bar);
     }
 
     /**
      * The site time from which {@link #plan} may have something to say without any work, or {@link Long#MAX_VALUE}.
-     * Takes constant time; ask again after each digest, record and change of lineup.
+     * Takes constant time; ask again after each survey, record and change of lineup.
      */
     public long dueAtMs(Ledger ledger, Lineup lineup, Measurements measurements) {
-        if (ledger.size() == 0 && ledger.holds().nextLapseMs(0) == Long.MAX_VALUE) {
+        if (ledger.size() == 0
+                && ledger.budget().getTiers().getFavouredCount() == 0
+                && ledger.holds().nextLapseMs(0) == Long.MAX_VALUE) {
             return Long.MAX_VALUE;
         }
         if (holds == null
                 || !holds.isFor(ledger)
                 || !basisOf(ledger, lineup).equals(expected)
                 || ledger.configVersion() != lineup.version()
-                || !holds.knowsOfSetBack(setBackMs)
                 || measurements.hasChanges()
                 || (mayResume && ledger.parked() > 0)
+                || mayReserve
                 || (!wasFresh && measurements.hasNews())) {
             return 0;
         }
         return holds.dueAtMs(ledger);
+    }
+
+    /**
+     * The last record that took viewers to a broadcast or back. A survey of an earlier ledger is not used, since its ceilings are
+     * tiers of the channels that they have left. The caller should survey once that record is delivered, and keep requests until then.
+     */
+    public long leastSurveyedVersion() {
+        return leastSurveyedVersion;
+    }
+
+    private boolean isFresh(Measurements measurements, Ledger ledger, long siteNowMs) {
+        return measurements.isFresh(ledger.owner().getClockId(), siteNowMs)
+                && !measurements.predate(leastSurveyedVersion);
     }
 
     private SiteHolds holdsFor(Ledger ledger, boolean asExpected) {

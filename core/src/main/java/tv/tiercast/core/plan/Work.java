@@ -6,7 +6,6 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.UnheardCut;
 
@@ -14,37 +13,52 @@ import tv.tiercast.protocol.site.UnheardCut;
  * What a site's next record must deal with.
  *
  * @param requests in order, from the ledger's {@code throughSeq + 1}. The record's {@code through_seq} says how many
- *     it settled. While the budget binds that is one, or none if the record has something else to do.
+ *     it settled. While the budget binds that is one, or a run of renewals, or none if the record has something else to do.
  * @param budget the budget that replaces the ledger's
- * @param mend what viewers really hold, if the agent holds records back
  * @param opening only in the record that fits a site as it is opened: the uplink before a standby's cut, if one stands
+ * @param frugal whether a viewer that is admitted while the budget binds stays in its cheapest seat until a review
  */
 public record Work(
         List<SiteRequest> requests,
         @Nullable Budget budget,
-        @Nullable Mend mend,
-        @Nullable UnheardCut opening) {
-    public static final Work NONE = new Work(List.of(), null, null);
+        @Nullable UnheardCut opening,
+        boolean frugal) {
+    public static final Work NONE = new Work(List.of(), null);
 
-    public Work(List<SiteRequest> requests, @Nullable Budget budget, @Nullable Mend mend) {
-        this(requests, budget, mend, null);
+    public Work(List<SiteRequest> requests, @Nullable Budget budget) {
+        this(requests, budget, null, false);
     }
 
     /** Places everyone anew, in a ledger that was put together from several, and may fit neither budget nor lineup. */
     public static Work opening(Budget budget, UnheardCut before) {
-        return new Work(List.of(), budget, null, before);
+        return new Work(List.of(), budget, before, false);
     }
 
     public static Work of(List<SiteRequest> requests) {
-        return new Work(requests, null, null);
+        return new Work(requests, null);
     }
 
     public static Work of(Budget budget) {
-        return new Work(List.of(), budget, null);
+        return new Work(List.of(), budget);
+    }
+
+    public static Work frugal(SiteRequest request) {
+        return new Work(List.of(request), null, null, true);
+    }
+
+    /** The same, without what its requests say of their viewers' links. */
+    public Work unmeasured() {
+        List<SiteRequest> bare = requests.stream()
+                .map(request -> request.toBuilder()
+                        .clearLink()
+                        .clearOldestMeasurementMs()
+                        .build())
+                .toList();
+        return new Work(bare, budget, opening, frugal);
     }
 
     boolean isEmpty() {
-        return requests.isEmpty() && budget == null && mend == null;
+        return requests.isEmpty() && budget == null;
     }
 
     /** Says in a record that it deals with this work. */
@@ -52,9 +66,7 @@ public record Work(
         if (budget != null) {
             record.setBudget(budget);
         }
-        if (mend != null) {
-            record.setMendId(mend.getId());
-        }
+
         if (!requests.isEmpty()) {
             record.setThroughSeq(requests.get(requests.size() - 1).getSeq());
         }
@@ -62,15 +74,14 @@ public record Work(
 
     /** Whether the ledger no longer tells the whole truth of who has what. */
     boolean upsets(Ledger ledger, Lineup lineup) {
-        return mend != null || opening != null || !lineup.isThatOf(ledger);
+        return opening != null || !lineup.isThatOf(ledger);
     }
 
-    /** Whether a mend starts from a table that this budget cuts. */
-    boolean mendsCut(long budgetKbps) {
-        return mend != null && mend.getUnheardCut().getLoadKbps() > budgetKbps;
+    Work withBudget(Budget other) {
+        return new Work(requests, other, opening, frugal);
     }
 
     Work withFirstRequests(int count) {
-        return count == requests.size() ? this : new Work(requests.subList(0, count), budget, mend, opening);
+        return count == requests.size() ? this : new Work(requests.subList(0, count), budget, opening, frugal);
     }
 }

@@ -62,6 +62,9 @@ final class ChainJudge {
     private final ModelSite site;
     private final Map<Long, ChainStep> written = new HashMap<>();
     private final Map<Long, Contents> byVersion = new HashMap<>();
+    /** Voided versions at which a forwarder of 0.5.0 has stood, each with the version before it. */
+    private final Map<Long, Long> skipped = new HashMap<>();
+
     private final Set<Long> stored = new HashSet<>();
     private final Set<Long> delivered = new HashSet<>();
     private final Set<Long> durable = new HashSet<>();
@@ -94,7 +97,7 @@ final class ChainJudge {
         boolean early = install.getRecordsList().stream().anyMatch(SiteRecord::getEarly);
         if (early || (install.hasFallback() && !install.getRestores())) {
             require(agent.nowMs() - agent.echoedMs < 500, "a site that is out of touch cut early", agent);
-        } else if (install.getRecordsCount() > 0 || isOpening(install)) {
+        } else if ((install.getRecordsCount() > 0 && !onlySkips(install)) || isOpening(install)) {
             require(agent.nowMs() - agent.echoedMs < 2_000, "the table of a cut-off site moved", agent);
             long version = install.hasSnapshot()
                     ? install.getSnapshot().getVersion()
@@ -128,8 +131,8 @@ final class ChainJudge {
         }
         passed.forEach(
                 step -> require(delivered.contains(Steps.versionOf(step)), "the base was never delivered", step));
-        note(site.shard.base());
-        note(site.shard.end());
+        note(site.shard.base().version(), site.shard.base());
+        note(site.shard.end().version(), site.shard.end());
         long revision = keeper.declared().revision();
         if (keeper.isInForce(revision) && revision > inForceRevision) {
             count(Case.IN_FORCE, true);
@@ -146,7 +149,7 @@ final class ChainJudge {
     }
 
     void onSaved(Ledger table) {
-        durable.add(table.version());
+        durable.add(versionOf(table));
         savedRevisions.add(table.budget().getRevision());
     }
 
@@ -163,7 +166,15 @@ final class ChainJudge {
         Ledger after = site.forwarder.delivered();
         site.time.tell(
                 from, "installs", table.version(), after.version(), site.time.story == null ? "" : Contents.of(after));
-        note(table);
+        if (onlySkips(install)) {
+            require(Contents.of(after).equals(Contents.of(before)), "a voided version changed the table", install);
+            skipped.put(table.version(), versionOf(before));
+            if (site.forwarder.savedVersion() == table.version()) {
+                onSaved(table);
+            }
+            return;
+        }
+        note(versionOf(table), table);
         count(Case.REFILL, install.getRestores());
         if (install.getRestores()
                 || !(install.hasSnapshot() || install.hasFallback() || install.getRecordsCount() > 0)) {
@@ -193,9 +204,10 @@ final class ChainJudge {
     void onTold(Ledger ledger) {
         Contents told = Contents.of(ledger);
         if (ledger.size() > 0 && !fallbacks.contains(told)) {
-            boolean wasDelivered = delivered.contains(ledger.version()) && told.equals(byVersion.get(ledger.version()));
+            long version = versionOf(ledger);
+            boolean wasDelivered = delivered.contains(version) && told.equals(byVersion.get(version));
             require(wasDelivered, "told before it was delivered", ledger.version());
-            require(durable.contains(ledger.version()), "told before it was on any disk", ledger.version());
+            require(durable.contains(version), "told before it was on any disk", ledger.version());
         }
     }
 
@@ -303,10 +315,15 @@ final class ChainJudge {
         }
     }
 
+    /** Of the last step that a table has taken. */
+    private long versionOf(Ledger table) {
+        return skipped.getOrDefault(table.version(), table.version());
+    }
+
     /** The owner, the log and the forwarder must mean one thing by a version. */
-    private void note(Ledger ledger) {
+    private void note(long version, Ledger ledger) {
         Contents contents = Contents.of(ledger);
-        Contents earlier = byVersion.putIfAbsent(ledger.version(), contents);
+        Contents earlier = byVersion.putIfAbsent(version, contents);
         require(earlier == null || earlier.equals(contents), "two ledgers under one version", ledger.version());
     }
 
@@ -314,6 +331,12 @@ final class ChainJudge {
         if (cameUp) {
             cases.merge(kind, 1, Integer::sum);
         }
+    }
+
+    private static boolean onlySkips(Install install) {
+        return install.getRecordsCount() == 1
+                && last(install)
+                        .equals(Steps.skipping(ModelSite.ID, last(install).getVersion()));
     }
 
     private static boolean isOpening(Install install) {

@@ -2,13 +2,18 @@ package tv.tiercast.core.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.chain.ChainJudge.Case;
 import tv.tiercast.core.chain.ModelViewer.Request;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.DeclaredBudget;
 import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.site.FallbackObstacle;
 
 /** Cuts by a link and by an operator, made by an owner and by a standby. */
 class CuttingTest extends ScriptedChain {
@@ -203,6 +208,25 @@ class CuttingTest extends ScriptedChain {
     }
 
     @Test
+    void aRestartedForwardersHealthyDiskSaysNothingOfACutThatItHasLost() {
+        shard.hasQuorum = false;
+        owner.toForwarder.hold(true);
+        site.readLink(5_000);
+        await(() -> !owner.toForwarder.isEmpty());
+        forwarder.failDisk(true);
+        owner.toForwarder.hold(false);
+        await(() -> deliveredKbps(tv) == 4_500);
+        run(10);
+
+        forwarder.syncMs = 500;
+        forwarder.restart(forwarder.ownDisk());
+        run(400);
+        assertThat(tv.kbps).isEqualTo(GOAL_KBPS);
+
+        await(() -> tv.kbps == 4_500);
+    }
+
+    @Test
     void aStandbyTellsOfACutThatTheOwnerSavedBeforeItDied() {
         standby();
         shard.hasQuorum = false;
@@ -252,8 +276,12 @@ class CuttingTest extends ScriptedChain {
         assertThat(forwarder.fallback).isNull();
     }
 
-    @Test
-    void anOwnerThatWakesRaisesNobodyAboveAStandbysCut() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOwnerThatWakesRaisesNobodyAboveAStandbysCut(boolean besideOldForwarder) {
+        forwarder.runsOldRelease = besideOldForwarder;
+        owner.closeForwarderLink();
+        await(() -> owner.openings == 2);
         standby();
         shard.hasQuorum = false;
         Request join = site.ask(newcomer, 2);
@@ -269,10 +297,36 @@ class CuttingTest extends ScriptedChain {
         owner.pause(false);
         run(10);
 
-        assertThat(forwarder.rejections).containsExactly(Rejected.Cause.FALLEN_BACK);
         assertThat(deliveredKbps(tv)).isEqualTo(800);
+        assertThat(forwarder.rejections)
+                .as("of one cut for each reading, and no repeat")
+                .isEqualTo(
+                        besideOldForwarder
+                                ? List.of(
+                                        Rejected.Cause.FALLEN_BACK,
+                                        Rejected.Cause.WRONG_VERSION,
+                                        Rejected.Cause.WRONG_VERSION,
+                                        Rejected.Cause.WRONG_VERSION)
+                                : List.of(Rejected.Cause.FALLEN_BACK, Rejected.Cause.FALLEN_BACK));
         shard.hasQuorum = true;
-        await(() -> owner.openings == 2);
+        await(() -> owner.openings == 3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, OLD_RELEASE", "1, TOO_MANY_CUTS"})
+    void aStandbySendsNoLongerAFallbackThanTheForwarderTakes(int records, FallbackObstacle obstacle) {
+        forwarder.maxFallbackRecords = records;
+        ModelAgent standby = standby();
+        shard.hasQuorum = false;
+        owner.pause(true);
+
+        site.readLink(2_000);
+        run(500);
+        site.readLink(500);
+        run(500);
+
+        assertThat(forwarder.delivered().version() - forwarder.table.version()).isEqualTo(records);
+        assertThat(standby.steward.obstacleToCut()).isEqualTo(obstacle);
     }
 
     @Test

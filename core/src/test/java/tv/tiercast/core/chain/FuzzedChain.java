@@ -29,6 +29,7 @@ final class FuzzedChain {
         site = new ModelSite(random.nextLong(), Lineup.of(network.build()));
 
         site.refusesEarlierRequests = random.nextBoolean();
+        site.forwarder.runsOldRelease = seed % 4 == 0;
         troubleOdds = 4 + random.nextInt(30);
         for (int count = 2 + random.nextInt(7); count > 0; count--) {
             site.addViewer(DEVICES[random.nextInt(DEVICES.length)], Priority.forNumber(1 + random.nextInt(4)));
@@ -99,7 +100,11 @@ final class FuzzedChain {
                         });
             case NO_QUORUM -> during(on -> site.shard.hasQuorum = !on);
             case LOSSY_PATH -> during(on -> site.mishaps = on ? 0.3 : 0);
-            case SLOW_PATH -> during(on -> site.tripMs = on ? random.nextInt(20, 700) : 5);
+            case SLOW_PATH ->
+                during(on -> {
+                    site.tripMs = on ? random.nextInt(20, 700) : 5;
+                    site.busy = site.tripMs % 2 == 0;
+                });
             case OLD_REPORTS -> during(on -> site.reportAgeMs = on ? random.nextInt(4_000, 4_850) : 1_000);
             case FORWARDER_RESTARTS -> {
                 forwarder.stop();

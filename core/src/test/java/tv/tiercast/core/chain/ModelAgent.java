@@ -19,8 +19,8 @@ import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteTiers;
-import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.site.Survey;
 
 /** One life of an agent's process: a real {@link SiteSteward}, its two links and its own clock. */
 final class ModelAgent implements SiteWorld {
@@ -195,17 +195,16 @@ final class ModelAgent implements SiteWorld {
         if (chain == null || !site.viewersReport) {
             return;
         }
-        Digest.Builder digest = Digest.newBuilder()
-                .setSeq(++surveys)
+        Survey.Builder listing = Survey.newBuilder()
                 .setFull(surveyed.isEmpty())
                 .setSurveyedVersion(chain.base().version())
                 .setOldestMeasurementMs(nowMs() - site.reportAgeMs);
         for (ModelViewer viewer : site.viewers) {
             if (!Integer.valueOf(viewer.link).equals(surveyed.put(viewer.id, viewer.link))) {
-                digest.addViewer(viewer.id).addLink(viewer.link);
+                listing.addViewer(viewer.id).addLink(viewer.link);
             }
         }
-        measurements.accept(clockId, digest.build());
+        measurements.accept(clockId, listing.build());
     }
 
     private void advance() {
@@ -326,7 +325,12 @@ final class ModelAgent implements SiteWorld {
     }
 
     @Override
-    public long commitMs() {
+    public boolean isAReplicaBusy() {
+        return site.busy;
+    }
+
+    @Override
+    public long diskMs() {
         return 0;
     }
 

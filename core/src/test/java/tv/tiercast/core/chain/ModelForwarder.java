@@ -35,7 +35,12 @@ final class ModelForwarder {
 
     private InstallValidator validator;
     boolean runsOldRelease;
+
+    /** It then calls a reloaded table unsaved, since the switch may not have it. */
+    boolean hasDriver;
+
     private boolean diskFails;
+    int maxFallbackRecords = FallbackOverlay.MAX_RECORDS;
     private boolean reloaded;
     private boolean mayLackFallback;
     private long epoch;
@@ -106,8 +111,9 @@ final class ModelForwarder {
             return;
         }
         Install install = call.getInstall();
+        Install read = runsOldRelease ? install.toBuilder().clearChained().build() : install;
         long acceptedMs = site.time.nowMs;
-        InstallValidator.Outcome outcome = validator.offer(install, acceptedMs * 1_000, site.wallMs());
+        InstallValidator.Outcome outcome = validator.offer(read, acceptedMs * 1_000, site.wallMs());
         if (outcome instanceof InstallValidator.Accepted accepted) {
             writes.add(syncMs, () -> onWritten(from, link, install, accepted, acceptedMs));
         } else {
@@ -166,6 +172,8 @@ final class ModelForwarder {
         Table.Builder answer = Table.newBuilder()
                 .setEpoch(epoch)
                 .setSnapshot(snapshot)
+                .setTakesFallbacks(maxFallbackRecords > 0)
+                .setMaxFallbackRecords(maxFallbackRecords)
                 .setReadsCohorts(true)
                 .setReadsCohortRecords(!runsOldRelease && epoch % 3 != 0) // so that any run meets both
                 .setReloaded(reloaded)
@@ -186,6 +194,9 @@ final class ModelForwarder {
 
     private ForwarderEvent.Builder event() {
         ForwarderEvent.Builder event = ForwarderEvent.newBuilder();
+        if (hasDriver && doubtsItsTable()) {
+            return event.setSavedVersion(0);
+        }
         return savedVersion() < table.version() ? event.setSavedVersion(savedVersion()) : event;
     }
 }

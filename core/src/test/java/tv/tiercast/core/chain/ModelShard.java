@@ -19,6 +19,7 @@ final class ModelShard {
 
     private final ModelSite site;
     final List<ChainStep> history = new ArrayList<>();
+    final List<Long> datesMs = new ArrayList<>();
     final List<BrokenRule> brokenRules = new ArrayList<>();
     ChainKeeper keeper = new ChainKeeper(new Ledger(ModelSite.ID));
     Consumer<SiteAppend> beforeAppend = append -> {};
@@ -77,7 +78,12 @@ final class ModelShard {
         beforeAppend.accept(append);
         long beforeVersion = end().version();
         List<ChainStep> passed = new ArrayList<>();
-        SiteReceipt receipt = keeper.append(append, (step, rows, before) -> passed.add(step));
+        SiteReceipt receipt = keeper.append(append, (step, rows, before) -> {
+            passed.add(step);
+            if (step.hasRecord()) {
+                datesMs.add(rows.getWallMs());
+            }
+        });
         history.addAll(passed);
         if (receipt.getBroken() != BrokenRule.NO_RULE_BROKEN) {
             brokenRules.add(receipt.getBroken());

@@ -9,6 +9,7 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.KeptSite;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.testing.KnownBug;
 
 /** Takeovers and restarts, with every kind of disk. */
 class OpeningTest extends ScriptedChain {
@@ -163,6 +164,70 @@ class OpeningTest extends ScriptedChain {
     }
 
     @Test
+    @KnownBug("a restarted forwarder's disk may be an old one, so the join may have been delivered and is carried out")
+    void norDoesItIfTheForwarderHasRestartedToo() {
+        storeUnheard(site.addViewer("tv", Priority.CRITICAL), 2);
+        owner.kill();
+        site.readLink(LOWEST_KBPS);
+
+        await(startAllAgain(forwarder.ownDisk())::owns);
+
+        assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS);
+    }
+
+    @Test
+    void anEndedCutThatWasNeverDeliveredMovesNobodyAfterATakeover() {
+        ModelAgent successor = standby();
+        storeACutThatEnds();
+
+        replaceOwnerBy(successor);
+
+        assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
+    }
+
+    @Test
+    @KnownBug("a site whose table is in doubt cannot show that it never delivered a stored cut, so it carries that out")
+    void norDoesThatIfTheForwarderHasRestartedToo() {
+        storeACutThatEnds();
+
+        await(startAllAgain(forwarder.ownDisk())::owns);
+
+        assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
+    }
+
+    private void storeACutThatEnds() {
+        owner.toForwarder.hold(true);
+        site.readLink(5_000);
+        await(() -> kbpsIn(shard.end(), tv) == 4_500);
+        site.readLink(ModelShard.UPLINK_KBPS);
+        run(10);
+        owner.toForwarder.clear();
+        owner.kill();
+    }
+
+    @Test
+    void aRaiseOutlastsTheTableAndAllAgents() {
+        loseAllAfterARaise(Appender.REPORT_MS + 2 * site.tripMs);
+    }
+
+    @Test
+    @KnownBug("a raise whose report was lost with the table and the agents is taken back by the opening")
+    void soDoesOneOfTheirLastMoment() {
+        loseAllAfterARaise(0);
+    }
+
+    private void loseAllAfterARaise(long afterMs) {
+        lowerLink(tv, 800);
+        tv.link = ModelSite.FAST;
+        await(() -> tv.kbps == GOAL_KBPS);
+        run(afterMs);
+
+        await(startAllAgain(0)::owns);
+
+        assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
+    }
+
+    @Test
     void aSuccessorThatHasHeardOfNoDeclarationOpensUnderTheNewest() {
         ModelAgent successor = standby();
         owner.kill();
@@ -175,6 +240,29 @@ class OpeningTest extends ScriptedChain {
 
         assertThat(forwarder.table.budgetKbps()).isEqualTo(1_000);
         assertThat(shard.brokenRules).isEmpty();
+    }
+
+    @Test
+    void aReplacedOwnerThatHasNotHeardOfThatCutsNothingOnItsOldTable() {
+        ModelAgent successor = standby();
+        int oldDisk = forwarder.ownDisk();
+        long oldVersion = forwarder.table.version();
+        owner.pause(true);
+        ModelSite.claim(successor);
+        await(successor::owns);
+        watch(newcomer, 2);
+        successor.kill();
+        shard.hasQuorum = false;
+
+        forwarder.restart(oldDisk);
+        owner.forwarderEvents.clear();
+        owner.inbox.clear();
+        owner.handle(() -> owner.steward.onForwarderLink(false));
+        owner.pause(false);
+        site.readLink(1_000);
+        run(1_000);
+
+        assertThat(forwarder.delivered().version()).isEqualTo(oldVersion);
     }
 
     @Test
@@ -326,6 +414,50 @@ class OpeningTest extends ScriptedChain {
     }
 
     @Test
+    void andOneThatItsOwnerSawDeliveredJustBeforeADrivenForwarderRestarted() {
+        ModelAgent second = startAllAgain(forwarder.ownDisk());
+        await(second::owns);
+        forwarder.hasDriver = true;
+        run(1_000);
+        Request join = site.ask(newcomer, 2);
+        await(() -> holds(shard.end(), join));
+        long version = shard.end().version();
+        site.ask(tv, 3); // its install is lost
+        await(() -> holds(forwarder.table, join));
+        second.toForwarder.hold(true);
+        run(4 * site.tripMs);
+        second.toForwarder.clear();
+        forwarder.restart(forwarder.ownDisk());
+        second.toForwarder.hold(false);
+        await(() -> second.openings == 2);
+        run(1_000);
+
+        assertThat(shard.history.stream().map(Steps::versionOf)).contains(version);
+    }
+
+    @Test
+    void butNotOneWhoseVersionAnOldForwarderHadOnlySkipped() {
+        forwarder.runsOldRelease = true;
+        owner.closeForwarderLink();
+        await(() -> owner.openings == 2);
+        storeUnheard(newcomer, 1);
+        long voided = shard.end().version();
+        shard.hasQuorum = false;
+        site.readLink(5_000);
+        await(() -> forwarder.table.version() > voided);
+        int tornDisk = forwarder.ownDisk() - 1;
+        assertThat(forwarder.disks.get(tornDisk).table().getVersion()).isEqualTo(voided);
+
+        ModelAgent successor = startAllAgain(tornDisk);
+        run(100);
+        shard.hasQuorum = true;
+        await(successor::owns);
+        run(1_000);
+
+        assertThat(shard.history.stream().map(Steps::versionOf)).doesNotContain(voided);
+    }
+
+    @Test
     void aRevisionThatALostHistoryHadUsedIsTaken() {
         declareAgainAfterALoss(1_000);
 
@@ -349,7 +481,8 @@ class OpeningTest extends ScriptedChain {
                 .getBaseBuilder()
                 .addTicketIssuedUs(77)
                 .addTicketExpiresS(99)
-                .addTicketKeyId(1);
+                .addTicketKeyId(1)
+                .addTicketPort("pon1");
         forwarder.runsOldRelease = true;
         shard.keeper = new ChainKeeper(kept.build());
         assertThat(forwarder.table.version()).isEqualTo(shard.base().version());
@@ -359,6 +492,7 @@ class OpeningTest extends ScriptedChain {
         run(1_000);
 
         assertThat(shard.base().ticket(0).getIssuedUs()).isEqualTo(77);
+        assertThat(shard.base().ticket(0).getPort()).isEqualTo("pon1");
     }
 
     private long declareAgainAfterALoss(long kbps) {

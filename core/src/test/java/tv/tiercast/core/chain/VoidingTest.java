@@ -2,7 +2,10 @@ package tv.tiercast.core.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.chain.ModelViewer.Request;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.chain.BrokenRule;
@@ -120,6 +123,46 @@ class VoidingTest extends ScriptedChain {
         assertThat(owner.openings).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCutBehindThatRaiseIsMadeAgainWithoutIt(boolean besideOldForwarder) {
+        forwarder.runsOldRelease = besideOldForwarder;
+        owner.closeForwarderLink();
+        await(() -> owner.openings == 2);
+        watch(newcomer, 2);
+        lowerLink(tv, 800);
+        owner.toForwarder.hold(true);
+        tv.link = ModelSite.FAST;
+        await(() -> !owner.toForwarder.isEmpty());
+        site.viewersReport = false;
+        run(5_000);
+        site.readLink(5_500);
+        await(() -> shard.end().budgetKbps() == 5_500);
+        shard.hasQuorum = false;
+
+        owner.toForwarder.hold(false);
+        run(20);
+
+        assertThat(List.of(tv.kbps, newcomer.kbps)).containsExactly(800, 4_500);
+        shard.hasQuorum = true;
+        await(() -> shard.base().snapshot().equals(forwarder.table.snapshot()));
+        assertThat(owner.openings).isEqualTo(2);
+    }
+
+    @Test
+    void noRecordIsDatedBeforeALateOneThatItFollows() {
+        owner.toForwarder.hold(true);
+        site.ask(newcomer, 2);
+        run(400);
+        site.readLink(5_000);
+        run(200);
+
+        owner.toForwarder.hold(false);
+        run(1_000);
+
+        assertThat(shard.datesMs).isSorted();
+    }
+
     @Test
     void aRaiseIsNotDeliveredOnceTheLinkHasShrunk() {
         lowerLink(tv, 800);
@@ -144,6 +187,25 @@ class VoidingTest extends ScriptedChain {
 
         assertThat(newcomer.admitted).isSameAs(join);
         assertThat(site.judge.cases.get(ChainJudge.Case.VOID)).isEqualTo(2);
+    }
+
+    @Test
+    void thePlannerForgetsTheHoldOfACutThatWasVoided() {
+        watch(newcomer, 2);
+        lowerLink(newcomer, 800);
+        site.tripMs = 400;
+        run(2_000);
+        site.readLink(5_000);
+        await(() -> planned().holds().saved().getUplink().getLastCutMs() > 0);
+        site.readLink(ModelShard.UPLINK_KBPS);
+        site.tripMs = 2;
+        await(() -> planned().budgetKbps() == ModelShard.UPLINK_KBPS);
+
+        newcomer.link = ModelSite.FAST;
+        run(1_000);
+
+        assertThat(List.of(tv.kbps, newcomer.kbps)).containsOnly(GOAL_KBPS);
+        assertThat(planned().holds().saved().getUplink().getLastCutMs()).isZero();
     }
 
     @Test

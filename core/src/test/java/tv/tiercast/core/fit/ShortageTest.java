@@ -12,7 +12,7 @@ import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.Survey;
 
 class ShortageTest {
     private static final int FAST = LinkState.of(LinkState.NO_CEILING, 0);
@@ -47,12 +47,12 @@ class ShortageTest {
     }
 
     private static Shortage shortage(Ledger ledger, int... links) {
-        Digest.Builder digest = Digest.newBuilder().setSeq(1).setFull(true);
+        Survey.Builder listing = Survey.newBuilder().setFull(true);
         for (int i = 0; i < links.length; i++) {
-            digest.addViewer(i + 1).addLink(links[i]);
+            listing.addViewer(i + 1).addLink(links[i]);
         }
         Measurements measurements = new Measurements();
-        measurements.accept(1, digest.build());
+        measurements.accept(1, listing.build());
         return Shortage.of(Lineup.builtIn(), ledger, measurements);
     }
 

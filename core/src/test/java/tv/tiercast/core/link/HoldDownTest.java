@@ -19,6 +19,7 @@ class HoldDownTest {
     private int kbps;
     private int lossPpm;
     private int state;
+    private boolean paced;
 
     @ParameterizedTest
     @EnumSource(names = {"CONSOLIDATION", "BUDGET", "PRIORITY", "CATALOG", "HOLD_DOWN", "REQUESTED"})
@@ -34,6 +35,33 @@ class HoldDownTest {
         lossPpm = 10_000;
         watch(5);
         assertThat(LinkState.has(state, LinkState.LOSSY)).as("the try is over").isFalse();
+    }
+
+    @Test
+    void undoingARaiseForLossBarsNoTierButOverlooksThatLossForAWhile() {
+        undoARaiseForLoss();
+        assertThat(state).as("in a shortage it may share a higher group").isEqualTo(LinkState.of(9000, 0));
+
+        lossPpm = 300;
+        watch(5);
+        assertThat(state).isEqualTo(LinkState.of(9000, 0));
+
+        lossPpm = 2_000;
+        watch(5);
+        assertThat(state).isEqualTo(LinkState.of(9000, 2_000));
+
+        lossPpm = 300;
+        watch(200);
+        assertThat(state).isEqualTo(LinkState.of(9000, 300));
+    }
+
+    @Test
+    void undoingARaiseForLossMakesNoPacedViewerCautious() {
+        paced = true;
+        undoARaiseForLoss();
+        move(800, Reason.REQUESTED, 1);
+
+        assertThat(LinkState.ceilingKbps(state)).isEqualTo(9000);
     }
 
     @Test
@@ -99,6 +127,15 @@ class HoldDownTest {
                 .isEqualTo(2500);
     }
 
+    private void undoARaiseForLoss() {
+        lossPpm = 300;
+        move(2500, Reason.REQUESTED, 5);
+        move(4500, Reason.OWN_LINK, 20);
+        lossPpm = 0;
+        watch(5);
+        move(2500, Reason.CONSOLIDATION, 1);
+    }
+
     private void move(int toKbps, Reason reason, int thenWatchS) {
         filter.moved(kbps, toKbps, reason, nowMs);
         if (reason == Reason.REQUESTED) {
@@ -111,7 +148,7 @@ class HoldDownTest {
     private void watch(int seconds) {
         for (int i = 0; i < seconds; i++) {
             nowMs += 1000;
-            filter.report(nowMs, nowMs, 50_000, ABSENT, lossPpm, 0);
+            filter.report(nowMs, nowMs, paced ? ABSENT : 50_000, paced ? kbps : ABSENT, lossPpm, 0);
             survey.begin(nowMs);
             state = survey.survey(filter, 1, LADDER, kbps);
         }

@@ -9,14 +9,14 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.ledger.Reason;
 
 /**
- * What an agent spends on each viewer of a digest; it runs only when named with {@code -Dtest}. Viewers report once a
+ * What an agent spends on each viewer of a survey; it runs only when named with {@code -Dtest}. Viewers report once a
  * second and follow their ceilings, and lie in one array for each site, as in an agent.
  */
 class LinkSurveyBenchmark {
     private static final int SITES = 300;
     private static final int VIEWERS = 667;
     private static final int ROW_CELLS = 33;
-    private static final int DIGESTS = 120;
+    private static final int ROUNDS = 120;
     private static final int[] LADDER_KBPS = {400, 800, 1500, 2500, 4500, 9000};
 
     private final Random random = new Random(1);
@@ -60,20 +60,19 @@ class LinkSurveyBenchmark {
         }
         LinkSurvey[] surveys = new LinkSurvey[SITES];
         Arrays.setAll(surveys, site -> new LinkSurvey());
-        long[] nanos = new long[DIGESTS];
+        long[] nanos = new long[ROUNDS];
         long states = 0;
-        for (int digest = 0; digest < DIGESTS; digest++) {
-            long nowMs = 10_000 + 500L * digest;
+        for (int round = 0; round < ROUNDS; round++) {
+            long nowMs = 10_000 + 500L * round;
             viewers.forEach(viewer -> viewer.reportAndFollow(nowMs));
             long start = System.nanoTime();
             for (int site = 0; site < SITES; site++) {
                 states = 31 * states + survey(surveys[site], viewers, site * VIEWERS, nowMs);
             }
-            nanos[digest] = System.nanoTime() - start;
+            nanos[round] = System.nanoTime() - start;
         }
         Arrays.sort(nanos);
-        System.out.printf(
-                "p50 %.1f ns a viewer   states %016x%n", (double) nanos[DIGESTS / 2] / viewers.size(), states);
+        System.out.printf("p50 %.1f ns a viewer   states %016x%n", (double) nanos[ROUNDS / 2] / viewers.size(), states);
     }
 
     /** Returns a hash of the states, by which to compare two builds. */

@@ -18,8 +18,8 @@ import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.site.Survey;
 
 /** A site of TVs on scripted lines, with the real filter, planner and ledger and an ample budget. */
 final class ScriptedSite {
@@ -121,7 +121,7 @@ final class ScriptedSite {
         plan(Work.NONE);
     }
 
-    /** Viewers report once a second, each at its own moment; digests go twice a second. */
+    /** Viewers report once a second, each at its own moment; surveys go twice a second. */
     void runUntil(int second) {
         while (nowMs < second * 1000L) {
             nowMs += 100;
@@ -130,7 +130,7 @@ final class ScriptedSite {
                 report(tvs.get(i));
             }
             if (nowMs % 500 == 0) {
-                digest();
+                listing();
             }
         }
     }
@@ -140,19 +140,19 @@ final class ScriptedSite {
         tv.filter.report(nowMs, nowMs, reading.bandwidthKbps, reading.receivedKbps, reading.lossPpm, 0);
     }
 
-    private void digest() {
-        Digest.Builder digest = Digest.newBuilder().setSeq(nowMs).setFull(true);
+    private void listing() {
+        Survey.Builder listing = Survey.newBuilder().setFull(true);
         survey.begin(nowMs);
         tvs.forEach(tv -> tv.state = survey.survey(tv.filter, tv.channel, rates(tv), tv.kbps));
         List<LineScreen> screens = screens();
         if (oneLine) {
-            new SharedLine(screens, ratedKbps, nowMs).divide(digest::addLines);
+            new SharedLine(screens, ratedKbps, nowMs).divide(listing::addLines);
         }
         for (int i = 0; i < tvs.size(); i++) {
-            digest.addViewer(i + 1L).addLink(screens.get(i).state());
+            listing.addViewer(i + 1L).addLink(screens.get(i).state());
         }
         measurements.accept(
-                1, digest.setOldestMeasurementMs(survey.oldestMeasurementMs()).build());
+                1, listing.setOldestMeasurementMs(survey.oldestMeasurementMs()).build());
         plan(Work.NONE);
     }
 

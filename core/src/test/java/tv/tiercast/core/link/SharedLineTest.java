@@ -93,6 +93,22 @@ class SharedLineTest {
     }
 
     @Test
+    void tiersThatBecomePlayableAfterASurveyDoNotOverfillAPort() {
+        NetworkConfig.Builder network = threeLikeChannels().config().toBuilder().setVersion(7);
+        network.getDevicesBuilderList().forEach(device -> device.setMaxHeight(540));
+        site.apply(Lineup.of(network.build()));
+        site.ratedKbps = 9_000;
+        List.of(1, 2, 3).forEach(channel -> site.join(channel, (second, tier) -> Reading.of(50_000, 0)));
+        site.runUntil(20);
+        int beforeKbps = site.loadKbps();
+
+        site.apply(threeLikeChannels());
+        assertThat(site.loadKbps()).isLessThanOrEqualTo(9_000);
+        site.runUntil(30);
+        assertThat(site.loadKbps()).isBetween(beforeKbps + 1, 9_000);
+    }
+
+    @Test
     void aJoinWithoutAReportGetsWhatAPortHasLeft() {
         Lineup lineup = threeLikeChannels();
         LineScreen asker = new LineScreen(

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Priority;
@@ -130,7 +129,7 @@ class ClaimsTest {
         site.tune(2, 1, "tv", STANDARD);
         site.tune(3, 2, "tv", BASIC);
         site.report(1, TestSite.FAST);
-        site.sendDigest();
+        site.takeSurvey();
 
         SiteRecord record = site.commit(Work.of(List.of(site.request(4, 4, "tv", BASIC, LinkState.of(400, 0)))));
 
@@ -162,22 +161,6 @@ class ClaimsTest {
         site.nowMs += 8_500;
 
         site.run(2_000);
-        assertThat(site.join(3, 3, BASIC, 400).getRefusalsList()).isEmpty();
-    }
-
-    @Test
-    void keptRoomLapsesThoughALeaderHasPlannedWithoutTheSitesTime() {
-        TestSite site = new TestSite(LINEUP, 400);
-        site.join(1, 1, BASIC, 400);
-        assertThat(site.tune(2, 2, "tv", PREMIUM).getRefusalsList()).hasSize(1);
-        site.leave(1);
-        site.nowMs += 11_000;
-        site.ledger.apply(new SitePlanner()
-                .plan(site.ledger, LINEUP, new Measurements(), Work.of(Budgets.of(500)), SitePlanner.NO_SITE_TIME)
-                .setWallMs(site.wallMs())
-                .build());
-        site.takeOver(true);
-
         assertThat(site.join(3, 3, BASIC, 400).getRefusalsList()).isEmpty();
     }
 
@@ -219,7 +202,7 @@ class ClaimsTest {
         assertThat(site.join(3, 4, BASIC, 400).getRefusalsList()).hasSize(1);
     }
 
-    /** No digest has come since it was resumed, so its state is set aside. It is not silent for that. */
+    /** No survey has come since it was resumed, so its state is set aside. It is not silent for that. */
     @Test
     void aViewerWhoseReportsShowNoRoomClaimsNoneWhenResumed() {
         TestSite site = new TestSite(LINEUP, 1000);
@@ -227,7 +210,7 @@ class ClaimsTest {
         site.report(1, LinkState.of(400, 0, LinkState.UNPROVEN));
         site.measurements.accept(
                 0,
-                site.nextDigest().toBuilder()
+                site.nextSurvey().toBuilder()
                         .setSurveyedVersion(site.ledger.version())
                         .build());
         site.budget(0);
@@ -355,7 +338,7 @@ class ClaimsTest {
         assertThat(site.kbps(4)).isEqualTo(400);
     }
 
-    /** Either no digests come, or the leader itself is paused. */
+    /** Either no surveys come, or the leader itself is paused. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anOutageDoesNotUseUpASilentViewersClaim(boolean paused) {
@@ -408,7 +391,7 @@ class ClaimsTest {
         site.report(1, LinkState.of(800, 0));
         site.measurements.accept(
                 0,
-                site.nextDigest().toBuilder()
+                site.nextSurvey().toBuilder()
                         .setSurveyedVersion(surveyedVersion)
                         .build());
         site.settle(Work.of(List.of(site.leaving(2))));

@@ -22,8 +22,8 @@ import tv.tiercast.core.plan.hold.SilentViewerClaims;
 import tv.tiercast.core.plan.solve.Preference;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.site.Survey;
 
 /**
  * Crowded sites, where many viewers are alike. Each record must equal that of a twin planner, which reads every viewer afresh
@@ -112,7 +112,7 @@ class CohortsTest {
         private final Measurements twinsMeasurements = new Measurements();
         private final RosterWatch watch;
         private final int crowd;
-        private final Digest.Builder digest = Digest.newBuilder().setSeq(1).setFull(true);
+        private final Survey.Builder listing = Survey.newBuilder().setFull(true);
         private long nextViewer = 1;
 
         Twins(long seed) {
@@ -143,7 +143,7 @@ class CohortsTest {
                 plan(Work.of(requests()));
             } else if (kind < 36) {
                 for (int count = random.nextInt(6); count > 0; count--) {
-                    digest.addViewer(anyViewer()).addLink(anyLink());
+                    listing.addViewer(anyViewer()).addLink(anyLink());
                 }
                 site.nowMs += kind == 22 ? 60_000 : 1_000;
                 survey();
@@ -164,13 +164,12 @@ class CohortsTest {
         /** The site may be some records behind, or even go back. */
         private void survey() {
             long behind = random.nextInt(3) == 0 ? random.nextInt(4) : 0;
-            digest.setSeq(digest.getSeq() + 1)
-                    .setOldestMeasurementMs(site.nowMs - 1_000)
+            listing.setOldestMeasurementMs(site.nowMs - 1_000)
                     .setSurveyedVersion(Math.max(0, site.ledger.version() - behind));
-            site.measurements.accept(0, digest.build());
-            twinsMeasurements.accept(0, digest.build());
-            watch.measurements.accept(0, digest.build());
-            digest.clearFull().clearViewer().clearLink();
+            site.measurements.accept(0, listing.build());
+            twinsMeasurements.accept(0, listing.build());
+            watch.measurements.accept(0, listing.build());
+            listing.clearFull().clearViewer().clearLink();
         }
 
         private void plan(Work work) {
@@ -203,7 +202,7 @@ class CohortsTest {
 
         private SiteRequest request(long viewer) {
             int link = anyLink();
-            digest.addViewer(viewer).addLink(link);
+            listing.addViewer(viewer).addLink(link);
             int channels = site.lineup.ladders().size();
             int channel = 1 + Math.min(random.nextInt(channels), random.nextInt(channels));
             Priority priority = Priority.forNumber(1 + random.nextInt(4));

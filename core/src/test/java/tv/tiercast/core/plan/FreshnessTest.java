@@ -18,8 +18,7 @@ import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.site.Digest;
-import tv.tiercast.protocol.site.Mend;
+import tv.tiercast.protocol.site.Survey;
 
 class FreshnessTest {
     private final TestSite site = new TestSite(Lineup.builtIn(), 100_000);
@@ -42,13 +41,13 @@ class FreshnessTest {
     void aMeasurementAboutToExpireIsNotUsed() {
         site.tune(1, 1, "tv", STANDARD);
         site.report(1, LinkState.of(1500, 0));
-        site.sendDigest();
+        site.takeSurvey();
 
         site.nowMs += 1900;
         assertThat(site.commit(Work.NONE)).isNull();
 
         site.run(500);
-        assertThat(site.kbps(1)).as("once a digest vouches for it again").isEqualTo(1500);
+        assertThat(site.kbps(1)).as("once a survey vouches for it again").isEqualTo(1500);
     }
 
     @Test
@@ -115,7 +114,7 @@ class FreshnessTest {
         site.report(2, LinkState.NONE);
         site.run(1000);
         site.report(1, LinkState.of(400, 0));
-        site.sendDigest();
+        site.takeSurvey();
 
         site.budget(6800);
 
@@ -137,7 +136,7 @@ class FreshnessTest {
         site.report(5, LinkState.of(800, 0));
         site.run(1000);
         site.report(6, LinkState.of(800, 0));
-        site.sendDigest();
+        site.takeSurvey();
 
         site.budget(10_300);
 
@@ -155,122 +154,24 @@ class FreshnessTest {
     @Test
     void aStateFromBeforeAChannelChangeDoesNotUndoIt() {
         site.submit(List.of(site.request(1, 1, "tv", STANDARD, LinkState.of(400, 0))));
-        site.measurements.accept(0, full(1000, site.ledger.version(), LinkState.of(400, 0)));
+        site.measurements.accept(0, full(site.ledger.version(), LinkState.of(400, 0)));
         site.commit(Work.of(List.of(site.request(1, 4, "tv", STANDARD, TestSite.FAST))));
 
         site.planner = new SitePlanner();
         assertThat(site.commit(Work.NONE)).isNull();
 
-        site.measurements.accept(0, full(1001, site.ledger.version(), LinkState.of(400, 0)));
+        site.measurements.accept(0, full(site.ledger.version(), LinkState.of(400, 0)));
         assertThat(site.commit(Work.NONE).getChanges(0).getKbps()).isEqualTo(400);
     }
 
     @Test
-    void aMendWithoutMeasurementsPutsNobodyAboveItsLastAssignment() {
-        site.tune(1, 1, "tv", STANDARD);
-        site.report(1, LinkState.of(800, 0));
-        site.submit(List.of(site.request(2, 4, "tv", STANDARD, LinkState.of(800, 0))));
-        assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(800, 800);
-        site.nowMs += 10_000;
-
-        Mend mend = Mend.newBuilder()
-                .setId(3)
-                .addAllViewer(List.of(1L, 2L))
-                .addAllChannel(List.of(1, 0))
-                .addAllKbps(List.of(4500, 0))
-                .build();
-        SiteRecord record = site.commit(new Work(List.of(), null, mend));
-
-        assertThat(record.getMendId()).isEqualTo(3);
-        assertThat(record.hasOldestMeasurementMs()).isFalse();
-        assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(800, 800);
-    }
-
-    @Test
-    void aMendWithoutMeasurementsTakesBackAMoveUp() {
-        site.submit(List.of(site.request(1, 1, "tv", STANDARD, LinkState.of(400, 0))));
-        site.report(1, TestSite.FAST);
-        site.run(500);
-        assertThat(site.kbps(1)).isEqualTo(4500);
-        site.nowMs += 10_000;
-
-        site.commit(new Work(
-                List.of(),
-                null,
-                Mend.newBuilder()
-                        .setId(1)
-                        .addViewer(1)
-                        .addChannel(1)
-                        .addKbps(400)
-                        .build()));
-
-        assertThat(site.kbps(1)).isEqualTo(400);
-    }
-
-    /** The viewer was surveyed while it received nothing, and a lone report then shows no room for any tier. */
-    @Test
-    void aMendDoesNotLowerAViewerByAStateMadeWithoutItsTier() {
-        TestSite emptied = new TestSite(Lineup.builtIn(), 10_000);
-        emptied.tune(1, 1, "tv", Priority.PREMIUM);
-        emptied.report(1, LinkState.of(400, 0, LinkState.THIN));
-        emptied.measurements.accept(
-                0,
-                emptied.nextDigest().toBuilder()
-                        .setSurveyedVersion(emptied.ledger.version())
-                        .build());
-
-        emptied.commit(new Work(
-                List.of(),
-                null,
-                Mend.newBuilder().setId(1).addViewer(1).addChannel(0).addKbps(0).build()));
-
-        assertThat(emptied.kbps(1)).isEqualTo(4500);
-    }
-
-    @Test
-    void aMendNamesEvenAMoveThatItMakesAgain() {
-        site.tune(1, 1, "tv", STANDARD);
-        site.budget(1000);
-        site.nowMs += 10_000;
-
-        Mend mend = Mend.newBuilder()
-                .setId(1)
-                .addViewer(1)
-                .addChannel(1)
-                .addKbps(4500)
-                .build();
-
-        assertThat(site.commit(new Work(List.of(), null, mend)).getChangesList())
-                .extracting(Change::getKbps, Change::getReason)
-                .containsExactly(tuple(800, Reason.BUDGET));
-    }
-
-    @Test
-    void afterAMissedDigestOnlyAFullOneCounts() {
-        Measurements measurements = new Measurements();
-        Digest.Builder delta = Digest.newBuilder().addViewer(1).addLink(TestSite.FAST);
-
-        assertThat(measurements.accept(0, delta.setSeq(1).build())).isFalse();
-        assertThat(measurements.accept(0, full(2, 0, LinkState.of(400, 0)))).isTrue();
-        assertThat(measurements.accept(0, delta.setSeq(2).build()))
-                .as("a repeat is ignored")
-                .isTrue();
-        assertThat(measurements.accept(0, delta.setSeq(4).build())).isFalse();
-        assertThat(measurements.accept(5, delta.setSeq(3).build()))
-                .as("from another agent")
-                .isFalse();
-        assertThat(measurements.link(1)).isEqualTo(LinkState.of(400, 0));
-        assertThat(measurements.isFresh(5, site.nowMs)).isFalse();
-    }
-
-    @Test
-    void aStateThatWasIgnoredCountsOnceALaterDigestVouchesForIt() {
+    void aStateThatWasIgnoredCountsOnceALaterSurveyVouchesForIt() {
         site.tune(1, 1, "tv", STANDARD);
         long version = site.ledger.version();
-        site.measurements.accept(0, full(100, version - 1, LinkState.of(1500, 0)));
+        site.measurements.accept(0, full(version - 1, LinkState.of(1500, 0)));
         assertThat(site.plan(Work.NONE)).isNull();
 
-        Digest.Builder nothingNew = Digest.newBuilder().setSeq(101).setOldestMeasurementMs(site.nowMs);
+        Survey.Builder nothingNew = Survey.newBuilder().setOldestMeasurementMs(site.nowMs);
         site.measurements.accept(0, nothingNew.setSurveyedVersion(version).build());
         site.commit(Work.NONE);
 
@@ -304,7 +205,7 @@ class FreshnessTest {
 
         merged.report(1, TestSite.FAST);
         merged.measurements.accept(
-                0, merged.nextDigest().toBuilder().setSurveyedVersion(surveyed).build());
+                0, merged.nextSurvey().toBuilder().setSurveyedVersion(surveyed).build());
         merged.commit(Work.NONE);
 
         assertThat(merged.changesSince(records))
@@ -312,52 +213,13 @@ class FreshnessTest {
                 .containsExactly(tuple(4500, Reason.CONSOLIDATION));
     }
 
-    private Digest full(long seq, long surveyedVersion, int link) {
-        return Digest.newBuilder()
-                .setSeq(seq)
+    private Survey full(long surveyedVersion, int link) {
+        return Survey.newBuilder()
                 .setFull(true)
                 .setSurveyedVersion(surveyedVersion)
                 .setOldestMeasurementMs(site.nowMs)
                 .addViewer(1)
                 .addLink(link)
                 .build();
-    }
-
-    @Test
-    void aCutThatEndedUnheardDoesNotTakeALoweringForTheLinkWithIt() {
-        TestSite site = new TestSite(Lineup.builtIn(), 20_000);
-        site.tune(1, 1, "tv", Priority.STANDARD);
-        site.tune(2, 2, "tv", Priority.STANDARD);
-        Mend.Builder mend = Mend.newBuilder().setId(1);
-        mend.addViewer(1).addChannel(1).addKbps(site.kbps(1));
-        mend.addViewer(2).addChannel(2).addKbps(site.kbps(2));
-        mend.getUnheardCutBuilder().setCutKbps(1_200).setBudgetKbps(20_000).setLoadKbps(site.ledger.loadKbps());
-        site.report(1, LinkState.of(400, 0));
-        site.run(500);
-        site.budget(1_200);
-        site.reporting = false;
-        site.run(6_000);
-
-        site.commit(new Work(List.of(), Budgets.of(20_000), mend.build()));
-
-        assertThat(site.kbps(1)).isEqualTo(400);
-        assertThat(site.kbps(2)).isEqualTo(mend.getKbps(1));
-    }
-
-    @Test
-    void aMendWithoutMeasurementsTakesBackALoweringForTheLinkThatWasNotDelivered() {
-        site.tune(1, 1, "tv", STANDARD);
-        site.report(1, LinkState.of(800, 0));
-        site.run(500);
-        assertThat(site.kbps(1)).isEqualTo(800);
-        site.nowMs += 10_000;
-
-        Mend.Builder mend = Mend.newBuilder().setId(1).addViewer(1).addChannel(1);
-        site.commit(new Work(
-                List.of(),
-                null,
-                mend.addKbps(4500).addDueKbps(4500).addMostKbps(4500).build()));
-
-        assertThat(site.kbps(1)).isEqualTo(4500);
     }
 }

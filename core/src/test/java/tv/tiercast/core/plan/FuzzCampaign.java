@@ -9,17 +9,21 @@ import tv.tiercast.core.Seeds;
 final class FuzzCampaign {
     private FuzzCampaign() {}
 
-    /** Takes the first seed, how many to play and perhaps a {@link FuzzMix}. One seed comes with its whole story. */
+    /** Takes the first seed, how many to play and perhaps a {@link FuzzMix} or "evening". One seed comes with its whole story. */
     public static void main(String[] args) {
         long seeds = Long.parseLong(args[1]);
-        FuzzMix mix = args.length > 2 ? FuzzMix.valueOf(args[2].toUpperCase(Locale.ROOT)) : FuzzMix.DEFAULT;
+        String mix = args.length > 2 ? args[2].toUpperCase(Locale.ROOT) : "DEFAULT";
         StringBuilder story = seeds == 1 ? new StringBuilder() : null;
         LongAdder records = new LongAdder();
         Map<Long, String> findings = Seeds.findings(
                 Long.parseLong(args[0]),
                 seeds,
                 seed -> records.add(
-                        new FuzzedSite(mix, seed, false, story).play().size()));
+                        mix.equals("EVENING")
+                                ? new FuzzedEvening(seed, story).play()
+                                : new FuzzedSite(FuzzMix.valueOf(mix), seed, false, story)
+                                        .play()
+                                        .size()));
         System.out.print(story == null ? "" : story);
         findings.forEach((seed, finding) -> System.out.println(seed + " " + finding));
         System.out.printf("%,d records judged, %d findings%n", records.sum(), findings.size());

@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan;
 
+import java.util.List;
 import java.util.SplittableRandom;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
@@ -16,7 +17,17 @@ enum FuzzMix {
     /** Devices play different tiers, budgets are near the lowest ones and wobble, and viewers change priority. */
     WOBBLE,
     /** The last few records keep being voided, often by a cut, and their requests are planned again. */
-    VOIDS;
+    VOIDS,
+    /** Channels keep gaining and losing a least priority and a reserved tier. */
+    FAVOURED,
+    /** The same with budgets near the lowest tiers, and requests that may park lower priorities. */
+    PARKING,
+    /** Several viewers at a time keep asking for their channels under new tickets. */
+    RENEWALS;
+
+    boolean favoursChannels() {
+        return this == FAVOURED || this == PARKING;
+    }
 
     /** Built-in or odd ladders, and at times devices that share no codec. */
     Lineup lineup(long seed) {
@@ -27,6 +38,11 @@ enum FuzzMix {
                         : Crowd.oddLineup(seed, channels).config())
                 .toBuilder();
         network.getPolicyBuilder().setMaxGroups(this == DEFAULT ? 1 + random.nextInt(4) : 3 + random.nextInt(2));
+        if (this == PARKING) {
+            network.getPolicyBuilder()
+                    .addAllJoinsMayPark(
+                            List.of("critical", "premium", "standard").subList(0, 1 + random.nextInt(3)));
+        }
         if (random.nextInt(4) == 0 || this == WOBBLE) {
             network.getDevicesBuilder(0).addCodecs("h264");
             network.getDevicesBuilder(1).addCodecs("hevc").setMaxHeight(720);
@@ -39,6 +55,9 @@ enum FuzzMix {
     }
 
     long budgetKbps(SplittableRandom random, int crowd, int channels) {
+        if (this == PARKING) {
+            return channels * random.nextLong(100, random.nextBoolean() ? 600 : 2_000);
+        }
         if (this == WOBBLE) {
             return channels * random.nextLong(400, random.nextBoolean() ? 1_500 : 6_000);
         }

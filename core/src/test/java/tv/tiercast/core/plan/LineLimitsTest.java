@@ -84,7 +84,7 @@ class LineLimitsTest {
     void aLimitThatNamesStrangersAndNoDuesStillHolds() {
         site.lines.set(
                 0, site.lines.get(0).toBuilder().clearDueKbps().addViewer(99).build());
-        site.sendDigest();
+        site.takeSurvey();
         site.budget(100_000);
         site.run(30_000);
 

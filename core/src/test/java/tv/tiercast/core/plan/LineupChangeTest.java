@@ -19,7 +19,6 @@ import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.site.Mend;
 
 /** Viewer 1 is a TV on channel 1 at 4,500 kbit/s, and viewer 2 a phone on channel 4 at 2,500. */
 class LineupChangeTest {
@@ -39,26 +38,6 @@ class LineupChangeTest {
         site.nowMs += 60_000;
 
         assertMoves(network -> network.getChannelsBuilder(0).removeTiers(4), 1, 2500);
-    }
-
-    @Test
-    void aMendFromAWithdrawnTierDoesNotKeepThatOfAnEndedCut() {
-        Mend question = Mend.newBuilder()
-                .setId(1)
-                .addViewer(1)
-                .addChannel(1)
-                .addKbps(4500)
-                .setUnheardCut(site.ledger.uplink())
-                .build();
-        site.reporting = false;
-        site.nowMs += 60_000;
-        site.budget(800);
-        site.budget(100_000);
-        change(network -> network.getChannelsBuilder(0).removeTiers(4));
-
-        site.commit(new Work(List.of(), null, question));
-
-        assertThat(site.kbps(1)).isEqualTo(2500);
     }
 
     @Test

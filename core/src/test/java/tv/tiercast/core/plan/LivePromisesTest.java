@@ -119,14 +119,14 @@ class LivePromisesTest {
 
     private void cutWith(SiteRequest first, SiteRequest second, long budgetKbps) {
         asked.addAll(List.of(first, second));
-        site.settle(new Work(List.of(first, second), Budgets.of(budgetKbps), null));
+        site.settle(new Work(List.of(first, second), Budgets.of(budgetKbps)));
     }
 
     private void check(SiteRecord record) {
         SiteState after = site.state();
         List<SiteRequest> requests = List.copyOf(asked);
         oracle.tick(site.nowMs);
-        oracle.judge(before.withLinksOf(after), before.withLinksOf(after), after, record, requests);
+        oracle.judge(before.withLinksOf(after), after, record, requests);
 
         record.getChangesList().forEach(change -> checkReason(change, after));
         asked.removeIf(request -> request.getSeq() <= record.getThroughSeq());

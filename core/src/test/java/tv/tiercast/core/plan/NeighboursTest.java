@@ -182,7 +182,7 @@ class NeighboursTest {
         site.tune(2, 2, "tablet", STANDARD);
         site.join(3, 1, PREMIUM, 800);
         site.report(3, TestSite.FAST);
-        site.sendDigest();
+        site.takeSurvey();
 
         site.budget(1_900);
 

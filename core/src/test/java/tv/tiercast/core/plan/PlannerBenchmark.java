@@ -12,13 +12,15 @@ import org.junit.jupiter.api.TestMethodOrder;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.FavouredChannels;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.solve.Knapsack;
 import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.FavouredChannel;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.site.Digest;
-import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.site.Survey;
 
 /**
  * The figures of journal/planner-speed.md; it runs only when named with {@code -Dtest}. Each timing is of one call to the planner,
@@ -60,7 +62,7 @@ class PlannerBenchmark {
             List<Budget> budgets = sites.stream()
                     .map(site -> Budgets.of(site.needKbps() * 3 / 10))
                     .toList();
-            Work[] answers = new Work[sites.size()];
+
             Timings timings = new Timings();
             for (int round = -15; round < 15; round++) {
                 timings = round == 0 ? new Timings() : timings;
@@ -72,20 +74,9 @@ class PlannerBenchmark {
                             .inRows()
                             .getRecords(0);
                     timings.decided(fallback);
-                    Mend.Builder mend = Mend.newBuilder().setId(1).setFallen(true);
-                    fallback.getChangesList()
-                            .forEach(change -> mend.addViewer(change.getViewer())
-                                    .addChannel(change.getChannel())
-                                    .addKbps(change.getKbps()));
-                    answers[i] = new Work(List.of(), budgets.get(i), mend.build());
                 }
             }
             timings.print(size + " viewers, fallback to 30%");
-            measure("  its answer", sites, 3_000_000 / size, false, site -> {
-                site.planner = new SitePlanner();
-                site.plan(Work.NONE);
-                return answers[site.ledger.site()];
-            });
         }
     }
 
@@ -93,7 +84,7 @@ class PlannerBenchmark {
     void steadyState() {
         List<TestSite> sites = sitesOf(667);
         measureRoutine(sites);
-        measureDigests(sites);
+        measureSurveys(sites);
         long[] needKbps = sites.stream().mapToLong(TestSite::needKbps).toArray();
         sites.forEach(site -> site.budget(needKbps[site.ledger.site()] / 2));
         measure("channel change at half of need", sites, 60_000, true, site -> Work.of(List.of(crowd.zap(site))));
@@ -102,6 +93,26 @@ class PlannerBenchmark {
             site.run(15_000);
         });
         measure("channel change after recovery", sites, 60_000, true, site -> Work.of(List.of(crowd.zap(site))));
+    }
+
+    @Test
+    void steadyStateWithAFavouredChannel() {
+        List<TestSite> sites = sitesOf(667);
+        FavouredChannels cupFinal = new FavouredChannels(
+                List.of(FavouredChannel.newBuilder()
+                        .setChannel(3)
+                        .setPriority(Priority.CRITICAL)
+                        .setReserveKbps(4_500)
+                        .build()),
+                0,
+                0);
+        sites.forEach(site -> site.commit(Work.of(cupFinal.applyTo(Budgets.of(site.needKbps() / 2)))));
+        measure(
+                "channel change at half of need, with a reserve",
+                sites,
+                60_000,
+                true,
+                site -> Work.of(List.of(crowd.zap(site))));
     }
 
     @Test
@@ -158,7 +169,7 @@ class PlannerBenchmark {
         measure("review", sites, 3000, true, site -> {
             site.commit(Work.of(List.of(crowd.zap(site))));
             site.nowMs += 60_000;
-            site.sendDigest();
+            site.takeSurvey();
             return Work.NONE;
         });
         measure("a new leader's first look", sites, 3000, true, site -> {
@@ -169,22 +180,22 @@ class PlannerBenchmark {
     }
 
     /** Each lists 20 viewers again, with the links that they had. */
-    private void measureDigests(List<TestSite> sites) {
+    private void measureSurveys(List<TestSite> sites) {
         Timings timings = new Timings();
         for (int round = -200; round < 200; round++) {
             timings = round == 0 ? new Timings() : timings;
-            List<Digest> digests =
-                    sites.stream().map(site -> relist(site).nextDigest()).toList();
+            List<Survey> listings =
+                    sites.stream().map(site -> relist(site).nextSurvey()).toList();
             for (int i = 0; i < sites.size(); i++) {
                 timings.start();
-                sites.get(i).measurements.accept(0, digests.get(i));
+                sites.get(i).measurements.accept(0, listings.get(i));
                 timings.stop();
             }
             sites.forEach(site -> site.commit(Work.NONE));
         }
-        timings.print("taking a digest");
+        timings.print("taking a survey");
         measure("planning after it", sites, 60_000, true, site -> {
-            relist(site).sendDigest();
+            relist(site).takeSurvey();
             return Work.NONE;
         });
     }

@@ -20,9 +20,28 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.SiteRequest;
 
-/** One story for each rule of "Priority". All viewers are TVs; on channel 3 their goal needs 9,000 kbit/s. */
+/** One story for each rule of "Priority". Most viewers are TVs; on channel 3 their goal needs 9,000 kbit/s. */
 class PriorityCasesTest {
     private static final Lineup LINEUP = Lineup.builtIn();
+
+    @Test
+    void aRecoveryRaisesAViewerWhoseRideTheNextOfferEnds() {
+        TestSite site = new TestSite(Lineup.of(BuiltIn.network(400)), 100_000);
+        site.submit(List.of(
+                site.request(1, 22, "tablet", Priority.STANDARD, LinkState.of(4500, 0)),
+                site.request(2, 22, "tv", Priority.BASIC, TestSite.FAST),
+                site.request(3, 22, "phone", Priority.BASIC, LinkState.of(2500, 0))));
+        site.cut(850);
+        site.run(30_000);
+        assertThat(site.kbps(3)).isEqualTo(800);
+
+        site.budget(100_000);
+        for (int i = 0; i < 40 && site.kbps(2) == 800; i++) {
+            site.run(500);
+        }
+
+        assertThat(List.of(site.kbps(1), site.kbps(2), site.kbps(3))).containsExactly(4500, 4500, 1500);
+    }
 
     @Test
     void silentViewersDoNotCrowdOutAHigherPriority() {

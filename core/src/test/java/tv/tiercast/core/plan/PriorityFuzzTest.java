@@ -7,11 +7,11 @@ import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.Seeds;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.testing.KnownBug;
 
 /**
  * Small sites against a brute-force statement of the promises. {@code -Dseeds=N -Dseed=FIRST} plays others, on all cores;
@@ -40,13 +40,28 @@ class PriorityFuzzTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"SILENCE", "RIDES", "WOBBLE", "VOIDS"})
+    @EnumSource(names = {"SILENCE", "RIDES", "WOBBLE", "VOIDS", "FAVOURED", "PARKING", "RENEWALS"})
     void noRecordOfABusierSiteDoesEither(FuzzMix mix) {
         assertThat(Seeds.findings(FIRST, (SEEDS + 19) / 20, seed -> new FuzzedSite(mix, seed, false, null).play()))
                 .isEmpty();
     }
 
-    /** Seeds that once found something, such as a mend that gave a viewer at its goal a claim. */
+    @Test
+    void noRecordOfAnOrdinarySitesBadEveningDoesEither() {
+        assertThat(Seeds.findings(
+                        FIRST,
+                        (SEEDS + 99) / 100,
+                        seed -> assertThat(new FuzzedEvening(seed, null).play()).isGreaterThan(20)))
+                .isEmpty();
+    }
+
+    /** The budget returns just before a restless site's raises are due, and each raise makes room for another. */
+    @Test
+    void aRiseDelaysNobodyForWhomTheOldBudgetHadRoom() {
+        assertThat(new FuzzedEvening(2563, null).play()).isPositive();
+    }
+
+    /** Seeds that once found something. Most now draw other steps, so {@link RareStatesTest} keeps such findings. */
     @ParameterizedTest
     @ValueSource(
             longs = {
@@ -58,10 +73,16 @@ class PriorityFuzzTest {
     }
 
     @Test
-    @KnownBug("a lower priority can rise into a new group that a waiting higher one is left out of")
     void nobodyRisesBesideAHigherPriorityThatWaits() {
         assertThat(Seeds.findings(396, 1, seed -> new FuzzedSite(FuzzMix.SILENCE, seed, false, null).play()))
                 .isEmpty();
+    }
+
+    /** Viewers with different devices could share a tier above both of theirs. */
+    @ParameterizedTest
+    @CsvSource({"RIDES, 88100541", "WOBBLE, 88100670"})
+    void noFitOpensAGroupForRidersWithAHigherPrioritysRoom(FuzzMix mix, long seed) {
+        assertThat(new FuzzedSite(mix, seed, false, null).play()).isNotEmpty();
     }
 
     /** The other planner keeps no survey, and runs the full solve on every record. */

@@ -38,10 +38,8 @@ final class PriorityOracle {
 
     /** Each viewer that was lowered for budget, with the rate that it lost. */
     private final Map<Long, Integer> lostKbps = new HashMap<>();
-    /** Each viewer's last measured state, until it is moved or another planner takes over. */
-    private final Map<Long, Watcher> lastMeasured = new HashMap<>();
-    /** Those of them that were below their goal for budget, by their rate alone: old loss is no ground for a claim. */
-    private final Set<Long> lacking = new HashSet<>();
+    /** The site as it was when each viewer was last measured, until it is moved or another planner takes over. */
+    private final Map<Long, SiteState> lastMeasured = new HashMap<>();
 
     private final Map<Long, Long> movedMs = new HashMap<>();
     private long nowMs;
@@ -53,23 +51,26 @@ final class PriorityOracle {
         forgetLinks();
     }
 
+    /** Priorities or costs have changed, and with them who is owed what. */
+    void newLineup() {
+        newPlanner();
+        restartHold();
+        lostKbps.clear();
+    }
+
     /** A successor knows only what the ledger says of who lacked uplink. */
     void forgetLinks() {
         lastMeasured.clear();
-        lacking.clear();
     }
 
     /** Returns what forgets all records and links that are judged from now on, as a void does. Time goes on. */
     Runnable checkpoint() {
         List<Runnable> undo =
                 List.of(checkpoint(refused), checkpoint(waits), checkpoint(lostKbps), checkpoint(lastMeasured));
-        Set<Long> wereLacking = Set.copyOf(lacking);
         Map<Long, Long> silences = Map.copyOf(silentSinceMs);
         return () -> {
             silences.forEach(silentSinceMs::putIfAbsent); // a voided leave has ended none
             undo.forEach(Runnable::run);
-            lacking.clear();
-            lacking.addAll(wereLacking);
         };
     }
 
@@ -100,13 +101,15 @@ final class PriorityOracle {
                 silentSinceMs.putIfAbsent(viewer.id(), nowMs);
             }
         }
+        Map<Integer, Long> claimed = new HashMap<>();
         for (Watcher viewer : site.viewers()) {
-            if (isOwed(site, viewer)) {
+            if (isOwed(site, viewer, claimed)) {
                 waiting.add(viewer.id());
                 Wait wait = waits.get(viewer.id());
                 // If the room that it waited for has gone, what a later rise has brought is held from the start.
                 if (wait == null
-                        || (wait.budgetKbps < site.budgetKbps() && !isOwed(site.withBudget(wait.budgetKbps), viewer))) {
+                        || (wait.budgetKbps < site.budgetKbps()
+                                && !isOwed(site.withBudget(wait.budgetKbps), viewer, new HashMap<>()))) {
                     wait = new Wait(nowMs, site.budgetKbps());
                 }
                 waits.put(viewer.id(), new Wait(wait.sinceMs, Math.min(wait.budgetKbps, site.budgetKbps())));
@@ -122,12 +125,9 @@ final class PriorityOracle {
     void shown(SiteState site) {
         for (Watcher viewer : site.viewers()) {
             if (viewer.isMeasured()) {
-                lastMeasured.put(viewer.id(), viewer);
-                lacking.remove(viewer.id());
-                if (site.shortfall(viewer, viewer.kbps()) == 0) {
+                lastMeasured.put(viewer.id(), site);
+                if (lostKbps.containsKey(viewer.id()) && site.shortfall(viewer, viewer.kbps()) == 0) {
                     lostKbps.remove(viewer.id());
-                } else if (site.lacksUplink(viewer) && site.lacksUplink(withoutLoss(viewer))) {
-                    lacking.add(viewer.id());
                 }
             }
         }
@@ -140,11 +140,13 @@ final class PriorityOracle {
     }
 
     /** Whether there is room for a passed-over viewer beside all that may be kept for higher priorities. */
-    private boolean isOwed(SiteState site, Watcher viewer) {
+    private boolean isOwed(SiteState site, Watcher viewer, Map<Integer, Long> claimedAboveRank) {
         if (site.passedOverFor(viewer, site.unspentKbps(viewer)) == 0) {
             return false;
         }
-        long keptKbps = viewer.kbps() == 0 ? 0 : claimedAbove(site, viewer.rank());
+        long keptKbps = viewer.kbps() == 0
+                ? 0
+                : claimedAboveRank.computeIfAbsent(viewer.rank(), rank -> claimedAbove(site, rank));
         // Beside a claim, a new group counts in full: it may stay open for others.
         long ownKbps = keptKbps > 0 ? viewer.kbps() + site.ladder(viewer).kbps(0) : 0;
         return site.passedOverFor(viewer, site.unspentKbps(viewer) + keptKbps + ownKbps) != 0;
@@ -181,9 +183,8 @@ final class PriorityOracle {
 
     /**
      * @param held what viewers held, with the links that the record was planned with
-     * @param committed the ledger before the record, which differs from {@code held} only in a mend
      */
-    void judge(SiteState held, SiteState committed, SiteState after, SiteRecord record, List<SiteRequest> requests) {
+    void judge(SiteState held, SiteState after, SiteRecord record, List<SiteRequest> requests) {
         Set<Long> admitted = new HashSet<>();
         requests.stream()
                 .filter(request -> request.getSeq() <= record.getThroughSeq())
@@ -196,6 +197,7 @@ final class PriorityOracle {
                     "too many groups",
                     ladder.number());
         }
+        judgeReserves(after, record);
         int bestChanged = Priorities.COUNT;
         boolean anyFell = false;
         for (Watcher viewer : after.viewers()) {
@@ -204,14 +206,14 @@ final class PriorityOracle {
                 before = null;
             }
             if (!admitted.contains(viewer.id())) {
-                judgeFreshness(held, after, viewer, before, committed.find(viewer.id()), !admitted.isEmpty());
+                judgeFreshness(held, after, viewer, before, !admitted.isEmpty());
             }
             if (admitted.contains(viewer.id())) {
                 require(viewer.kbps() > 0, "admitted to the slate", viewer);
                 judgeRepeatedChannel(after, viewer, held.find(viewer.id()), requests);
                 lostKbps.remove(viewer.id());
             } else if (before != null && viewer.kbps() != before.kbps()) {
-                anyFell |= judgeMove(after, viewer, before, committed, admitted);
+                anyFell |= judgeMove(after, viewer, before, held, admitted);
             }
             if (before == null || viewer.kbps() != before.kbps()) {
                 bestChanged = Math.min(bestChanged, viewer.rank());
@@ -222,14 +224,14 @@ final class PriorityOracle {
         for (Change change : record.getChangesList()) {
             movedMs.put(change.getViewer(), nowMs);
             lastMeasured.remove(change.getViewer());
-            lacking.remove(change.getViewer());
         }
-        if (!record.hasBudget() && record.getMendId() == 0) {
-            judgeTakenRoom(held, after, bestChanged, anyFell, admitted);
-            judgeRises(held, after, admitted);
+        if (!record.hasBudget()) {
+            int taker = lowestToOpenGroup(held, after);
+            judgeTakenRoom(held, after, bestChanged, anyFell, admitted, taker);
+            judgeRises(after, admitted, taker);
         }
-        if (record.getMendId() == 0 && held.loadKbps() <= after.budgetKbps()) {
-            judgeParking(held, after);
+        if (held.loadKbps() <= after.budgetKbps()) {
+            judgeParking(held, after, admitted);
         }
         for (Refusal refusal : record.getRefusalsList()) {
             if (refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY) {
@@ -262,9 +264,27 @@ final class PriorityOracle {
         }
     }
 
-    /** Without a cut, only a higher priority's resumption parks anyone. */
-    private static void judgeParking(SiteState held, SiteState after) {
-        int bestResumed = Priorities.COUNT;
+    /** A reserve lets any join in, and keeps nobody on the slate. */
+    private static void judgeReserves(SiteState after, SiteRecord record) {
+        for (Refusal refusal : record.getRefusalsList()) {
+            require(
+                    refusal.getReason() != Reason.BUDGET
+                            || after.lineup().ladder(refusal.getChannel()).reserved() == 0,
+                    "refused a reserved channel",
+                    refusal);
+        }
+        if (after.lineup().charges().reservedKbps() > 0) {
+            long lowestKbps = after.followingNoLink().lowestTiersKbps();
+            require(
+                    lowestKbps <= after.budgetKbps() || lowestKbps >= SiteState.NEVER / 64,
+                    "a reserve has a picture's room",
+                    lowestKbps);
+        }
+    }
+
+    /** Without a cut, only a higher priority's resumption parks anyone, or a request that the policy names. */
+    private static void judgeParking(SiteState held, SiteState after, Set<Long> admitted) {
+        int bestResumed = bestThatMayPark(after, admitted);
         for (Watcher was : held.viewers()) {
             Watcher now = after.find(was.id());
             bestResumed =
@@ -279,12 +299,18 @@ final class PriorityOracle {
         }
     }
 
-    private void judgeFreshness(
-            SiteState held, SiteState after, Watcher viewer, Watcher before, Watcher committed, boolean asked) {
+    private static int bestThatMayPark(SiteState after, Set<Long> admitted) {
+        return after.viewers().stream()
+                .filter(viewer -> admitted.contains(viewer.id()))
+                .mapToInt(Watcher::rank)
+                .filter(after.lineup()::mayPark)
+                .min()
+                .orElse(Priorities.COUNT);
+    }
+
+    private void judgeFreshness(SiteState held, SiteState after, Watcher viewer, Watcher before, boolean asked) {
         Ladder ladder = after.ladder(viewer);
-        int limitKbps = viewer.isMeasured()
-                ? LinkState.ceilingKbps(viewer.link())
-                : Math.min(committed.kbps(), before == null ? Integer.MAX_VALUE : before.kbps());
+        int limitKbps = viewer.isMeasured() ? LinkState.ceilingKbps(viewer.link()) : before.kbps();
         // A viewer stays above its link only if following the links would park someone. Room that a request frees is
         // left for the next record, if that could resume someone with it.
         boolean stuck = viewer.isMeasured()
@@ -303,28 +329,22 @@ final class PriorityOracle {
 
     /** Returns whether its link forced the viewer down. */
     private boolean judgeMove(SiteState after, Watcher viewer, Watcher before, SiteState ledger, Set<Long> admitted) {
-        Watcher committed = ledger.find(viewer.id());
+
         Watcher was = new Watcher(
-                viewer.id(),
-                viewer.channel(),
-                viewer.device(),
-                viewer.rank(),
-                viewer.link(),
-                Math.min(before.kbps(), viewer.isMeasured() ? before.kbps() : committed.kbps()));
+                viewer.id(), viewer.channel(), viewer.device(), viewer.rank(), viewer.link(), before.kbps());
         // An unmeasured viewer is judged by the ceiling that it had before the move.
         Watcher judged = viewer.isMeasured() ? viewer : viewer.withLink(LinkState.of(was.kbps(), 0));
         boolean forced = before.kbps() > 0
                 && (after.options(judged) & after.ladder(viewer).bitOf(before.kbps())) == 0;
         boolean worse = !forced && after.shortfall(judged, viewer.kbps()) > after.shortfall(judged, before.kbps());
-        if (viewer.kbps() == 0 && committed.kbps() != 0) {
-            require(admitted.isEmpty(), "parked in a record that admits", viewer);
+        if (viewer.kbps() == 0 && before.kbps() != 0) {
+            require(
+                    admitted.isEmpty() || bestThatMayPark(after, admitted) < viewer.rank(),
+                    "parked in a record that admits",
+                    viewer);
             require(after.lowestTiersKbps() > after.budgetKbps(), "parked while all lowest tiers fit", viewer);
         }
-        // A lowering that a mend only delivers was judged when it was decided.
-        if ((forced || worse)
-                && viewer.kbps() != committed.kbps()
-                && (committed.kbps() == before.kbps()
-                        || after.shortfall(judged, viewer.kbps()) > after.shortfall(judged, committed.kbps()))) {
+        if ((forced || worse) && viewer.kbps() != before.kbps()) {
             long keptKbps = ledger.loadKbps() > after.budgetKbps() ? after.unspentKbps(viewer) : 0;
             require(after.passedOverFor(judged, keptKbps) == 0, "lowered and passed over", viewer);
         }
@@ -339,7 +359,8 @@ final class PriorityOracle {
     }
 
     /** No lower priority takes the room that a passed-over viewer or a refused request waits for. */
-    private void judgeTakenRoom(SiteState held, SiteState after, int bestChanged, boolean anyFell, Set<Long> admitted) {
+    private void judgeTakenRoom(
+            SiteState held, SiteState after, int bestChanged, boolean anyFell, Set<Long> admitted, int taker) {
         if (anyFell || bestChanged == Priorities.COUNT) {
             return;
         }
@@ -374,7 +395,7 @@ final class PriorityOracle {
                 unlowered = unlowered.with(was);
             }
         }
-        if (!admitted.isEmpty()) {
+        if (!admitted.isEmpty() && !refused.isEmpty()) {
             judgeKeptRoom(rest.followingNoLink(), after.followingNoLink(), bestChanged);
         }
         for (Watcher viewer : after.viewers()) {
@@ -396,7 +417,6 @@ final class PriorityOracle {
                             "its room was taken",
                             List.of(viewer, after.ladder(viewer).kbps(Integer.numberOfTrailingZeros(left))));
                 }
-                int taker = lowestToOpenGroup(held, after);
                 if (taker >= 0) {
                     int tier = Integer.numberOfTrailingZeros(tiers);
                     SiteState raised = after.with(viewer.at(after.ladder(viewer).kbps(tier)));
@@ -410,8 +430,7 @@ final class PriorityOracle {
      * Whoever else a record moves, it opens no group for a lower priority with the room of a viewer that it leaves passed
      * over.
      */
-    private void judgeRises(SiteState held, SiteState after, Set<Long> admitted) {
-        int taker = lowestToOpenGroup(held, after);
+    private void judgeRises(SiteState after, Set<Long> admitted, int taker) {
         for (Watcher viewer : after.viewers()) {
             Ladder ladder = after.ladder(viewer);
             if (viewer.rank() >= taker
@@ -460,16 +479,18 @@ final class PriorityOracle {
         for (Watcher viewer : after.loadKbps() > held.loadKbps() ? after.viewers() : List.<Watcher>of()) {
             Ladder ladder = after.ladder(viewer);
             int tier = ladder.bitOf(viewer.kbps());
-            boolean forAnother = after.viewers().stream().anyMatch(member -> {
+            if ((tier & ~held.openTiers(ladder, v -> true) & ~ladder.reserved()) == 0) {
+                continue;
+            }
+            boolean forAnother = after.audience(viewer.channel()).stream().anyMatch(member -> {
                 Watcher before = held.find(member.id());
                 boolean fell = before != null && before.channel() == member.channel() && before.kbps() > member.kbps();
-                return member.channel() == viewer.channel()
-                        && member.kbps() == viewer.kbps()
+                return member.kbps() == viewer.kbps()
                         && (fell
                                 || member.rank() < viewer.rank()
                                 || Integer.lowestOneBit(ladder.playable(member.device())) == tier);
             });
-            if (!forAnother && (tier & ~held.openTiers(ladder, v -> true)) != 0) {
+            if (!forAnother) {
                 lowest = Math.max(lowest, viewer.rank());
             }
         }
@@ -486,6 +507,14 @@ final class PriorityOracle {
                         || refusal.getNeededKbps() == SiteState.costKbps(after.ladder(asker), lowest),
                 "something else than its lowest tier is kept",
                 refusal);
+        require(
+                asker.rank() > 0
+                        || !after.lineup().mayPark(0)
+                        || refusal.getReason() != Reason.BUDGET
+                        || after.without(asker.id()).fallenKbps(other -> other.rank() == 0) + refusal.getNeededKbps()
+                                > after.budgetKbps(),
+                "refused although it could park others",
+                refusal);
         long claimedKbps = claimedAbove(after, asker.rank());
         require(
                 after.loadAdmitting(asker) + claimedKbps + reservedAbove(asker.rank()) > after.budgetKbps(),
@@ -500,7 +529,8 @@ final class PriorityOracle {
             if (viewer.rank() < rank) {
                 boolean lately =
                         nowMs - Math.max(newPlannerMs, movedMs.getOrDefault(viewer.id(), 0L)) < CLAIM_AT_MOST_MS;
-                Watcher last = lastMeasured.get(viewer.id());
+                SiteState then = lastMeasured.get(viewer.id());
+                Watcher last = then == null ? null : then.find(viewer.id());
                 int link = last != null && site.shortfall(last, last.kbps()) == 0
                         ? LinkState.NONE
                         : LinkState.of(LinkState.NO_CEILING, 0);
@@ -508,6 +538,13 @@ final class PriorityOracle {
                 int tiers = viewer.kbps() == 0 ? site.options(viewer) : site.reachable(claimant, 0, 0);
                 long floorKbps = viewer.kbps() == 0 ? site.floorKbps(other -> other.rank() <= viewer.rank()) : 0;
                 int tier = viewer.kbps() == 0 ? Integer.lowestOneBit(tiers) : Integer.highestOneBit(tiers);
+                int reserved = site.ladder(viewer).reserved();
+                if (viewer.kbps() > 0 && (tier & reserved) != 0) {
+                    // A lower tier is then the dearest. It counts if it is better, or if the link may not carry the
+                    // reserved one.
+                    tier = Integer.highestOneBit(
+                            tiers & ~reserved & (viewer.isMeasured() ? site.worthwhile(viewer) : -1));
+                }
                 long tierKbps = SiteState.costKbps(site.ladder(viewer), tier);
                 kbps += floorKbps + tierKbps <= site.budgetKbps() ? tierKbps : 0;
             }
@@ -524,8 +561,11 @@ final class PriorityOracle {
 
     /** The least link by which a silent viewer's claim must be judged. */
     private int claimedLink(Watcher viewer) {
-        if (lacking.contains(viewer.id())) {
-            return withoutLoss(lastMeasured.get(viewer.id())).link();
+        SiteState then = viewer.isMeasured() ? null : lastMeasured.get(viewer.id());
+        Watcher last = then == null ? null : then.find(viewer.id());
+        // It was below its goal for budget, by its rate alone: old loss is no ground for a claim.
+        if (last != null && then.lacksUplink(last) && then.lacksUplink(withoutLoss(last))) {
+            return withoutLoss(last).link();
         }
         return lostKbps.containsKey(viewer.id()) ? LinkState.of(lostKbps.get(viewer.id()), 0) : LinkState.NONE;
     }
@@ -546,7 +586,7 @@ final class PriorityOracle {
                 request.getViewer(),
                 request.getChannel(),
                 device,
-                Priorities.rank(request.getPriority()),
+                site.lineup().rankOn(request.getChannel(), Priorities.rank(request.getPriority())),
                 request.getLink(),
                 0);
     }

@@ -46,6 +46,6 @@ class PriorityOracleTest {
         List<SiteRequest> requests = List.of(site.request(viewer, viewer, "tv", priority, TestSite.FAST));
         SiteState before = site.state();
         SiteRecord record = site.submit(requests);
-        oracle.judge(before, before, site.state(), record, requests);
+        oracle.judge(before, site.state(), record, requests);
     }
 }

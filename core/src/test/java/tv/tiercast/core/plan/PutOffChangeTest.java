@@ -20,8 +20,10 @@ import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.testing.KnownBug;
 
 /** Changes that come without leave to park. Viewer 1 is a TV on channel 1, and viewer 2 a phone on channel 4. */
 class PutOffChangeTest {
@@ -111,9 +113,64 @@ class PutOffChangeTest {
 
         entry = entry(UPLINK_KBPS);
         change(network -> {});
+        site.run(10_000);
         followSettings();
         assertThat(site.kbps(2)).isGreaterThanOrEqualTo(1500);
         assertThat(SiteTerms.putsOff(site.ledger.budget())).isFalse();
+    }
+
+    @Test
+    void removingTheLowestTierRaisesNobodyUnmeasured() {
+        site.join(1, 1, STANDARD, 400);
+        site.reporting = false;
+        site.run(30_000);
+        change(network -> network.getChannelsBuilder(0).removeTiers(0));
+        site.run(30_000);
+        followSettings();
+        assertThat(site.kbps(1)).isEqualTo(400);
+
+        site.reporting = true;
+        site.report(1, LinkState.of(800, 0));
+        site.run(6_000);
+        followSettings();
+        assertThat(site.kbps(1)).isEqualTo(800);
+        assertThat(SiteTerms.putsOff(site.ledger.budget())).isFalse();
+    }
+
+    @Test
+    @KnownBug("with leave to park, a lowest tier that is removed is left at once, with or without a report")
+    void norDoesItWithLeaveToPark() {
+        site.join(1, 1, STANDARD, 400);
+        site.reporting = false;
+        site.run(30_000);
+        parkingAllowedIn = site.lineup.version() + 1;
+        change(network -> network.getChannelsBuilder(0).removeTiers(0));
+
+        assertThat(site.kbps(1)).isLessThanOrEqualTo(400);
+    }
+
+    @Test
+    void withLeaveToParkNobodyStaysOnAStreamThatWasRemoved() {
+        site.join(3, 1, STANDARD, 400);
+        parkingAllowedIn = site.lineup.version() + 1;
+        change(network -> network.getChannelsBuilder(0)
+                .removeTiers(0)
+                .getTiersBuilderList()
+                .forEach(tier -> tier.setAddress(tier.getAddress() + 2)));
+        site.run(60_000);
+        followSettings();
+
+        assertThat(site.lineup.config().getChannels(0).getTiersList())
+                .extracting(TierConfig::getAddress)
+                .contains(site.ledger.address(site.ledger.slotOf(1)), site.ledger.address(site.ledger.slotOf(3)));
+    }
+
+    @Test
+    void aLowestTierThatOnlyGetsAHigherRateIsNotKept() {
+        site.join(1, 1, STANDARD, 400);
+        change(network -> network.getChannelsBuilder(0).getTiersBuilder(0).setKbps(424));
+
+        assertThat(site.kbps(1)).isEqualTo(424);
     }
 
     @Test

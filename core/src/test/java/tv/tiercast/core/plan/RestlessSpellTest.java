@@ -3,8 +3,6 @@ package tv.tiercast.core.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Priority.BASIC;
 
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.draft.CohortRoster;
@@ -20,7 +18,7 @@ class RestlessSpellTest {
     void aReviewThatLeavesAViewerToItsTimerAndThenStopsTheTimersIsRepeatedAtOnce() {
         zapAndReview(true);
         zapAndReview(true);
-        holds.notePassedOver(3, IntList.of(1), true);
+        holds.notePassedOver(3, new int[] {1}, true);
         assertThat(holds.mayRaise(1, 3)).isFalse();
         assertThat(holds.isReviewDue(site.ledger)).isFalse();
 
@@ -33,7 +31,7 @@ class RestlessSpellTest {
     private void zapAndReview(boolean bindsAfterwards) {
         site.run(5_000);
         site.tune(1, 1, "tv", BASIC);
-        holds.observe(site.ledger, 1_000, OptionalLong.of(site.nowMs), true);
+        holds.observe(site.ledger, 1_000, site.nowMs, true);
         holds.startReview(site.ledger, true);
         Draft draft = new Draft(
                 site.ledger,

@@ -51,7 +51,7 @@ class SiteSizeBenchmark {
                 site.report(site.ledger.viewer(slot), crowd.link(site.ledger.device(slot)));
             }
             site.nowMs += 500;
-            site.sendDigest();
+            site.takeSurvey();
             time(surveys, Work.NONE);
         }
 

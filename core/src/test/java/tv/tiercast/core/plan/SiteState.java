@@ -1,16 +1,26 @@
 package tv.tiercast.core.plan;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntIterator;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 
-/** A small site at one moment, with "passed over" worked out by trying every set of tiers. None of the planner's code. */
-record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
+/** A site at one moment, with "passed over" worked out by trying every set of tiers. None of the planner's code. */
+final class SiteState {
     static final long NEVER = Long.MAX_VALUE / 4;
 
     /** {@code kbps} is 0 on the slate. */
@@ -28,6 +38,55 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
         }
     }
 
+    /** What has been worked out for a list of viewers, whatever the budget. Sites of hundreds would be too slow without it. */
+    private static final class Memo {
+        Long2ObjectMap<Watcher> byId;
+        Int2ObjectMap<List<Watcher>> byChannel;
+        final Map<Squeeze, Costs> least = new HashMap<>();
+        long loadKbps = -1;
+    }
+
+    /** The ranks before {@code firstMoved} stay. The others fall but keep a picture, or else have none. */
+    private record Squeeze(int firstMoved, boolean keepPictures) {
+        static Squeeze below(Watcher viewer) {
+            return new Squeeze(viewer.rank + 1, viewer.kbps != 0);
+        }
+
+        boolean stays(Watcher viewer) {
+            return viewer.rank < firstMoved;
+        }
+    }
+
+    private record Costs(long loadKbps, Int2LongMap ofChannel) {}
+
+    private final Lineup lineup;
+    private final List<Watcher> viewers;
+    private final long budgetKbps;
+    private final Memo memo;
+
+    SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
+        this(lineup, viewers, budgetKbps, new Memo());
+    }
+
+    private SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps, Memo memo) {
+        this.lineup = lineup;
+        this.viewers = viewers;
+        this.budgetKbps = budgetKbps;
+        this.memo = memo;
+    }
+
+    Lineup lineup() {
+        return lineup;
+    }
+
+    List<Watcher> viewers() {
+        return viewers;
+    }
+
+    long budgetKbps() {
+        return budgetKbps;
+    }
+
     static SiteState of(Lineup lineup, Ledger ledger, LongToIntFunction links) {
         List<Watcher> viewers = new ArrayList<>(ledger.size());
         for (int slot = 0; slot < ledger.size(); slot++) {
@@ -36,7 +95,7 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
                     id,
                     ledger.channel(slot),
                     lineup.device(ledger.device(slot)),
-                    ledger.rank(slot),
+                    lineup.rankAt(ledger, slot),
                     links.applyAsInt(id),
                     ledger.kbps(slot)));
         }
@@ -44,12 +103,27 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
     }
 
     Watcher find(long id) {
-        for (Watcher viewer : viewers) {
-            if (viewer.id == id) {
-                return viewer;
+        if (memo.byId == null) {
+            memo.byId = new Long2ObjectOpenHashMap<>(viewers.size());
+            viewers.forEach(viewer -> memo.byId.put(viewer.id, viewer));
+        }
+        return memo.byId.get(id);
+    }
+
+    List<Watcher> audience(int channel) {
+        return audiences().getOrDefault(channel, List.of());
+    }
+
+    private Int2ObjectMap<List<Watcher>> audiences() {
+        if (memo.byChannel == null) {
+            memo.byChannel = new Int2ObjectOpenHashMap<>(viewers.size() / 2);
+            for (Watcher viewer : viewers) {
+                memo.byChannel
+                        .computeIfAbsent(viewer.channel, first -> new ArrayList<>())
+                        .add(viewer);
             }
         }
-        return null;
+        return memo.byChannel;
     }
 
     SiteState without(long id) {
@@ -114,7 +188,7 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
     }
 
     SiteState withBudget(long kbps) {
-        return new SiteState(lineup, viewers, kbps);
+        return new SiteState(lineup, viewers, kbps, memo);
     }
 
     SiteState with(Watcher viewer) {
@@ -141,16 +215,26 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
 
     int openTiers(Ladder ladder, Predicate<Watcher> who) {
         int tiers = 0;
-        for (Watcher viewer : viewers) {
-            tiers |= viewer.channel == ladder.number() && who.test(viewer) ? ladder.bitOf(viewer.kbps) : 0;
+        for (Watcher viewer : audience(ladder.number())) {
+            tiers |= who.test(viewer) ? ladder.bitOf(viewer.kbps) : 0;
         }
         return tiers;
     }
 
     long loadKbps() {
-        return lineup.ladders().stream()
-                .mapToLong(ladder -> costKbps(ladder, openTiers(ladder, viewer -> true)))
-                .sum();
+        if (memo.loadKbps < 0) {
+            memo.loadKbps = totalKbps(ladder -> costKbps(ladder, openTiers(ladder, viewer -> true)));
+        }
+        return memo.loadKbps;
+    }
+
+    private long totalKbps(ToLongFunction<Ladder> ofWatchedChannel) {
+        long kbps = lineup.charges().reservedKbps();
+        for (IntIterator channels = audiences().keySet().iterator(); channels.hasNext(); ) {
+            Ladder ladder = lineup.ladder(channels.nextInt());
+            kbps += ladder == null ? 0 : ofWatchedChannel.applyAsLong(ladder);
+        }
+        return kbps;
     }
 
     /** What a site may leave unspent rather than raise this viewer, or fit a cut exactly. */
@@ -162,10 +246,12 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
     boolean lacksUplink(Watcher viewer) {
         SiteState unbounded = withBudget(NEVER / 128);
         int tiers = viewer.kbps == 0 ? 0 : unbounded.passedOverFor(viewer, 0);
-        return tiers != 0
-                && with(viewer.at(ladder(viewer).kbps(Integer.numberOfTrailingZeros(tiers))))
-                                .loadKbps()
-                        > budgetKbps;
+        if (tiers == 0) {
+            return false;
+        }
+        Ladder ladder = ladder(viewer);
+        int raised = openTiers(ladder, other -> other.id != viewer.id) | Integer.lowestOneBit(tiers);
+        return loadKbps() - costKbps(ladder, openTiers(ladder, other -> true)) + costKbps(ladder, raised) > budgetKbps;
     }
 
     /** The better tiers that a viewer alone could have, as bits, if so much more is kept for others. */
@@ -177,9 +263,11 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
     int reachable(Watcher viewer, long keptKbps, double leastGain) {
         int tiers = 0;
         double shortfall = shortfall(viewer, viewer.kbps);
+        long roomKbps = shortfall == 0 ? 0 : budgetKbps - keptKbps - besideKbps(viewer);
         for (int rest = shortfall == 0 ? 0 : options(viewer); rest != 0; rest &= rest - 1) {
             int tier = Integer.numberOfTrailingZeros(rest);
-            if (shortfall(viewer, ladder(viewer).kbps(tier)) < shortfall - leastGain
+            if (ladder(viewer).costKbps(tier) <= roomKbps
+                    && shortfall(viewer, ladder(viewer).kbps(tier)) < shortfall - leastGain
                     && loadWith(viewer, tier) + keptKbps <= budgetKbps) {
                 tiers |= 1 << tier;
             }
@@ -191,6 +279,10 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
     int worthwhile(Watcher viewer) {
         int tiers = 0;
         double least = Double.MAX_VALUE;
+        for (int kbps : ladder(viewer).ratesOf(options(viewer) & ladder(viewer).reserved())) {
+            tiers |= ladder(viewer).bitOf(kbps);
+            least = Math.min(least, shortfall(viewer, kbps));
+        }
         for (int rest = options(viewer); rest != 0; rest &= rest - 1) {
             double shortfall = shortfall(viewer, ladder(viewer).kbps(Integer.numberOfTrailingZeros(rest)));
             tiers |= shortfall < least ? Integer.lowestOneBit(rest) : 0;
@@ -201,11 +293,17 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
 
     /** Its equals and betters stay, and lower priorities fall: to the slate only if it is parked itself. */
     long loadWith(Watcher viewer, int tier) {
-        return leastLoad(
-                viewer,
-                tier,
-                other -> other.rank <= viewer.rank,
-                other -> other.rank > viewer.rank && viewer.kbps != 0);
+        Squeeze squeeze = Squeeze.below(viewer);
+        return besideKbps(viewer)
+                + leastCost(ladder(viewer), viewer, tier, squeeze::stays, other -> squeeze.keepPictures);
+    }
+
+    /** The other channels' part of that. */
+    private long besideKbps(Watcher viewer) {
+        Watcher present = find(viewer.id);
+        SiteState site = present != null && present.channel != viewer.channel ? without(viewer.id) : this;
+        Costs costs = site.least(Squeeze.below(viewer));
+        return costs.loadKbps - costs.ofChannel.get(viewer.channel);
     }
 
     /** The least load with a newcomer on its lowest tier, its betters where they are and all others fallen. */
@@ -216,7 +314,7 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
 
     /** The least load if the ranks above this one stay, and all others fall. */
     long stayKbps(int rank) {
-        return leastLoad(null, 0, other -> other.rank < rank, other -> true);
+        return least(new Squeeze(rank, true)).loadKbps;
     }
 
     /** The least load that keeps a picture for these viewers, without moving any of them up. */
@@ -241,45 +339,60 @@ record SiteState(Lineup lineup, List<Watcher> viewers, long budgetKbps) {
         return new SiteState(lineup, all, budgetKbps).leastLoad(null, 0, other -> false, other -> true);
     }
 
+    private Costs least(Squeeze squeeze) {
+        return memo.least.computeIfAbsent(squeeze, first -> {
+            Int2LongMap ofChannel = new Int2LongOpenHashMap(audiences().size());
+            long loadKbps = totalKbps(ladder -> {
+                long kbps = leastCost(ladder, null, 0, squeeze::stays, other -> squeeze.keepPictures);
+                ofChannel.put(ladder.number(), kbps);
+                return kbps;
+            });
+            return new Costs(loadKbps, ofChannel);
+        });
+    }
+
     /** {@code mover} takes {@code tier}. Of the others, some stay, some fall but keep a picture, and the rest have none. */
     private long leastLoad(Watcher mover, int tier, Predicate<Watcher> stays, Predicate<Watcher> falls) {
-        long loadKbps = 0;
-        int[] choices = new int[viewers.size()];
-        for (Ladder ladder : lineup.ladders()) {
-            int fixed = mover != null && mover.channel == ladder.number() ? 1 << tier : 0;
-            int count = 0;
-            int any = 0;
-            for (Watcher other : viewers) {
-                if (other.channel == ladder.number() && other.kbps > 0 && (mover == null || other.id != mover.id)) {
-                    if (stays.test(other)) {
-                        fixed |= ladder.bitOf(other.kbps);
-                    } else if (falls.test(other)) {
-                        choices[count] = options(other) & ladder.upTo(other.kbps);
-                        any |= choices[count++];
-                    }
+        ToLongFunction<Ladder> cost = ladder -> leastCost(ladder, mover, tier, stays, falls);
+        boolean opensChannel = mover != null && audience(mover.channel).isEmpty();
+        return totalKbps(cost) + (opensChannel ? cost.applyAsLong(ladder(mover)) : 0);
+    }
+
+    /** One channel's part of that. */
+    private long leastCost(Ladder ladder, Watcher mover, int tier, Predicate<Watcher> stays, Predicate<Watcher> falls) {
+        List<Watcher> audience = audience(ladder.number());
+        int[] choices = new int[audience.size()];
+        int fixed = mover != null && mover.channel == ladder.number() ? 1 << tier : 0;
+        int count = 0;
+        int any = 0;
+        for (Watcher other : audience) {
+            if (other.kbps > 0 && (mover == null || other.id != mover.id)) {
+                if (stays.test(other)) {
+                    fixed |= ladder.bitOf(other.kbps);
+                } else if (falls.test(other)) {
+                    choices[count] = options(other) & ladder.upTo(other.kbps);
+                    any |= choices[count++];
                 }
             }
-            long least = NEVER / 64;
-            any &= ~fixed;
-            for (int extra = any; ; extra = (extra - 1) & any) {
-                boolean serves = Integer.bitCount(fixed | extra) <= lineup.maxGroups();
-                for (int i = 0; i < count && serves; i++) {
-                    serves = (choices[i] & (fixed | extra)) != 0;
-                }
-                least = serves ? Math.min(least, costKbps(ladder, fixed | extra)) : least;
-                if (extra == 0) {
-                    break;
-                }
-            }
-            loadKbps += least;
         }
-        return loadKbps;
+        long least = NEVER / 64;
+        any &= ~fixed;
+        for (int extra = any; ; extra = (extra - 1) & any) {
+            boolean serves = Integer.bitCount(fixed | extra) <= lineup.maxGroups();
+            for (int i = 0; i < count && serves; i++) {
+                serves = (choices[i] & (fixed | extra)) != 0;
+            }
+            least = serves ? Math.min(least, costKbps(ladder, fixed | extra)) : least;
+            if (extra == 0) {
+                return least;
+            }
+        }
     }
 
     static long costKbps(Ladder ladder, int tiers) {
         long kbps = 0;
         for (int rest = tiers; rest != 0; rest &= rest - 1) {
-            kbps += ladder.kbps(Integer.numberOfTrailingZeros(rest));
+            kbps += ladder.costKbps(Integer.numberOfTrailingZeros(rest));
         }
         return kbps;
     }

@@ -25,7 +25,7 @@ class TakenRoomTest {
         site.join(4, 2, BASIC, 4500);
         site.tune(5, 4, "tv", BASIC);
         site.report(1, LinkState.of(4500, 0));
-        site.sendDigest();
+        site.takeSurvey();
         site.commit(Work.NONE);
         site.report(1, LinkState.NONE);
         site.report(2, TestSite.FAST);

@@ -12,14 +12,15 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteTiers;
-import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.LineLimit;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.site.Survey;
 
 /** One site with its planner, standing in for the agent and the controller around it. */
 final class TestSite {
@@ -40,7 +41,7 @@ final class TestSite {
     private final Map<Long, Long> silentMs = new HashMap<>();
     private long surveyedMs;
     private long requestSeq;
-    private long digestSeq;
+    private long surveys;
     private long wallOffsetMs;
 
     TestSite(Lineup lineup, long budgetKbps) {
@@ -50,12 +51,17 @@ final class TestSite {
     TestSite(int site, Lineup lineup, long budgetKbps) {
         this.ledger = new Ledger(site);
         this.lineup = lineup;
-        sendDigest();
+        takeSurvey();
         budget(budgetKbps);
     }
 
     SiteRecord budget(long kbps) {
         return commit(Work.of(Budgets.of(kbps)));
+    }
+
+    /** A new budget, with the same tiers. */
+    SiteRecord limit(long kbps) {
+        return commit(Work.of(ledger.budget().toBuilder().setBaseKbps(kbps).build()));
     }
 
     /** What the forwarder finds from now on. */
@@ -93,14 +99,14 @@ final class TestSite {
                 .build();
     }
 
-    /** Settles requests of different viewers. Their links are in a digest straight after. */
+    /** Settles requests of different viewers. Their links are in a survey straight after. */
     SiteRecord submit(List<SiteRequest> requests) {
         for (SiteRequest request : requests) {
             if (request.getChannel() != 0) {
                 report(request.getViewer(), request.getLink());
             }
         }
-        sendDigest();
+        takeSurvey();
         return settle(Work.of(requests));
     }
 
@@ -129,11 +135,11 @@ final class TestSite {
         unsentLinks.put(viewer, link);
     }
 
-    /** Lets time pass, with a digest every half second and a plan whenever one is due. */
+    /** Lets time pass, with a survey every half second and a plan whenever one is due. */
     void run(long durationMs) {
         for (long endMs = nowMs + durationMs; nowMs < endMs; ) {
             nowMs += Math.min(500, endMs - nowMs);
-            sendDigest();
+            takeSurvey();
             if (planner.dueAtMs(ledger, lineup, measurements) <= nowMs) {
                 commit(Work.NONE);
             }
@@ -160,9 +166,9 @@ final class TestSite {
                     .build());
             wallOffsetMs = wallMs() - 5_000;
             nowMs = 5_000;
-            digestSeq = 0;
+            surveys = 0;
             unsentLinks.putAll(links);
-            sendDigest();
+            takeSurvey();
         }
     }
 
@@ -180,7 +186,11 @@ final class TestSite {
 
     /** An owner's cut, by rules for cohorts. Returns it in rows. */
     SiteRecord cut(long kbps) {
-        SiteRecord record = planner.cut(ledger, lineup, Budgets.of(kbps), nowMs)
+        Budget.Builder budget = Budgets.of(kbps).toBuilder();
+        if (ledger.budget().hasTiers()) {
+            budget.setTiers(ledger.budget().getTiers());
+        }
+        SiteRecord record = planner.cut(ledger, lineup, budget.build(), nowMs)
                 .setWallMs(wallMs())
                 .build();
         SiteRecord rows = CutRecord.applyTo(ledger, record).inRows(ledger);
@@ -239,19 +249,18 @@ final class TestSite {
         return Offline.of(lineup, audience()).needKbps();
     }
 
-    void sendDigest() {
+    void takeSurvey() {
         if (reporting) {
-            measurements.accept(ledger.owner().getClockId(), nextDigest());
+            measurements.accept(ledger.owner().getClockId(), nextSurvey());
         }
     }
 
-    Digest nextDigest() {
-        Digest.Builder digest =
-                Digest.newBuilder().setSeq(++digestSeq).setFull(digestSeq == 1).setOldestMeasurementMs(nowMs - 3000);
+    Survey nextSurvey() {
+        Survey.Builder listing = Survey.newBuilder().setFull(surveys++ == 0).setOldestMeasurementMs(nowMs - 3000);
         timeSilences();
-        unsentLinks.forEach((viewer, link) -> digest.addViewer(viewer).addLink(link));
+        unsentLinks.forEach((viewer, link) -> listing.addViewer(viewer).addLink(link));
         unsentLinks.clear();
-        return digest.addAllLines(lines).build();
+        return listing.addAllLines(lines).build();
     }
 
     /** As an agent does. However long since the last survey, it counts as one period. */

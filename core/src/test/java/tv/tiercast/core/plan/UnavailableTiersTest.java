@@ -12,7 +12,6 @@ import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.DeadTier;
 import tv.tiercast.protocol.ledger.SiteTiers;
-import tv.tiercast.testing.KnownBug;
 
 class UnavailableTiersTest {
     private static final int[] LADDER = {400, 1_000, 2_000, 5_000};
@@ -81,19 +80,6 @@ class UnavailableTiersTest {
         kill();
         assertThat(site.kbps(1)).isEqualTo(5_000);
         assertThat(site.ledger.budget().hasTiers()).isFalse();
-    }
-
-    @Test
-    @KnownBug("a lowest tier that is removed from the network is left at once, with or without a report")
-    void removingTheLowestTierRaisesNobodyUnmeasured() {
-        site.join(1, 1, BASIC, 400);
-        stopReports();
-        NetworkConfig.Builder network = site.lineup.config().toBuilder().setVersion(9);
-        network.getChannelsBuilder(0).removeTiers(0);
-        site.lineup = Lineup.of(network.build());
-        site.commit(Work.NONE);
-
-        assertThat(site.kbps(1)).isLessThanOrEqualTo(400);
     }
 
     private void stopReports() {

@@ -17,10 +17,9 @@ import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.SiteRequest;
 
-/** Everything at once: new lineups, mends, missing reports, bursts and cuts, in the same records. */
+/** Everything at once: new lineups, missing reports, bursts and cuts, in the same records. */
 class UpheavalTest {
     private static final int CHANNELS = 12;
 
@@ -41,7 +40,7 @@ class UpheavalTest {
         random = crowd.random;
         site = crowd.site(0, 60);
         long needKbps = site.needKbps();
-        Ledger installed = Ledger.fromSnapshot(site.ledger.snapshot());
+
         for (int step = 0; step < 150; step++) {
             site.nowMs += random.nextInt(3000);
             if (random.nextInt(10) == 0) {
@@ -52,11 +51,11 @@ class UpheavalTest {
                 site.report(viewer, random.nextBoolean() ? LinkState.NONE : crowd.link("phone"));
             }
             site.reporting = random.nextInt(4) != 0;
-            site.sendDigest();
-            Mend mend = random.nextInt(6) == 0 ? mendTo(installed) : null;
-            Ledger held = mend == null ? Ledger.fromSnapshot(site.ledger.snapshot()) : installed;
+            site.takeSurvey();
+
+            Ledger held = Ledger.fromSnapshot(site.ledger.snapshot());
             long budgetKbps = (long) (needKbps * 2 * Math.pow(random.nextDouble(), 3));
-            Work work = new Work(requests(crowd), random.nextInt(5) == 0 ? Budgets.of(budgetKbps) : null, mend);
+            Work work = new Work(requests(crowd), random.nextInt(5) == 0 ? Budgets.of(budgetKbps) : null);
 
             SiteRecord record = site.commit(work);
 
@@ -67,9 +66,6 @@ class UpheavalTest {
                         .isEqualTo(work.requests().stream()
                                 .filter(request -> request.getSeq() <= record.getThroughSeq())
                                 .count());
-            }
-            if (mend != null || random.nextBoolean()) {
-                installed = Ledger.fromSnapshot(site.ledger.snapshot());
             }
         }
     }
@@ -95,19 +91,6 @@ class UpheavalTest {
             network.getDevicesBuilder(1).addCodecs("hevc").setMaxHeight(720);
         }
         return Lineup.of(network.setVersion(site.lineup.version() + 1).build());
-    }
-
-    private Mend mendTo(Ledger installed) {
-        Mend.Builder mend = Mend.newBuilder().setId(site.nowMs);
-        for (int slot = 0; slot < site.ledger.size(); slot++) {
-            if (site.ledger.number(slot) > installed.version()) {
-                int before = installed.slotOf(site.ledger.viewer(slot));
-                mend.addViewer(site.ledger.viewer(slot))
-                        .addChannel(before == Ledger.NONE ? 0 : installed.channel(before))
-                        .addKbps(before == Ledger.NONE ? 0 : installed.kbps(before));
-            }
-        }
-        return mend.build();
     }
 
     private static long answered(SiteRecord record, Work work) {

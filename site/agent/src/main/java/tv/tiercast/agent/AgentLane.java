@@ -5,10 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.collect.Collections2;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.agent.link.ControllerLink;
@@ -17,6 +16,7 @@ import tv.tiercast.agent.link.ForwarderLink;
 import tv.tiercast.agent.link.Pulse;
 import tv.tiercast.agent.link.SiteClock;
 import tv.tiercast.agent.site.AgentSite;
+import tv.tiercast.agent.site.CutsFirst;
 import tv.tiercast.agent.site.GuardedSite;
 import tv.tiercast.agent.site.LaneServices;
 import tv.tiercast.agent.site.PlanningTurns;
@@ -30,6 +30,7 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.SealedCatalogs;
 import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Allowance;
 import tv.tiercast.runtime.Loop;
@@ -39,7 +40,7 @@ import tv.tiercast.runtime.SiteLogLines;
 /** One loop, with its sites, its UDP port and its links. It passes events to the sites and batches what they send. */
 final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.Listener {
     private static final long TICK_MS = 10;
-    private static final long FALLBACKS_FOR_OTHERS_PER_S = 40;
+
     private static final long VIEWERS_TAKEN_OVER_PER_S = 5_000;
 
     private final Platform platform;
@@ -52,19 +53,27 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     private final ViewerUdpPort door;
     private final long id;
     private final Pulse pulse;
-    private final Set<GuardedSite> cutSites = new HashSet<>();
+    private final Consumer<Topology> topologies;
     private List<GuardedSite> woken = new ArrayList<>();
 
-    AgentLane(Platform platform, Loop loop, Loop pulses, LaneSettings settings, AgentSettings agent) {
+    AgentLane(
+            Platform platform,
+            Loop loop,
+            Loop pulses,
+            Loop counting,
+            LaneSettings settings,
+            AgentSettings agent,
+            Consumer<Topology> topologies) {
+        this.topologies = topologies;
         this.platform = platform;
         this.loop = loop;
         clock = new SiteClock(platform, loop);
-        controllers = new Controllers(platform.network(), loop, clock, settings::route, agent.planning(), this);
+        controllers = new Controllers(platform.network(), loop, clock, settings::route, this);
         forwarder = new ForwarderLink(clock, this);
         door = new ViewerUdpPort(platform.network(), settings.listen(), this, platform::randomLong);
         id = platform.randomLong() | 1;
         pulse = new Pulse(platform.network(), settings.route(settings.forwarder()), pulses, id);
-        loop.execute(() -> start(settings, agent));
+        loop.execute(() -> start(counting, settings, agent));
     }
 
     @Override
@@ -134,7 +143,6 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
         GuardedSite guarded = sites.get(message.getSite());
         if (guarded != null) {
             guarded.run(site -> site.onControllerMessage(from, message));
-            noteCut(guarded);
         }
     }
 
@@ -159,6 +167,11 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     }
 
     @Override
+    public void onTopology(Topology topology) {
+        topologies.accept(topology);
+    }
+
+    @Override
     public void onForwarderLink(boolean up) {
         sites.values().forEach(site -> site.onForwarderLink(up));
     }
@@ -168,13 +181,6 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
         GuardedSite guarded = sites.get(event.getSite());
         if (guarded != null) {
             guarded.onForwarderEvent(event);
-            noteCut(guarded);
-        }
-    }
-
-    private void noteCut(GuardedSite guarded) {
-        if (guarded.site().isCutting()) {
-            cutSites.add(guarded);
         }
     }
 
@@ -183,10 +189,13 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
         return guarded == null ? null : guarded.site();
     }
 
-    private void start(LaneSettings settings, AgentSettings agent) {
+    private void start(Loop counting, LaneSettings settings, AgentSettings agent) {
         Address advertised = settings.advertise() != null ? settings.advertise() : door.address();
+        CutsFirst cuts = new CutsFirst(loop);
         LaneServices services = new LaneServices(
                 platform,
+                loop,
+                counting,
                 clock,
                 controllers,
                 forwarder,
@@ -195,11 +204,11 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
                 advertised.toString(),
                 agent.role(),
                 new Allowance(VIEWERS_TAKEN_OVER_PER_S, 0),
-                new Allowance(FALLBACKS_FOR_OTHERS_PER_S, 100),
                 new SiteLogLines(LoggerFactory.getLogger(AgentSite.class), loop),
                 this::wake,
-                agent.planning(),
-                new PlanningTurns(loop, site -> sites.get(site).advance(clock.nowMs()), () -> flush(clock.nowMs())));
+                cuts,
+                new PlanningTurns(
+                        loop, cuts, site -> sites.get(site).advance(clock.nowMs()), () -> flush(clock.nowMs())));
         double count = settings.sites().size();
         settings.sites().stream()
                 .forEach(site -> sites.put(site, new GuardedSite(site, sites.size() / count, services)));
@@ -209,8 +218,8 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
         List<Runnable> chores = new ArrayList<>();
         sites.values().forEach(site -> chores.add(() -> site.advance(clock.nowMs())));
         chores.add(() -> flush(clock.nowMs()));
-        SiteSweep sweep = new SiteSweep(loop, chores, this::hasCutUnderWay);
-        loop.every(TICK_MS, MILLISECONDS, () -> tick(sweep));
+        SiteSweep sweep = new SiteSweep(loop, chores, cuts::holdsLane);
+        loop.every(TICK_MS, MILLISECONDS, () -> tick(services, sweep));
     }
 
     private void wake(AgentSite site) {
@@ -229,16 +238,12 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
         flush(nowMs);
     }
 
-    private void tick(SiteSweep sweep) {
+    private void tick(LaneServices services, SiteSweep sweep) {
+        services.viewers().calls().onTick(services.turns().isBehind());
         pulse.onLaneTick();
         controllers.probe(clock.tick());
         sweep.onTick();
         door.readWaiting();
-    }
-
-    private boolean hasCutUnderWay() {
-        cutSites.removeIf(guarded -> !guarded.site().isCutting());
-        return !cutSites.isEmpty();
     }
 
     private void flush(long nowMs) {

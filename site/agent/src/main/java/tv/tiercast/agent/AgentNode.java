@@ -3,7 +3,9 @@ package tv.tiercast.agent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import tv.tiercast.agent.viewer.Entrance;
+import tv.tiercast.protocol.site.Topology;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
@@ -14,10 +16,22 @@ public final class AgentNode {
     private final List<AgentLane> lanes = new ArrayList<>();
 
     public AgentNode(Platform platform, AgentSettings settings) {
+        this(platform, settings, topology -> {});
+    }
+
+    /** Each lane tells {@code topologies} of each that it follows, so it must not block. */
+    public AgentNode(Platform platform, AgentSettings settings, Consumer<Topology> topologies) {
         Loop pulses = platform.newLoop("pulses", Urgency.PULSE);
+        Loop counting = platform.newLoop("figures");
         for (LaneSettings lane : settings.lanes()) {
             lanes.add(new AgentLane(
-                    platform, platform.newLoop("lane-" + lanes.size(), Urgency.SERVING), pulses, lane, settings));
+                    platform,
+                    platform.newLoop("lane-" + lanes.size(), Urgency.SERVING),
+                    pulses,
+                    counting,
+                    lane,
+                    settings,
+                    topologies));
         }
     }
 

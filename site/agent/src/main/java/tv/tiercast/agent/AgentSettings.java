@@ -2,7 +2,6 @@ package tv.tiercast.agent;
 
 import java.util.BitSet;
 import java.util.List;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 
@@ -11,7 +10,7 @@ import tv.tiercast.runtime.BadInputException;
  *
  * @param controllers site ports of some controllers; the agent learns the others from them
  */
-public record AgentSettings(List<Address> controllers, List<LaneSettings> lanes, StartingRole role, Planning planning) {
+public record AgentSettings(List<Address> controllers, List<LaneSettings> lanes, StartingRole role) {
     public AgentSettings {
         controllers = List.copyOf(controllers);
         lanes = List.copyOf(lanes);
@@ -25,10 +24,6 @@ public record AgentSettings(List<Address> controllers, List<LaneSettings> lanes,
             }
             seen.set(site);
         });
-    }
-
-    public AgentSettings(List<Address> controllers, List<LaneSettings> lanes, StartingRole role) {
-        this(controllers, lanes, role, Planning.usual());
     }
 
     public AgentSettings(List<Address> controllers, List<LaneSettings> lanes) {

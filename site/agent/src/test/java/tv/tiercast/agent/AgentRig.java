@@ -18,7 +18,6 @@ import tv.tiercast.forwarder.ForwarderNode;
 import tv.tiercast.forwarder.ForwarderSettings;
 import tv.tiercast.forwarder.plane.ByteCounters;
 import tv.tiercast.forwarder.plane.DataPlane;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
@@ -53,7 +52,6 @@ final class AgentRig {
     static final SiteSet SITES = SiteSet.parse("" + SITE);
     static final Address FORWARDER = Address.loopback(7400);
 
-    final Planning planning;
     final World world;
     final TicketKey master;
     final Machine cluster;
@@ -79,15 +77,7 @@ final class AgentRig {
     }
 
     AgentRig(long seed, DataPlane.Factory planes) {
-        this(seed, planes, BothPaths.present());
-    }
 
-    AgentRig(Planning planning) {
-        this(1, ByteCounters.FACTORY, planning);
-    }
-
-    AgentRig(long seed, DataPlane.Factory planes, Planning planning) {
-        this.planning = planning;
         world = new World(seed);
         master = MasterKeys.generate(1, world.random()::nextLong);
         cluster = machine("controllers", Role.CONTROLLER);
@@ -97,7 +87,7 @@ final class AgentRig {
         homeLoop = home.newLoop("viewers");
         List<Address> ports =
                 IntStream.range(7000, 7004).mapToObj(Address::loopback).toList();
-        controllers = cluster.start(platform -> ScriptedControllers.of(planning, platform, master, ports));
+        controllers = cluster.start(platform -> new ScriptedControllers(platform, master, ports));
         forwarder.start(
                 platform -> new ForwarderNode(platform, new ForwarderSettings(FORWARDER, Path.of("f"), SITES), planes));
         agent = startAgent("agent", AGENT, StartingRole.ANY);
@@ -134,7 +124,7 @@ final class AgentRig {
     private Machine startAgent(String name, LaneSettings lane, StartingRole role) {
         Machine machine = machine(name, Role.AGENT);
         world.network().setRoundTrip(machine, cluster, Duration.ofMillis(10));
-        AgentSettings settings = new AgentSettings(controllers.addresses.subList(0, 3), List.of(lane), role, planning);
+        AgentSettings settings = new AgentSettings(controllers.addresses.subList(0, 3), List.of(lane), role);
         machine.start(platform -> new AgentNode(platform, settings));
         return machine;
     }
@@ -174,7 +164,7 @@ final class AgentRig {
     void narrowLine(Player viewer, int kbps) {
         int wideKbps = viewer.bandwidthKbps;
         viewer.bandwidthKbps = kbps + kbps / 4;
-        await("the move to be stored", 8_000, () -> controllers.followLine(viewer.id) == kbps);
+        await("the move to be stored", 8_000, () -> controllers.kbpsOf(viewer.id) == kbps);
         viewer.bandwidthKbps = wideKbps;
     }
 

@@ -22,7 +22,6 @@ import tv.tiercast.simulator.Machine;
 import tv.tiercast.testing.KnownBug;
 
 /** Clocks that are slewed, or that stand still while their machine sleeps. */
-@OnBothPaths
 class ClocksTest {
     private static final int FASTEST_SLEW_PPM = 83_333;
 
@@ -163,7 +162,7 @@ class ClocksTest {
         home.sleep();
         rig.run(sleepMs);
         home.wake();
-        rig.run(3_600); // one report draws the Hello, and two more make a state for the next digest
+        rig.run(3_600); // one report draws the Hello, and two more make a state for the next survey
 
         assertThat(measuredOfTheCrowd()).isEqualTo(3_000);
     }
@@ -303,16 +302,46 @@ class ClocksTest {
     }
 
     @Test
+    void aViewerWhoseReportsTakeThreeSecondsIsMeasuredAfterEachReadingOfTheClock() {
+        viewer.reportDelayMs = 3_000;
+        rig.run(90_000);
+
+        for (int i = 0; i < 4; i++) {
+            rig.await("a measurement", 20_000, this::isMeasured);
+            rig.run(10_000);
+        }
+    }
+
+    @Test
     @KnownBug("a move that the forwarder accepted in time is delivered once it is saved, however late that is")
     void aSlowDiskDeliversNoRaiseAfterItsDeadline() {
-        viewer.reporting = false;
-        rig.controllers.raiseGoals();
-        rig.forwarder.disk().setSyncTime(Duration.ofSeconds(30));
-        rig.run(5_000);
+        holdUpARaiseUntilItsDeadline();
         int atDeadlineKbps = rig.holdings.get(1L).getKbps();
         rig.run(120_000);
 
         assertThat(rig.ratesHeld.get(1L)).allMatch(kbps -> kbps <= atDeadlineKbps);
+    }
+
+    @Test
+    void aRaiseThatWasAcceptedInTimeIsDeliveredAndToldOnceASlowDiskHasIt() {
+        holdUpARaiseUntilItsDeadline();
+        assertThat(rig.holdings.get(1L).getKbps())
+                .isEqualTo(viewer.assignment.getKbps())
+                .isEqualTo(2_500);
+        rig.run(120_000);
+
+        assertThat(rig.holdings.get(1L).getKbps())
+                .isEqualTo(viewer.assignment.getKbps())
+                .isEqualTo(4_500);
+    }
+
+    /** The disk stalls a second after the last report, since the forwarder gives up on it after 5 s. */
+    private void holdUpARaiseUntilItsDeadline() {
+        viewer.reporting = false;
+        rig.run(1_000);
+        rig.controllers.raiseGoals();
+        rig.forwarder.disk().setSyncTime(Duration.ofSeconds(30));
+        rig.run(4_000);
     }
 
     /** Viewers 2 to 3,001, whose reports are spread over each second. */

@@ -16,7 +16,6 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.ToViewer;
 
 /** A viewer on a connection, as the web port presents it, over times too long for a real socket. */
-@OnBothPaths
 class ConnectedViewerTest implements ViewerEndpoint {
     private final AgentRig rig = new AgentRig();
     private final List<ToViewer> heard = new ArrayList<>();

@@ -26,7 +26,6 @@ import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.protocol.viewer.Request;
 import tv.tiercast.simulator.SimNetwork;
 
-@OnBothPaths
 class DatagramsTest {
     private final AgentRig rig = new AgentRig();
     private final Player viewer = rig.watching(1, 5);

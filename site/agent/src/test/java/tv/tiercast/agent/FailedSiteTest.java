@@ -14,7 +14,6 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 
 /** A state that the agent's code cannot handle costs one site a moment, and never the process. */
-@OnBothPaths
 class FailedSiteTest {
     private final AgentRig rig = new AgentRig();
     private final Player viewer = rig.watching(1, 5);

@@ -7,11 +7,9 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
@@ -19,15 +17,12 @@ import tv.tiercast.simulator.SimNetwork;
 import tv.tiercast.testing.KnownBug;
 
 /** What keeps a fallback from reusing a number, or from being undone by a plan that knows nothing of it. */
-@OnBothPaths
 class FallbackSafeguardsTest {
     private final AgentRig rig = new AgentRig();
     private final ScriptedControllers controllers = rig.controllers;
     private final Player viewer = rig.watching(1, 5);
 
     FallbackSafeguardsTest() {
-        controllers.answersMends = false;
-        controllers.allowFallbacks();
         rig.run(300);
     }
 
@@ -73,7 +68,6 @@ class FallbackSafeguardsTest {
 
     private void commitReading(long kbps) {
         rig.setCapacity(kbps);
-        controllers.takeFromSite(budget -> Budgets.withLink(budget, OptionalLong.of(kbps)));
         rig.run(100);
     }
 
@@ -116,7 +110,6 @@ class FallbackSafeguardsTest {
     void aRecordDoesNotReuseTheNumberOfAStandbysFallbackThatTheOwnerNeverHeardOf(boolean restartedBefore) {
         Machine standby = rig.startStandby("standby", Address.loopback(7501));
         rig.run(5_000);
-        controllers.answersMends = true;
         if (restartedBefore) {
             rig.forwarder.kill();
             rig.forwarder.restart();
@@ -156,9 +149,7 @@ class FallbackSafeguardsTest {
     void theOwnerSkipsALostFallbacksNumbersAtOnceSoThatItsNextIsHeard() {
         Machine standby = rig.startStandby("standby", Address.loopback(7501));
         rig.run(5_000);
-        controllers.answersMends = true;
         loseAFallbackOf(standby);
-        controllers.answersMends = false;
 
         rig.setCapacity(500);
         rig.run(300);
@@ -261,10 +252,11 @@ class FallbackSafeguardsTest {
 
     @Test
     void oneSlowSyncIsHeldAgainstTheDiskForSomeSecondsOnly() {
-        rig.forwarder.disk().setSyncTime(Duration.ofMillis(600));
+        rig.forwarder.disk().setSyncTime(Duration.ofMillis(900)); // one sync may take only half of that
         controllers.raiseGoals();
-        rig.run(1_000);
+        rig.await("the raise", 1_500, () -> viewer.assignment.getKbps() == 4_500);
         rig.forwarder.disk().setSyncTime(Duration.ofMillis(1));
+        rig.run(200);
         controllers.settlesRequests = false;
         rig.setCapacity(3_000);
         rig.run(1_000);

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-@OnBothPaths
 class FallbackTellingTest {
     private static final int LOWEST_KBPS = 800;
 
@@ -18,8 +17,6 @@ class FallbackTellingTest {
 
     FallbackTellingTest() {
         viewers.forEach(viewer -> viewer.tune(5));
-        rig.controllers.answersMends = false;
-        rig.controllers.allowFallbacks();
         rig.run(4_000);
         viewers.forEach(viewer -> viewer.received = 0);
     }

@@ -11,15 +11,12 @@ import tv.tiercast.protocol.site.FallbackObstacle;
 import tv.tiercast.runtime.Address;
 
 /** When a site falls back, why it does not, and who tells its viewers. The controllers answer only where a test does. */
-@OnBothPaths
 class FallingBackTest {
     private final AgentRig rig = new AgentRig();
     private final ScriptedControllers controllers = rig.controllers;
     private final Player viewer = rig.watching(1, 5);
 
     FallingBackTest() {
-        controllers.answersMends = false;
-        controllers.allowFallbacks();
         rig.run(300);
     }
 

@@ -3,7 +3,6 @@ package tv.tiercast.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,19 +13,14 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.ledger.Change;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
 
 /** Two agents, a forwarder and the network fail at random while viewers zap. More seeds: -Dagent.seeds=N. */
-@OnBothPaths
 class FaultMixTest {
-    /** Only moves that have already expired use this rate. */
-    private static final int STALE_KBPS = 9_000;
 
     private AgentRig rig;
     private SplittableRandom random;
@@ -59,21 +53,15 @@ class FaultMixTest {
     private void act(Player viewer) {
         Ledger ledger = rig.controllers.ledger;
         if (ledger.size() > 0 && random.nextInt(3) == 0) {
-            causeMoves(viewer, ledger);
+            causeMoves(viewer);
         } else if (!viewer.session.busy()) {
             viewer.ask(random.nextInt(8));
             rig.run(2);
         }
     }
 
-    private void causeMoves(Player viewer, Ledger ledger) {
-        if (rig.planning == Planning.AT_CONTROLLERS) {
-            boolean stale = random.nextInt(3) == 0;
-            long moved = ledger.viewer(random.nextInt(ledger.size()));
-            rig.controllers.move(
-                    moved, stale ? STALE_KBPS : 400 * random.nextInt(1, 3), stale ? 60_000 : random.nextInt(4_900));
-            return;
-        }
+    private void causeMoves(Player viewer) {
+
         int kbps = random.nextBoolean() ? 50_000 : random.nextInt(12_000);
         switch (random.nextInt(3)) {
             case 0 -> rig.controllers.declare(kbps);
@@ -86,7 +74,7 @@ class FaultMixTest {
         Machine agent = agents.get(random.nextInt(2));
         Machine victim = random.nextInt(3) == 0 ? rig.forwarder : agent;
         Duration lasting = Duration.ofMillis(random.nextBoolean() ? random.nextInt(200) : random.nextInt(6_000));
-        switch (random.nextInt(7)) {
+        switch (random.nextInt(8)) {
             case 0 -> victim.restart();
             case 1 -> {
                 victim.pause();
@@ -100,12 +88,18 @@ class FaultMixTest {
                 rig.forwarder.disk().erase();
                 rig.forwarder.restart();
             }
+            case 6 -> storeTooLate();
             default -> {
                 rig.controllers.leader = random.nextInt(3);
                 rig.controllers.term++;
-                rig.controllers.snapshotsOnly = random.nextInt(4) == 0;
             }
         }
+    }
+
+    /** Moves that rest on a measurement expire before they are stored. */
+    private void storeTooLate() {
+        rig.controllers.commitMs = random.nextInt(2_000, 6_000);
+        rig.world.after(Duration.ofMillis(random.nextInt(500, 3_000)), () -> rig.controllers.commitMs = 0);
     }
 
     private void heal() {
@@ -129,38 +123,20 @@ class FaultMixTest {
         });
     }
 
-    /**
-     * The keys of its requests in the log. An owner that hears a number from a viewer before it has told it must take that
-     * for a lost fallback's. It then places the viewer once more, under the same key, and that is not counted.
-     */
+    /** The keys of its requests in the log. */
     private List<Long> carriedOut(Player viewer) {
-        List<Long> keys = new ArrayList<>();
-        int ownersPort = 0;
-        long strayKey = 0;
-        for (SiteRecord record : rig.controllers.log) {
-            ownersPort = record.hasOwner()
-                    ? Address.parse(record.getOwner().getViewerAddress()).port()
-                    : ownersPort;
-            for (Change change : record.getChangesList()) {
-                long key = change.getViewer() == viewer.id ? change.getRequestKey() : 0;
-                if (key != 0 && key == strayKey) {
-                    strayKey = 0;
-                } else if (key != 0) {
-                    keys.add(key);
-                    strayKey = viewer.firstToldFromPort.getOrDefault(record.getVersion(), ownersPort) == ownersPort
-                            ? 0
-                            : key;
-                }
-            }
-        }
-        return keys;
+        return rig.controllers.log.stream()
+                .flatMap(record -> record.getChangesList().stream())
+                .filter(change -> change.getViewer() == viewer.id && change.getRequestKey() != 0)
+                .map(Change::getRequestKey)
+                .toList();
     }
 
     private void checkAgreement(Player viewer) {
         Ledger ledger = rig.controllers.ledger;
         int slot = ledger.slotOf(viewer.id);
         assertThat(viewer.session.busy()).as("viewer %d still waits", viewer.id).isFalse();
-        assertThat(rig.ratesHeld.getOrDefault(viewer.id, List.of())).doesNotContain(STALE_KBPS);
+
         assertThat(viewer.assignment.getChannel()).isEqualTo(slot == Ledger.NONE ? 0 : ledger.channel(slot));
         assertThat(rig.holdings.containsKey(viewer.id)).isEqualTo(slot != Ledger.NONE);
         if (slot != Ledger.NONE) {

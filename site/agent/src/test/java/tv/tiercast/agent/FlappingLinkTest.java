@@ -6,7 +6,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** What the controllers hear of a link that comes and goes. */
-@OnBothPaths
 class FlappingLinkTest {
     private static final long FULL_KBPS = 100_000;
 

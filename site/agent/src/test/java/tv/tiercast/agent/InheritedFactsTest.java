@@ -13,7 +13,6 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 
 /** What a new owner knows of a viewer must be what the last one knew, or else change nothing. */
-@OnBothPaths
 class InheritedFactsTest {
     private static final Address SECOND = Address.loopback(7501);
     private static final int CROWD = 6_000;
@@ -163,7 +162,7 @@ class InheritedFactsTest {
     }
 
     private void assertHearsOfAMoveAfterATakeover() {
-        rig.controllers.lower(1, 800);
+        rig.controllers.declare(800);
         rig.agent.kill();
         rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
     }

@@ -7,11 +7,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.runtime.Address;
+import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
 import tv.tiercast.testing.KnownBug;
 
 /** The agent says when a viewer has been unmeasured for too long to keep a claim. */
-@OnBothPaths
 class LapsedClaimsTest {
     private final AgentRig rig = new AgentRig();
     private final Player viewer = rig.watching(1, 5);
@@ -80,7 +80,6 @@ class LapsedClaimsTest {
     }
 
     @Test
-    @KnownBug("a takeover prolongs a silent viewer's claim by up to 5 s")
     void aClaimLapsesAsSoonWithATakeoverAsWithout() {
         rig.startStandby("standby", Address.loopback(7501));
         fallSilent();
@@ -103,12 +102,18 @@ class LapsedClaimsTest {
     }
 
     @Test
-    void aTakeoverProlongsAClaimByAtMostFiveSeconds() {
-        rig.startStandby("standby", Address.loopback(7501));
+    void aStandbyCountsNoTimeInWhichTheSiteIsCutOff() {
+        Machine standby = rig.startStandby("standby", Address.loopback(7501));
         fallSilent();
-        rig.run(12_500);
+        rig.run(8_000);
+        SimNetwork.Partition cut = rig.world.network().partition(List.of(rig.agent, standby), List.of(rig.cluster));
+        rig.run(30_000);
         rig.agent.kill();
-        rig.run(12_000);
+        cut.heal();
+
+        rig.run(8_000);
+        assertThat(link()).isEqualTo(LinkState.NONE);
+        rig.run(8_000);
         assertThat(link()).isEqualTo(LinkState.LAPSED);
     }
 

@@ -12,7 +12,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.simulator.Machine;
-import tv.tiercast.testing.KnownBug;
 
 /** A stored record is delivered only while its measurements are fresh and its load fits. */
 class LateRecordsTest extends SiteThatPlans {
@@ -121,6 +120,20 @@ class LateRecordsTest extends SiteThatPlans {
         assertThat(raises()).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 150, 300, 450, 600, 750})
+    void aSurveyThatCommitsHaveJustOutrunIsMadeAgainAtOnce(int phaseMs) {
+        rig.run(phaseMs);
+        controllers.announcedCommitMs = 2_100;
+        controllers.announce();
+        rig.run(30);
+
+        controllers.raiseGoals();
+        rig.run(30);
+
+        assertThat(raises()).isOne();
+    }
+
     @Test
     void soItDoesOnceARecordHasExpiredUnexpectedly() {
         controllers.commitMs = 2_100;
@@ -146,6 +159,20 @@ class LateRecordsTest extends SiteThatPlans {
     }
 
     @Test
+    void aRecordThatIsDeliveredLateIsDatedByItsDelivery() {
+        controllers.withholding = true;
+        Player newcomer = rig.player(2);
+        newcomer.ask(6);
+        rig.run(3_000);
+        controllers.withholding = false;
+        newcomer.outcome(3_000);
+        long deliveredMs = controllers.wallMs.getAsLong();
+        rig.run(2_000);
+
+        assertThat(controllers.datedWallMs).isBetween(deliveredMs - 50, deliveredMs);
+    }
+
+    @Test
     void aRequestThatCrossesARaiseKeepsItsTier() {
         controllers.commitMs = 300;
         controllers.raiseGoals();
@@ -157,7 +184,6 @@ class LateRecordsTest extends SiteThatPlans {
     }
 
     @Test
-    @KnownBug("a lead that grows behind a steady delay of under 1 s looks like a path that has got quicker")
     void aSlewHidesNoAgeFromARecord() {
         viewer.reportDelayMs = 900;
         rig.homes.setClockRatePpm(83_333);

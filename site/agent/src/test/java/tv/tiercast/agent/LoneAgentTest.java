@@ -7,7 +7,6 @@ import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 
-@OnBothPaths
 class LoneAgentTest {
     private final AgentRig rig = new AgentRig();
 

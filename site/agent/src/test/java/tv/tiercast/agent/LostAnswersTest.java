@@ -15,7 +15,6 @@ import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
 
 /** A request is carried out, and its viewer does not hear so. */
-@OnBothPaths
 class LostAnswersTest {
     private final AgentRig rig = new AgentRig();
     private final Player viewer = rig.watching(1, 5);
@@ -67,7 +66,6 @@ class LostAnswersTest {
         rig.run(100);
         SimNetwork.Partition apart = rig.world.network().partition(standby, rig.forwarder);
         rig.world.network().resetLinks(standby, rig.forwarder);
-        rig.controllers.snapshotsOnly = true;
         viewer.tune(6);
         viewer.deaf = true;
         viewer.ask(0);

@@ -15,7 +15,6 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 
 /** The site goes to an agent with a forwarder of its own, which has never seen the site's note. */
-@OnBothPaths
 class MovedSiteTest {
     private static final Address NEW_AGENT = Address.loopback(7510);
 

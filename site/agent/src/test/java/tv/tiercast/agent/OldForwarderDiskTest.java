@@ -7,12 +7,9 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tv.tiercast.forwarder.plane.DataPlane;
-import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.forwarder.plane.Holdings;
 
 /** A forwarder restarts on a disk from before a cut. */
-@OnBothPaths
 class OldForwarderDiskTest {
     private final List<Long> loadsKbps = new ArrayList<>();
     private final AgentRig rig = new AgentRig(1, (site, loop, clockUs) -> new LoadRecorder());
@@ -29,7 +26,7 @@ class OldForwarderDiskTest {
     }
 
     @Test
-    void itDeliversNothingBeforeItsOwnerHasMendedTheTable() {
+    void itDeliversNothingBeforeItsOwnerHasRefilledTheTable() {
         rig.forwarder.restart();
         rig.run(600);
 
@@ -39,14 +36,12 @@ class OldForwarderDiskTest {
 
     @Test
     void itWaitsForANewAgentToAskTheControllers() {
-        rig.controllers.answersMends = false;
         rig.controllers.settlesRequests = false;
         rig.forwarder.restart();
         rig.agent.restart();
         rig.run(2_000);
         rig.controllers.settlesRequests = true;
         rig.controllers.term++; // so that what they dropped is sent again
-        rig.controllers.mendIfAsked(1, 800);
         rig.run(3_000);
 
         assertThat(loadsKbps).containsOnly(0L, 800L);
@@ -72,25 +67,10 @@ class OldForwarderDiskTest {
         assertThat(loadsKbps).endsWith((long) JOIN_KBPS);
     }
 
-    private final class LoadRecorder implements DataPlane {
+    private final class LoadRecorder extends IdlePlane {
         @Override
         public void deliver(Holdings holdings, LongList viewers, long nowUs) {
             loadsKbps.add(holdings.loadKbps());
-        }
-
-        @Override
-        public long handoffUs() {
-            return 0;
-        }
-
-        @Override
-        public long sentBytes(long nowUs) {
-            return 0;
-        }
-
-        @Override
-        public long sentBytes(Feed feed, long openUs) {
-            return 0;
         }
     }
 }

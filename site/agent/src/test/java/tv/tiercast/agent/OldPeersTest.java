@@ -11,7 +11,6 @@ import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.simulator.Machine;
 
 /** A peer's frames are made to look like those of a release that is too old. */
-@OnBothPaths
 class OldPeersTest {
     private interface Ageing {
         byte[] apply(byte[] frame) throws InvalidProtocolBufferException;

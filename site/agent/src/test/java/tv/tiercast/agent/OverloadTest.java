@@ -11,15 +11,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.link.LinkState;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.simulator.Machine;
-import tv.tiercast.testing.KnownBug;
 
 /** A lane that is given more datagrams than it can read. Short pauses of the agent let them pile up. */
-@OnBothPaths
 class OverloadTest {
     private final AgentRig rig = new AgentRig();
     private final Player viewer = rig.watching(1, 5);
@@ -54,14 +51,12 @@ class OverloadTest {
 
     @Test
     void aLaneThatIsBehindServesRequestsAndKeepsViewersMeasured() {
-        askAndMoveAnother(rig.planning == Planning.AT_SITES ? 5 : 0);
+        askAndMoveAnother(5);
     }
 
     @Test
-    @KnownBug("the link states of a site that plans leave a viewer out from its request until the next survey")
-    void soDoesASiteThatPlansWhenTheMoveComesWithTheRequest() {
-        OverloadTest planning = BothPaths.on(Planning.AT_SITES, OverloadTest::new);
-        planning.askAndMoveAnother(0);
+    void soItDoesWhenAMoveComesWithTheRequest() {
+        askAndMoveAnother(0);
     }
 
     private void askAndMoveAnother(int looksBetween) {
@@ -69,10 +64,8 @@ class OverloadTest {
         viewer.ask(6);
 
         for (int i = 0; i < 30; i++) {
-            if (i == looksBetween && rig.planning == Planning.AT_SITES) {
+            if (i == looksBetween) {
                 rig.controllers.declare(1_600);
-            } else if (i == looksBetween) {
-                rig.controllers.move(2, 800, 0);
             }
             stayBehind(200);
             assertThat(LinkState.isFresh(rig.controllers.measurements.link(1)))

@@ -176,7 +176,7 @@ class OwnCutsTest extends SiteThatPlans {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true, 20", "true, false, 150", "false, true, 20", "false, false, 150"})
+    @CsvSource({"true, true, 20", "true, false, 55", "false, true, 20", "false, false, 55"})
     void aStandbyCutsAndTellsWithoutBeingGrantedTheSite(boolean byLink, boolean ownerDies, long limitMs) {
         startStandby();
         controllers.grantsClaims = false;
@@ -194,6 +194,24 @@ class OwnCutsTest extends SiteThatPlans {
         rig.agent.resume();
         rig.run(5_000);
         assertHeld(JOIN_KBPS, 800);
+    }
+
+    @Test
+    void anOwnerThatIsKnownToStallIsLeftLongerToMakeItsOwnCut() {
+        startStandby();
+        rig.agent.pause();
+        rig.run(45);
+        rig.agent.resume();
+        rig.run(5_000);
+
+        rig.agent.pause();
+        rig.setCapacity(1_000);
+        rig.run(65);
+        rig.agent.resume();
+
+        awaitTold(800, 20);
+        rig.run(1_000);
+        assertThat(controllers.owner().getEpoch()).isEqualTo(1);
     }
 
     @Test

@@ -11,7 +11,6 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 
 /** Several failures at one site, together or in turn. The viewer sits behind a NAT. */
-@OnBothPaths
 class OwnerSuccessionTest {
     private static final Address SECOND = Address.loopback(7501);
     private static final Address THIRD = Address.loopback(7502);
@@ -29,7 +28,7 @@ class OwnerSuccessionTest {
     void aThirdAgentReachesTheViewersWhenTheOtherTwoFailTogether() {
         rig.startStandby("third", THIRD);
         rig.run(100_000);
-        rig.controllers.lower(1, 800);
+        rig.controllers.declare(800);
         rig.agent.kill();
         second.kill();
         rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
@@ -126,7 +125,6 @@ class OwnerSuccessionTest {
 
     @Test
     void oneStandsInAtASiteThatHearsButIsNotHeard() {
-        rig.controllers.allowFallbacks();
         rig.controllers.echoedMs = 1_000_001; // each agent's first millisecond
         rig.run(300);
         rig.world.network().blockOneWay(List.of(rig.agent, second), List.of(rig.cluster));

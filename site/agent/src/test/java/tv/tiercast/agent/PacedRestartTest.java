@@ -11,7 +11,6 @@ import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Reason;
 
 /** A new agent finds a channel's four paced viewers losing 2.5%. It needs to know nothing of how they came to their tier. */
-@OnBothPaths
 class PacedRestartTest {
     private static final int LOSS_PPM = 25_000;
 
@@ -54,11 +53,17 @@ class PacedRestartTest {
     }
 
     private void raiseIntoLossAndRestart(Reason reason) {
-        cut();
+        if (reason == Reason.TRIAL) {
+            lose(600_000);
+            rig.await("the fall", 10_000, () -> areAllAt(800));
+        } else {
+            cut();
+        }
         lose(0);
         rig.run(5_000);
-        rig.controllers.endCut(reason);
+        rig.controllers.declare(ScriptedControllers.BUDGET_KBPS);
         rig.await("the raises", 30_000, () -> areAllAt(joinKbps));
+        assertThat(viewers).extracting(viewer -> viewer.assignment.getReason()).containsOnly(reason);
         lose(LOSS_PPM);
         restart();
     }

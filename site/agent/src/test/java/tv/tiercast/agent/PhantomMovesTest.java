@@ -7,7 +7,6 @@ import tv.tiercast.core.link.LinkState;
 import tv.tiercast.simulator.SimDisk;
 
 /** What looks like a move to an agent, but is none that the viewer made, starts no hold-down. */
-@OnBothPaths
 class PhantomMovesTest {
     private final AgentRig rig = new AgentRig();
     private final ScriptedControllers controllers = rig.controllers;
@@ -20,14 +19,12 @@ class PhantomMovesTest {
         viewer.bandwidthKbps = 1_000;
         rig.run(40_000);
         viewer.bandwidthKbps = 50_000;
-        controllers.answersMends = false;
         rig.agent.kill();
         rig.forwarder.kill();
         rig.forwarder.disk().restore(old);
         rig.forwarder.restart();
         rig.agent.restart();
         rig.run(1_000);
-        controllers.mendIfAsked(1, 800);
         rig.run(1_000);
         assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(800);
         assertThat(viewer.assignment.getKbps()).isEqualTo(800);

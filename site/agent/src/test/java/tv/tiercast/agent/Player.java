@@ -36,6 +36,7 @@ final class Player implements SessionHost {
     final List<Train> trains = new ArrayList<>();
     final long id;
     ViewerSession session;
+    boolean relayed;
     Assignment assignment = Assignment.getDefaultInstance();
     Answer settled;
     int bandwidthKbps = 50_000;
@@ -56,6 +57,9 @@ final class Player implements SessionHost {
 
     /** As a client of the second release, which knows only the standby that was named last. */
     boolean knowsOneStandby;
+
+    /** As a client of 0.5.0, which says Hello after every call. */
+    boolean alwaysGreets;
 
     boolean behindNat;
     private final Map<InetSocketAddress, Long> writtenUs = new HashMap<>();
@@ -140,6 +144,11 @@ final class Player implements SessionHost {
     }
 
     @Override
+    public boolean isRelayed() {
+        return relayed;
+    }
+
+    @Override
     public long nonce() {
         return home.randomLong();
     }
@@ -169,6 +178,11 @@ final class Player implements SessionHost {
         KnownAgents moved = new KnownAgents(agent, others).movedTo(next.resolve());
         agent = moved.agent();
         others = moved.others();
+    }
+
+    @Override
+    public boolean hasFoundAgent() {
+        return !alwaysGreets;
     }
 
     @Override

@@ -25,7 +25,6 @@ import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.viewer.Answer;
 
 /** The scripted controllers' own keys bear no overrides, as those of version 0.1 do not. */
-@OnBothPaths
 class PriorityChangeTest {
     private final AgentRig rig = new AgentRig();
 
@@ -158,6 +157,23 @@ class PriorityChangeTest {
                 .isEqualTo(Reason.UNKNOWN_CHANNEL);
         rig.run(4_000);
         assertThat(held()).isEqualTo(PREMIUM);
+    }
+
+    @Test
+    void aClearedViewerIsCalledMisrankedUntilItsOwnPriorityIsDelivered() {
+        rule(CRITICAL);
+        assertThat(rig.controllers.summary.getMisrankedList()).isEmpty();
+        rig.forwarder.pause();
+
+        rule(null);
+        for (int i = 0; i < 30; i++) {
+            assertThat(rig.controllers.summary.getMisrankedList()).containsExactly(1L);
+            rig.run(100);
+        }
+        rig.forwarder.resume();
+        rig.await("the news", 5_000, () -> rig.controllers.summary.getMisrankedCount() == 0);
+
+        assertThat(held()).isEqualTo(STANDARD);
     }
 
     @Test

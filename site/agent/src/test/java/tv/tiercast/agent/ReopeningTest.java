@@ -13,11 +13,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.chain.ChainKeeper;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.forwarder.plane.ByteCounters;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.chain.KeptSite;
+import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.protocol.viewer.FromViewer;
 
 /** An owner opens its site again whenever its forwarder's link has closed. Its viewers keep their clock and their requests. */
 class ReopeningTest extends SiteThatPlans {
@@ -32,7 +34,7 @@ class ReopeningTest extends SiteThatPlans {
     @EnumSource
     void aRequestInFlightAtAnyMomentGetsOneAnswerAndOneEffect(Outage outage) {
         for (int afterUs = 0; afterUs < 14_000; afterUs += 500) {
-            AgentRig site = new AgentRig(afterUs, ByteCounters.FACTORY, Planning.AT_SITES);
+            AgentRig site = new AgentRig(afterUs, ByteCounters.FACTORY);
             List<Player> players =
                     LongStream.rangeClosed(1, 5).mapToObj(site::player).toList();
             players.subList(0, 4).forEach(player -> player.tune(player.id == 1 ? 6 : 5));
@@ -67,6 +69,30 @@ class ReopeningTest extends SiteThatPlans {
 
         assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
         assertThat(viewer.hints).isEmpty();
+    }
+
+    @Test
+    void aLeaveWithoutAChannelThatCrossesItKeepsItsOutcomeAtTheNextAgent() {
+        Player idle = rig.player(2);
+        idle.tune(Ledger.MAX_CHANNEL + 1);
+        idle.ask(0);
+        rig.run(3);
+        rig.forwarder.restart();
+        assertThat(idle.outcome(5_000).getOutcome()).isEqualTo(ADMITTED);
+        FromViewer leave = idle.sent.stream()
+                .map(sent -> Datagrams.readFromViewer(sent, sent.length))
+                .filter(message -> message.hasRequest() && message.getRequest().getChannel() == 0)
+                .findFirst()
+                .orElseThrow();
+
+        rig.agent.restart();
+        rig.run(4_500);
+        long clockId = idle.tune(Ledger.MAX_CHANNEL + 1).getMadeUnder();
+        idle.answers.clear();
+        idle.sendSealed(leave.toBuilder().setClockId(clockId).build());
+        rig.run(600);
+
+        assertThat(idle.answers).extracting(Answer::getOutcome).containsExactly(ADMITTED);
     }
 
     @Test

@@ -6,7 +6,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.datagram.Datagrams;
 
-@OnBothPaths
 class RepeatAfterBacklogTest {
     private final AgentRig rig = new AgentRig();
     private final Player viewer = rig.watching(1, 5);

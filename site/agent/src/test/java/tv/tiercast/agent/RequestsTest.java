@@ -19,7 +19,6 @@ import tv.tiercast.protocol.viewer.Request;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.simulator.SimNetwork;
 
-@OnBothPaths
 class RequestsTest {
     private final AgentRig rig = new AgentRig();
 

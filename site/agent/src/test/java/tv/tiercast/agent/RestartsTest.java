@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LinkState;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
@@ -18,7 +17,6 @@ import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
 import tv.tiercast.simulator.SimNetwork;
 
-@OnBothPaths
 class RestartsTest {
     private static final Address SECOND = Address.loopback(7501);
 
@@ -42,6 +40,23 @@ class RestartsTest {
         rig.run(4_000);
         assertThat(viewer.assignment.getKbps()).isEqualTo(800);
         assertThat(rig.controllers.summary.getUntoldList()).isEmpty();
+    }
+
+    @Test
+    void aTableThatDamageHasCostIsRefilledFromTheAgentsMemory() {
+        rig.forwarder.restart(); // which cuts the unused zeros off the file that it has written
+        rig.run(3_000);
+        rig.forwarder.kill();
+        for (int i = 0; i < 50; i++) {
+            rig.forwarder.disk().corruptByte(name -> name.endsWith("02.log"));
+            rig.forwarder.disk().corruptByte(name -> name.endsWith("02.log.copy"));
+        }
+        rig.holdings.clear();
+        rig.forwarder.restart();
+        rig.run(2_000);
+
+        assertThat(rig.forwarder.disk().fileNames()).anyMatch(name -> name.endsWith("damaged"));
+        assertThat(rig.holdings.get(1L).getKbps()).isPositive().isEqualTo(viewer.assignment.getKbps());
     }
 
     @Test
@@ -77,8 +92,6 @@ class RestartsTest {
     @Test
     void aNewAgentCountsNoLinkAboveTheReadingOfAMonitorThatTheForwarderHasLost() {
         rig.setCapacityOnce("stopped", 3_000);
-        rig.controllers.takeFromSite(budget ->
-                budget.toBuilder().setLinkKbps(3_000).setLinkMonitor("stopped").build());
         rig.agent.kill();
         rig.forwarder.kill();
         rig.forwarder.disk().erase();
@@ -93,13 +106,9 @@ class RestartsTest {
         }
         assertThat(rig.controllers.linkKbps()).isEqualTo(3_000);
         assertThat(rig.controllers.log).allMatch(record -> record.getBudget().getLinkKbps() <= 3_000);
-        if (rig.planning == Planning.AT_SITES) {
-            assertThat(rig.controllers.ledger.owner().getEpoch()).isEqualTo(2);
-            assertThat(rig.controllers.ledger.budget().getLinkMonitor()).contains("stopped");
-        } else {
-            assertThat(rig.controllers.mends).isNotEmpty().allMatch(mend -> mend.getLinkKbps() <= 3_000);
-            assertThat(rig.controllers.lastDigest.getLinkMonitor()).isEqualTo("stopped");
-        }
+
+        assertThat(rig.controllers.ledger.owner().getEpoch()).isEqualTo(2);
+        assertThat(rig.controllers.ledger.budget().getLinkMonitor()).contains("stopped");
     }
 
     @Test
@@ -297,6 +306,6 @@ class RestartsTest {
                 .as("no expiry was asked for")
                 .map(record -> record.getThroughSeq())
                 .filteredOn(requests -> requests > 0)
-                .containsExactly(1L, rig.planning == Planning.AT_SITES ? 1L : 2L); // an opening counts from 0
+                .containsExactly(1L, 1L); // an opening counts from 0
     }
 }

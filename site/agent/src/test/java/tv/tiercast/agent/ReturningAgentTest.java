@@ -14,7 +14,6 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.SimNetwork;
 
 /** An agent that starts while the site has no owner loses no time once it could serve it. */
-@OnBothPaths
 class ReturningAgentTest {
     private static final Address SECOND = Address.loopback(7501);
 

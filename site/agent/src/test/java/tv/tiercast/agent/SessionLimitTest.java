@@ -12,7 +12,6 @@ import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Hello;
 
-@OnBothPaths
 class SessionLimitTest {
     private final AgentRig rig = new AgentRig();
     private final Player member = rig.watching(1, 5);

@@ -3,15 +3,10 @@ package tv.tiercast.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LossSpells;
-import tv.tiercast.forwarder.plane.DataPlane;
-import tv.tiercast.forwarder.plane.Feed;
-import tv.tiercast.forwarder.plane.Holdings;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.forwarder.PortList;
 import tv.tiercast.protocol.ledger.Reason;
@@ -19,7 +14,6 @@ import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.LossSpell;
 
-@OnBothPaths
 class SiteConcernsTest {
     private AgentRig rig = new AgentRig();
 
@@ -71,17 +65,16 @@ class SiteConcernsTest {
     }
 
     @Test
-    void aChannelWithAnInventedAddressIsRefusedWhereVideoIsRealUntilTheLedgerLeavesItOut() {
+    void aTierWithAnInventedAddressIsLeftOutWhereVideoIsReal() {
         rig.watching(1, 120);
         assertThat(concerns("no_address")).isEmpty();
 
         rig = new AgentRig(1, (site, loop, clockUs) -> new RealVideo());
         Player viewer = rig.watching(1, 119);
-        boolean leftOut = rig.controllers.ledger.budget().getRealAddressesOnly();
-        assertThat(leftOut).isEqualTo(rig.planning == Planning.AT_SITES);
-        assertThat(viewer.tune(120).getReason() == Reason.NO_ADDRESS).isNotEqualTo(leftOut);
+        assertThat(rig.controllers.ledger.budget().getRealAddressesOnly()).isTrue();
+        assertThat(viewer.tune(120).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
         rig.run(5);
-        assertThat(rig.holdings.get(1L).getChannel()).isEqualTo(leftOut ? 120 : 119);
+        assertThat(rig.holdings.get(1L).getChannel()).isEqualTo(120);
         assertThat(concerns("no_address"))
                 .singleElement()
                 .extracting(Concern::getDetail)
@@ -125,14 +118,25 @@ class SiteConcernsTest {
                 .containsExactly(tuple(0, List.of(1L)));
     }
 
+    @Test
+    void aViewerBehindARelayNeedsNoPort() {
+        RealVideo plane = new RealVideo();
+        plane.ports = PortList.getDefaultInstance();
+        rig = new AgentRig(1, (site, loop, clockUs) -> plane);
+        Player phone = rig.player(2);
+        phone.relayed = true;
+
+        assertThat(phone.tune(119).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+        rig.run(3_000);
+        assertThat(concerns("no_port")).isEmpty();
+    }
+
     private Player atASitePlannedWithRealAddresses() {
         rig = new AgentRig(1, (site, loop, clockUs) -> new RealVideo());
         Player viewer = rig.watching(1, 119);
         NetworkConfig.Builder network = rig.controllers.network.toBuilder();
         network.getChannelsBuilder(117).getTiersBuilderList().forEach(tier -> tier.setInvented(true));
         rig.controllers.publish(network.setVersion(network.getVersion() + 1).build());
-        rig.controllers.takeFromSite(
-                budget -> budget.toBuilder().setRealAddressesOnly(true).build());
         rig.run(2_000);
         return viewer;
     }
@@ -150,7 +154,7 @@ class SiteConcernsTest {
                 .toList();
     }
 
-    private static final class RealVideo implements DataPlane {
+    private static final class RealVideo extends IdlePlane {
         PortList ports;
 
         @Override
@@ -159,21 +163,8 @@ class SiteConcernsTest {
         }
 
         @Override
-        public void deliver(Holdings holdings, LongList viewers, long nowUs) {}
-
-        @Override
         public long handoffUs() {
             return 1_000_000;
-        }
-
-        @Override
-        public long sentBytes(long nowUs) {
-            return 0;
-        }
-
-        @Override
-        public long sentBytes(Feed feed, long openUs) {
-            return 0;
         }
     }
 }

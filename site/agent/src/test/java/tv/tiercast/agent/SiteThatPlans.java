@@ -2,16 +2,15 @@ package tv.tiercast.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 
-/** The start of each test of what only a site that plans does. One viewer watches channel 5. */
+/** The start of tests of how a site plans. One viewer watches channel 5. */
 abstract class SiteThatPlans {
     static final Address STANDBY = Address.loopback(7501);
 
-    final AgentRig rig = new AgentRig(Planning.AT_SITES);
-    final KeepingControllers controllers = (KeepingControllers) rig.controllers;
+    final AgentRig rig = new AgentRig();
+    final ScriptedControllers controllers = rig.controllers;
     final Player viewer = rig.watching(1, 5);
 
     Machine startStandby() {

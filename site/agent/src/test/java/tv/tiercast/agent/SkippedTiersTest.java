@@ -8,7 +8,6 @@ import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.NetworkConfig;
 
 /** The viewer holds 2,500 kbit/s. The next tier, of 4,500, is in another codec, and the one after has 9,000. */
-@OnBothPaths
 class SkippedTiersTest {
     private final AgentRig rig = new AgentRig();
 

@@ -9,7 +9,6 @@ import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
 
 /** A standby misses a new budget, and is the first to reach a forwarder that has lost its disk. */
-@OnBothPaths
 class StaleStandbyTest {
     private final AgentRig rig = new AgentRig();
     private final ScriptedControllers controllers = rig.controllers;
@@ -29,12 +28,10 @@ class StaleStandbyTest {
 
     @Test
     void asTheNextOwnerItInstallsThatTableOnlyWithTheCut() {
-        controllers.answersMends = false;
         missBudget(800);
         rig.agent.kill();
         rig.await("the takeover", 10_000, () -> controllers.owner().getEpoch() == 2);
         rig.run(500);
-        controllers.mendIfAsked(1, 800);
         rig.run(1_000);
 
         assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS, 800);

@@ -15,14 +15,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import tv.tiercast.core.link.LinkState;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
 
-@OnBothPaths
 class StandbyTest {
     private static final Address STANDBY = Address.loopback(7501);
     /** From when an owner's pulses are late until it counts as silent. */
@@ -56,7 +54,7 @@ class StandbyTest {
     @Test
     void aMovedViewerIsToldAtOnceButCalledOverInItsTurn() {
         rig.run(5_000);
-        rig.controllers.lower(1, 800);
+        rig.controllers.declare(800);
         rig.agent.kill();
 
         rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
@@ -119,7 +117,6 @@ class StandbyTest {
 
     @Test
     void aFaultThatBothAgentsShareChangesNoOwner() {
-        int epochsPerLostLink = rig.planning == Planning.AT_SITES ? 1 : 0; // for the owner's new opening
         long epoch = 1;
         for (long lastsMs : new long[] {120, 170, 300, 800, 1_600, 2_900, 3_300, 8_000}) {
             rig.run(5_013);
@@ -134,7 +131,7 @@ class StandbyTest {
                 paused.forEach(Machine::resume);
                 rig.run(3_000);
                 // A pause this long closes the link to the forwarder.
-                epoch += paused.contains(rig.forwarder) && lastsMs > 3_000 ? epochsPerLostLink : 0;
+                epoch += paused.contains(rig.forwarder) && lastsMs > 3_000 ? 1 : 0;
                 assertThat(epoch())
                         .as("after a pause of %s for %d ms", paused, lastsMs)
                         .isEqualTo(epoch);
@@ -144,7 +141,7 @@ class StandbyTest {
             rig.run(lastsMs);
             rig.forwarder.restart();
             rig.run(5_000);
-            epoch += epochsPerLostLink;
+            epoch++; // for the owner's new opening
             assertThat(epoch()).as("after faults of %d ms", lastsMs).isEqualTo(epoch);
             assertThat(rig.controllers.grantees).containsOnly(AgentRig.AGENT.toString());
         }
@@ -158,7 +155,7 @@ class StandbyTest {
         assertThat(epoch()).isEqualTo(2);
         assertThat(viewer.agent.getPort()).isEqualTo(STANDBY.port());
 
-        rig.controllers.lower(1, 800);
+        rig.controllers.declare(800);
         standby.powerLoss();
         rig.await("the move", 200 + LONGER_IF_SILENT_MS, () -> viewer.assignment.getKbps() == 800);
     }
@@ -413,7 +410,7 @@ class StandbyTest {
         viewer.checkIns.forEach(elsewhere::sendRaw);
         rig.run(10);
 
-        rig.controllers.lower(1, 800);
+        rig.controllers.declare(800);
         rig.agent.kill();
         rig.await("the move", 200, () -> viewer.assignment.getKbps() == 800);
     }
@@ -424,7 +421,7 @@ class StandbyTest {
         old.checksIn = false;
         old.tune(5);
         rig.run(2_000);
-        rig.controllers.lower(2, 800);
+        rig.controllers.declare(800);
         rig.agent.kill();
 
         rig.await("the move", 200, () -> old.assignment.getKbps() == 800);

@@ -14,7 +14,6 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.SimNetwork;
 
 /** An agent takes a site before it has read the table or been briefed, and the agent that the viewers know then dies. */
-@OnBothPaths
 class StrandedViewersTest {
     private static final Address RIVAL = Address.loopback(7502);
 
@@ -284,7 +283,6 @@ class StrandedViewersTest {
 
     private void takeOverUnbriefed() {
         rig.keepSomeoneHeard();
-        rig.controllers.snapshotsOnly = true;
         rig.forwarder.pause();
         rig.startRival("rival", RIVAL);
         rig.await("the grant", 5_000, () -> ownerAddress().equals(RIVAL.toString()));

@@ -11,7 +11,6 @@ import tv.tiercast.protocol.viewer.Probe;
 import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.protocol.viewer.Train;
 
-@OnBothPaths
 class TrainsTest {
     private final AgentRig rig = new AgentRig();
     private final Player viewer = rig.watching(1, 5);

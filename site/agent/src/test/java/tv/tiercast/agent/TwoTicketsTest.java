@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.TicketTerm;
@@ -21,7 +20,6 @@ import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.runtime.Address;
 
 /** One viewer runs two players, each with a ticket of its own. The first's is standard. */
-@OnBothPaths
 class TwoTicketsTest {
     private final AgentRig rig = new AgentRig();
     private SiteKey key = SiteKey.derive(rig.master, SITE);
@@ -118,7 +116,7 @@ class TwoTicketsTest {
                 .findFirst()
                 .orElseThrow()
                 .getVersion();
-        assertThat(rig.controllers.ledger.number(0)).isEqualTo(rig.planning == Planning.AT_SITES ? openedIn : number);
+        assertThat(rig.controllers.ledger.number(0)).isEqualTo(openedIn);
         assertThat(rig.ratesHeld.get(1L)).isEqualTo(rates);
         assertThat(rig.controllers.log)
                 .filteredOn(record -> record.getVersion() > number)

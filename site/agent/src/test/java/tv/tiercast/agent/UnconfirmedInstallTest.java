@@ -8,14 +8,12 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.simulator.SimNetwork;
 
 /** The forwarder's answers stop reaching the owner, and it comes back with an empty disk and a smaller link. */
-@OnBothPaths
 class UnconfirmedInstallTest {
     private final AgentRig rig = new AgentRig();
     private final SimNetwork.Partition deafness;
 
     UnconfirmedInstallTest() {
         rig.watching(1, 5);
-        rig.controllers.allowFallbacks();
         rig.run(300);
         deafness = rig.world.network().blockOneWay(List.of(rig.forwarder), List.of(rig.agent));
     }

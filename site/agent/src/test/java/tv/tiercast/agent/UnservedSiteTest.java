@@ -15,14 +15,12 @@ import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.SimNetwork;
 
 /** An agent that still hears its controllers and its forwarder, but cannot serve the site, leaves no request waiting. */
-@OnBothPaths
 class UnservedSiteTest {
     private final AgentRig rig = new AgentRig();
     private final Player viewer = rig.watching(1, 5);
 
     @Test
     void oneThatNoControllerHearsIsCutOff() {
-        rig.controllers.allowFallbacks();
         rig.run(300);
         rig.controllers.echoedMs = rig.controllers.siteNowMs();
         SimNetwork.Partition mute = rig.world.network().blockOneWay(List.of(rig.agent), List.of(rig.cluster));

@@ -10,7 +10,6 @@ import tv.tiercast.simulator.SimNetwork;
 import tv.tiercast.testing.KnownBug;
 
 /** Loss is not a viewer's own if the forwarder has measured it, or if the uplink may be overfull. */
-@OnBothPaths
 class UplinkLossTest {
     private static final int LOSS_PPM = 600_000;
     private static final int FEED_LOSS_PPM = 30_000;

@@ -18,10 +18,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.web.WebGateway;
-import tv.tiercast.agent.web.WebSettings;
 import tv.tiercast.forwarder.ForwarderNode;
 import tv.tiercast.forwarder.ForwarderSettings;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.TicketTerm;
@@ -34,13 +32,14 @@ import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
 import tv.tiercast.runtime.keys.Pki;
 import tv.tiercast.runtime.real.RealPlatform;
+import tv.tiercast.runtime.real.WebSettings;
 
 /** One site on real loopback sockets, with scripted controllers, for players that cannot be simulated. */
 final class WebSite implements AutoCloseable {
     private static final Address ANY = Address.loopback(0);
 
     final Pki pki;
-    private final Planning planning = BothPaths.present();
+
     private final Path folder;
     private final TicketKey master = MasterKeys.generate(1, new SecureRandom()::nextLong);
     private final List<RealPlatform> platforms = new ArrayList<>();
@@ -55,7 +54,7 @@ final class WebSite implements AutoCloseable {
         pki = Pki.create(folder.resolve("ca"));
         cluster = platform(Role.CONTROLLER);
         forwarding = platform(Role.FORWARDER);
-        controllers = ScriptedControllers.of(planning, cluster, master, Collections.nCopies(3, ANY));
+        controllers = new ScriptedControllers(cluster, master, Collections.nCopies(3, ANY));
         forwarder = new ForwarderNode(forwarding, new ForwarderSettings(ANY, folder.resolve("f"), AgentRig.SITES))
                 .address();
     }
@@ -78,8 +77,7 @@ final class WebSite implements AutoCloseable {
                 new AgentSettings(
                         controllers.addresses,
                         List.of(new LaneSettings(AgentRig.SITES, freeForTcpAndUdp(), forwarder)),
-                        StartingRole.TAKE_OVER,
-                        planning));
+                        StartingRole.TAKE_OVER));
         WebGateway.start(platform, agent.entrances(), web);
         newestAgent = agent.entrances().get(0);
         return newestAgent;

@@ -12,17 +12,20 @@ import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.forwarder.SavedCatalog;
+import tv.tiercast.protocol.relay.ChannelGuide;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SealedCatalogs;
 import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.Platform;
 
-/** Keeps the agents' catalog through their restarts, for controllers that lose it, and shows the data planes its tiers. Any thread may call it. */
+/** Keeps the agents' catalog through their restarts, for controllers that lose it, and shows the data planes its tiers and the relays its channels. Any thread may call it. */
 final class CatalogKeeper {
     private final SideFile file;
     private volatile SavedCatalog saved;
     private volatile Supplier<ListMultimap<Integer, Feed>> tiersByChannel = Suppliers.memoize(this::readTiers);
+    private volatile Supplier<ChannelGuide> guide = Suppliers.memoize(this::readGuide);
 
     CatalogKeeper(Platform platform, Disk disk) {
         file = new SideFile(platform, disk, "catalog");
@@ -37,6 +40,7 @@ final class CatalogKeeper {
         if (!agents.getSealed().isEmpty()) {
             saved = agents.toBuilder().clearKnownTag().build();
             tiersByChannel = Suppliers.memoize(this::readTiers);
+            guide = Suppliers.memoize(this::readGuide);
             file.saveSoon(() -> List.of(saved.toByteString().asReadOnlyByteBuffer()));
         }
         return Optional.empty();
@@ -46,8 +50,30 @@ final class CatalogKeeper {
         return (site, loop, clockUs) -> {
             DataPlane plane = planes.open(site, loop, clockUs);
             plane.readCatalog(channel -> tiersByChannel.get().get(channel));
+            plane.readAllTiers(() -> tiersByChannel.get().values());
             return plane;
         };
+    }
+
+    ChannelGuide guide() {
+        return guide.get();
+    }
+
+    private ChannelGuide readGuide() {
+        ChannelGuide.Builder read = ChannelGuide.newBuilder();
+        for (ChannelConfig channel : newest().getChannelsList()) {
+            int topKbps = channel.getTiersList().stream()
+                    .mapToInt(TierConfig::getKbps)
+                    .max()
+                    .orElse(0);
+            read.putChannels(
+                    channel.getNumber(),
+                    ChannelGuide.Entry.newBuilder()
+                            .setName(channel.getName())
+                            .setTopKbps(topKbps)
+                            .build());
+        }
+        return read.build();
     }
 
     private ListMultimap<Integer, Feed> readTiers() {

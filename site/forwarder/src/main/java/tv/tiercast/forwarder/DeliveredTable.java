@@ -27,7 +27,9 @@ final class DeliveredTable {
         committed = saved.ledger();
         fallback = saved.fallback();
         fanout = new Fanout(new Ledger(committed.site()), plane, nowUs);
-        plane.recall(() -> Fanout.feedsOf(ledger()));
+        if (committed.version() > 0) {
+            plane.recall(() -> Fanout.feedsOf(ledger()));
+        }
     }
 
     /** Begins to deliver. */

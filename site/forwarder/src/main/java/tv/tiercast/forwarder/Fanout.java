@@ -13,6 +13,8 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.PlannedBudgets;
+import tv.tiercast.core.lineup.GrantedTiers;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.forwarder.Handoffs.Handoff;
 import tv.tiercast.forwarder.plane.DataPlane;
@@ -20,6 +22,7 @@ import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.forwarder.plane.Holdings;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.ReservedTier;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteTiers;
 
@@ -33,7 +36,12 @@ final class Fanout implements Holdings {
     private final Handoffs handoffs = new Handoffs();
     private final DataPlane plane;
     private Ledger ledger;
+    private long wallMs;
     private OptionalLong capacityKbps = OptionalLong.empty();
+
+    // The budget before the last cut, and until when that cut's handoffs may last.
+    private long uncutKbps;
+    private long uncutUntilUs = Long.MIN_VALUE;
 
     Fanout(Ledger saved, DataPlane plane, long nowUs) {
         this.plane = plane;
@@ -77,6 +85,7 @@ final class Fanout implements Holdings {
                 }
             }
         }
+        long budgetBeforeKbps = ledger.budgetKbps();
         records.forEach(ledger::apply);
 
         LongList changed = new LongArrayList(touched.size());
@@ -90,16 +99,28 @@ final class Fanout implements Holdings {
                 changed.add(viewer);
             }
         }
-        makeRoom(changed);
-        wanted.sort(Comparator.comparingInt(Handoff::rank));
-        wanted.forEach(this::grantIfItHelps);
+        if (tiers().hasLink() && records.stream().anyMatch(SiteRecord::hasBudget)) {
+            handoffs.all().stream().filter(handoff -> !isPaidFor(handoff)).forEach(handoff -> end(handoff, changed));
+        }
+        noteCut(budgetBeforeKbps, nowUs);
+        makeRoom(changed, nowUs);
+        grant(wanted, nowUs);
         return deliver(changed, nowUs);
     }
 
-    /** Swaps in what a cut makes of the present ledger. It starts no handoffs, as the link has just run short. */
+    /** Swaps in what a cut makes of the present ledger. Unless it is planned it starts no handoffs, as the link has just run short. */
     LongList fallBack(Ledger lowered, long nowUs) {
         traffic.advance(nowUs);
         long versionBefore = ledger.version();
+        long budgetBeforeKbps = ledger.budgetKbps();
+        List<Handoff> wanted = new ArrayList<>();
+        if (PlannedBudgets.untilStartKbps(lowered) > lowered.budgetKbps()) {
+            for (int slot = 0; slot < lowered.size(); slot++) {
+                if (lowered.number(slot) > versionBefore) {
+                    release(lowered.viewer(slot), nowUs, wanted);
+                }
+            }
+        }
         ledger = lowered;
         LongList changed = new LongArrayList(lowered.size());
         for (int slot = 0; slot < lowered.size(); slot++) {
@@ -113,7 +134,9 @@ final class Fanout implements Holdings {
             }
         }
         recountAll();
-        makeRoom(changed);
+        noteCut(budgetBeforeKbps, nowUs);
+        makeRoom(changed, nowUs);
+        grant(wanted, nowUs);
         return deliver(changed, nowUs);
     }
 
@@ -121,7 +144,7 @@ final class Fanout implements Holdings {
         traffic.advance(nowUs);
         capacityKbps = kbps;
         LongList changed = new LongArrayList();
-        makeRoom(changed);
+        makeRoom(changed, nowUs);
         return deliver(changed, nowUs);
     }
 
@@ -143,6 +166,11 @@ final class Fanout implements Holdings {
             plane.onHandoffExpired(traffic.loadKbps(), due.endsAtUs());
         }
         return changed.isEmpty() ? changed : deliver(changed, nowUs);
+    }
+
+    /** A site that is cut off gets no record when a reserve's time is up, so the forwarder's own clock ends it. */
+    void onWallTime(long nowMs) {
+        wallMs = nowMs;
     }
 
     Ledger ledger() {
@@ -171,7 +199,7 @@ final class Fanout implements Holdings {
                 feedOf(ledger, slot),
                 handoffs.of(viewer) != null,
                 ledger.reason(slot) != Reason.LOSS,
-                ledger.rank(slot));
+                ledger.plannedRank(slot));
     }
 
     @Override
@@ -182,6 +210,25 @@ final class Fanout implements Holdings {
     @Override
     public SiteTiers tiers() {
         return ledger.budget().getTiers();
+    }
+
+    @Override
+    public List<Feed> reserved() {
+        return tiers().getReservedCount() == 0
+                ? List.of()
+                : tiers().getReservedList().stream()
+                        .filter(tier -> !hasEnded(tier))
+                        .map(tier -> new Feed(tier.getChannel(), tier.getKbps(), tier.getAddress(), tier.getSource()))
+                        .toList();
+    }
+
+    @Override
+    public long idleKbps() {
+        long kbps = 0;
+        for (ReservedTier tier : tiers().getReservedList()) {
+            kbps += traffic.carries(GroupKey.of(tier.getChannel(), tier.getKbps())) ? 0 : tier.getKbps();
+        }
+        return kbps;
     }
 
     @Override
@@ -197,7 +244,7 @@ final class Fanout implements Holdings {
 
     @Override
     public long limitKbps() {
-        return Math.min(ledger.budgetKbps(), capacityKbps.orElse(Long.MAX_VALUE));
+        return Math.min(PlannedBudgets.untilStartKbps(ledger), capacityKbps.orElse(Long.MAX_VALUE));
     }
 
     /** Of the viewers that have a picture. */
@@ -213,6 +260,13 @@ final class Fanout implements Holdings {
 
     private static Feed feedOf(Ledger table, int slot) {
         return new Feed(table.channel(slot), table.kbps(slot), table.address(slot), table.source(slot));
+    }
+
+    private boolean hasEnded(ReservedTier tier) {
+        return tiers().getFavouredList().stream()
+                .anyMatch(channel -> channel.getChannel() == tier.getChannel()
+                        && channel.getReserveUntilWallMs() != 0
+                        && channel.getReserveUntilWallMs() <= wallMs);
     }
 
     private LongList deliver(LongList changed, long nowUs) {
@@ -231,45 +285,81 @@ final class Fanout implements Holdings {
         if (running != null) {
             handoffs.end(running);
             recount(running.group());
-        } else if (GroupKey.kbps(group) != 0) {
+        } else if (GroupKey.kbps(group) != 0 && plane.handoffUs() > 0) {
             wanted.add(new Handoff(
                     viewer,
                     group,
                     ledger.address(slot),
                     ledger.source(slot),
-                    ledger.rank(slot),
+                    ledger.plannedRank(slot),
                     nowUs + plane.handoffUs()));
         }
         return group;
     }
 
-    private void grantIfItHelps(Handoff handoff) {
+    private void grant(List<Handoff> wanted, long nowUs) {
+        long withinKbps = handoffRoomKbps(nowUs);
+        wanted.sort(Comparator.comparingInt(Handoff::rank));
+        for (Handoff handoff : wanted) {
+            long loadKbps = traffic.loadKbps();
+            grantIfItHelps(handoff, withinKbps);
+            // The room grows if that has opened a reserved group.
+            withinKbps = traffic.loadKbps() == loadKbps ? withinKbps : handoffRoomKbps(nowUs);
+        }
+    }
+
+    private void noteCut(long budgetBeforeKbps, long nowUs) {
+        if (ledger.budgetKbps() < budgetBeforeKbps) {
+            uncutKbps = budgetBeforeKbps;
+            uncutUntilUs = nowUs + plane.handoffUs();
+        }
+    }
+
+    /** Only the moves that fit a planned cut get the room that it will take away, so that later ones cannot run into its start. */
+    private long handoffRoomKbps(long nowUs) {
+        long budgetKbps = Math.max(ledger.budgetKbps(), nowUs < uncutUntilUs ? uncutKbps : 0);
+        return roomKbps() - Math.max(0, limitKbps() - budgetKbps);
+    }
+
+    private void grantIfItHelps(Handoff handoff, long withinKbps) {
         int slot = ledger.slotOf(handoff.viewer());
         long group = handoff.group();
         if (slot == Ledger.NONE
                 || ledger.channel(slot) != GroupKey.channel(group)
                 || ledger.kbps(slot) == GroupKey.kbps(group)
                 || ledger.kbps(slot) == 0
+                || !isPaidFor(handoff)
                 // The viewer's own link is the bottleneck, and two streams would only harm it.
                 || ledger.reason(slot) == Reason.OWN_LINK
                 || ledger.reason(slot) == Reason.LOSS
                 || ledger.reason(slot) == Reason.TRIAL) {
             return;
         }
-        int costKbps = ledger.groups().charges().costKbps(GroupKey.channel(group), GroupKey.kbps(group));
-        if (traffic.loadKbps() + (traffic.carries(group) ? 0 : costKbps) <= roomKbps()) {
+        if (traffic.loadKbps() + (traffic.carries(group) ? 0 : costKbps(group)) <= withinKbps) {
             handoffs.begin(handoff);
             traffic.setCarried(group, true);
         }
     }
 
-    /** Ends handoffs, oldest first, until the load fits. */
-    private void makeRoom(LongList changed) {
-        if (traffic.loadKbps() <= roomKbps()) {
+    private int costKbps(long group) {
+        return ledger.groups().charges().costKbps(GroupKey.channel(group), GroupKey.kbps(group));
+    }
+
+    /** A shared link gives a withdrawn group's room away as soon as the table has none of its viewers. */
+    private boolean isPaidFor(Handoff handoff) {
+        return GrantedTiers.isPaidFor(tiers(), GroupKey.channel(handoff.group()), GroupKey.kbps(handoff.group()));
+    }
+
+    /** Ends handoffs, oldest first, until the load fits. Ending one from a reserved group would free nothing. */
+    private void makeRoom(LongList changed, long nowUs) {
+        long roomKbps = handoffRoomKbps(nowUs);
+        if (traffic.loadKbps() <= roomKbps) {
             return;
         }
         for (Handoff handoff : handoffs.all()) {
-            if (traffic.loadKbps() > roomKbps() && GroupKey.find(ledger, handoff.group()) == Ledger.NONE) {
+            if (traffic.loadKbps() > roomKbps
+                    && costKbps(handoff.group()) > 0
+                    && GroupKey.find(ledger, handoff.group()) == Ledger.NONE) {
                 end(handoff, changed);
             }
         }

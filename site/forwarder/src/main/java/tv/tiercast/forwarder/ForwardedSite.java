@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -55,6 +56,7 @@ final class ForwardedSite {
     private final SiteAgents colleagues;
     private final SiteReadings readings;
     private final MonitorWatch monitors;
+    private final OwnReading own;
     private final LateReadings late = new LateReadings();
     private final List<Link> agents = new ArrayList<>();
     private final List<Watcher> watchers = new ArrayList<>();
@@ -77,12 +79,15 @@ final class ForwardedSite {
         this.savedVersion = saved.ledger().version();
         this.readings = new SiteReadings(saved.readings(), delivered.ledger().budget());
         this.capacity = readings.capacity();
-        this.monitors = new MonitorWatch(capacity.hasKbps(), nowUs);
+        this.monitors = new MonitorWatch(capacity.hasKbps() && !readings.has(OwnReading.NAME), nowUs);
+        this.own = new OwnReading(readings, nowUs);
         this.colleagues = new SiteAgents(id, outbox, pulses);
         this.tiers = plane.steersVideo()
                 ? TierFacts.tidied(saved.ledger().budget().getTiers())
                 : SiteTiers.getDefaultInstance();
         plane.reportTiers(this::onTiers);
+        plane.readNote(validator::note);
+        Optional.ofNullable(plane.confirmer()).ifPresent(confirmer -> outbox.confirmThrough(id, confirmer));
     }
 
     int id() {
@@ -99,6 +104,10 @@ final class ForwardedSite {
 
     SiteReadings readings() {
         return readings;
+    }
+
+    OwnReading ownReading() {
+        return own;
     }
 
     SiteAgents colleagues() {
@@ -119,6 +128,7 @@ final class ForwardedSite {
                 ? delivered.decisions(
                         sent, install, !isWatchedFor(wants -> wants.getDecisions() && !wants.getReadsCohorts()))
                 : List::of;
+        boolean raises = install.records().stream().anyMatch(delivered.ledger()::isRaisedBy);
         LongList changed = delivered.deliver(sent, install, nowUs);
         boolean wasReloaded = reloaded;
         reloaded &= install.records().isEmpty() && !sent.getWitnessed();
@@ -136,7 +146,7 @@ final class ForwardedSite {
                         .setInstalled(Installed.newBuilder()
                                 .setVersion(version)
                                 .setFallbackNumber(delivered.fallbackNumber())));
-        colleagues.onSaved(from, sent, install, version, savedVersion >= version);
+        colleagues.onSaved(from, sent, install, version, savedVersion >= version, raises);
         if (InstallValidator.isEarlyCut(sent)) {
             colleagues.sendNowToOthers(from); // so that a second copy is on its way before any viewer hears of it
             outbox.sendNow(from); // viewers are waiting to be told
@@ -210,7 +220,6 @@ final class ForwardedSite {
                 .setEpoch(epoch)
                 .setNote(note)
                 .setSnapshot(snapshot)
-                .setCapacity(capacity)
                 .setTakesFallbacks(true)
                 .setMaxFallbackRecords(FallbackOverlay.MAX_RECORDS)
                 .setTellsBudgets(true)
@@ -225,13 +234,10 @@ final class ForwardedSite {
             toldPorts = Objects.equals(ports, toldPorts) ? toldPorts : null;
         }
         FallbackOverlay fallback = delivered.fallback();
-        outbox.add(
-                agent,
-                toAgent()
-                        .setTable(
-                                fallback == null
-                                        ? answer
-                                        : answer.setFallback(fallback.messageFor(open.getReadsCohorts()))));
+        if (fallback != null) {
+            answer.setFallback(fallback.messageFor(open.getReadsCohorts()));
+        }
+        outbox.addTable(agent, toAgent().setTable(answer), () -> capacity);
     }
 
     void watch(Link link, Watch wants, long nowUs) {
@@ -274,7 +280,9 @@ final class ForwardedSite {
             return false;
         }
         monitors.onReading(monitor, reading, nowUs);
-        readings.onReading(monitor, reading, wallMs);
+        readings.onReading(monitor, monitor.peer().name(), reading, wallMs);
+        own.onMonitor(reading, nowUs);
+        own.review(nowUs, wallMs);
         if (readings.tvKbps(reading) < reading.getKbps()) {
             outbox.add(monitor, event().setCapacity(LinkCapacity.newBuilder().setKbps(readings.tvKbps(reading))));
         }
@@ -324,6 +332,10 @@ final class ForwardedSite {
         }
     }
 
+    void onWallTime(long wallMs) {
+        fanout.onWallTime(wallMs);
+    }
+
     private void onTiers(SiteTiers found) {
         SiteTiers next = TierFacts.tidied(found);
         if (!next.equals(tiers)) {
@@ -343,7 +355,9 @@ final class ForwardedSite {
 
     void sendCounters(LongSupplier clockUs, NodeVitals ofProcess) {
         NodeVitals vitals = Readouts.vitals(fanout, ofProcess)
+                .addAllAttached(monitors.releases())
                 .addAllConcerns(monitors.refusedKeys())
+                .addAllConcerns(own.concerns())
                 .addAllConcerns(monitors.review(readings.monitors(false), clockUs.getAsLong()))
                 .build();
         Counters whole = Readouts.counters(fanout, clockUs, isWatchedFor(Watch::getGroupCounters))
@@ -355,7 +369,8 @@ final class ForwardedSite {
             toldPorts = ports;
             forAgents.setPorts(ports);
         }
-        agents.forEach(agent -> outbox.add(agent, toAgent().setCounters(forAgents)));
+        agents.forEach(
+                agent -> outbox.add(agent, toAgent(plane().mayLackRecalled()).setCounters(forAgents)));
         if (!isShown()) {
             return;
         }
@@ -389,7 +404,16 @@ final class ForwardedSite {
         }
     }
 
+    /** Once the table is released, an answer waits until the switch has it. */
     private ForwarderEvent.Builder toAgent() {
+        return toAgent(plane().mayLackRecalled() && !delivered.isReleased());
+    }
+
+    /** An agent may read and correct a table that is called unsaved, but tells nobody of it. */
+    private ForwarderEvent.Builder toAgent(boolean undelivered) {
+        if (undelivered) {
+            return event().setSavedVersion(0);
+        }
         return savedVersion < delivered.committed().version() ? event().setSavedVersion(savedVersion) : event();
     }
 

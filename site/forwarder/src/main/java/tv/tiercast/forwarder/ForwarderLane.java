@@ -17,6 +17,7 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.relay.ChannelGuide;
 import tv.tiercast.protocol.relay.RelayOrders;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.CutStage;
@@ -37,6 +38,8 @@ final class ForwarderLane {
     private final Loop loop;
     private final TableFolder folder;
     private final DataPlane.Factory planes;
+    private final Supplier<ChannelGuide> guide;
+    private final PortsKeeper ports;
     private final Pulses pulses;
     private final LinkFence fence;
     private final LongSupplier clockUs;
@@ -62,6 +65,8 @@ final class ForwarderLane {
             Loop loop,
             TableFolder folder,
             DataPlane.Factory planes,
+            Supplier<ChannelGuide> guide,
+            PortsKeeper ports,
             Pulses pulses,
             LinkFence fence,
             Supplier<NodeVitals> ownVitals,
@@ -72,6 +77,8 @@ final class ForwarderLane {
         this.loop = loop;
         this.folder = folder;
         this.planes = planes;
+        this.guide = guide;
+        this.ports = ports;
         this.pulses = pulses;
         this.fence = fence;
         this.log = folder.log();
@@ -139,6 +146,20 @@ final class ForwarderLane {
         afterSaving(entries, answers);
     }
 
+    void onOwnReading(int id, LinkCapacity reading) {
+        ForwardedSite known = byId.get(id);
+        ForwardedSite site = known != null ? known : add(SavedTable.empty(id));
+        site.ownReading().set(reading);
+        reviewOwnReading(site);
+        outbox.flush();
+    }
+
+    private void reviewOwnReading(ForwardedSite site) {
+        if (site.ownReading().review(clockUs.getAsLong(), wallMs.getAsLong())) {
+            site.followReadings(nowAt(site));
+        }
+    }
+
     void onPulseChange(long laneId) {
         sites.forEach(site -> site.colleagues().onPulseChange(laneId));
         outbox.flush();
@@ -177,7 +198,11 @@ final class ForwarderLane {
         return relays.computeIfAbsent(
                 site.id(),
                 id -> new SiteRelays(
-                        site.id(), site.plane()::boxes, () -> site.validator().note(), clockUs.getAsLong()));
+                        site.id(),
+                        site.plane()::boxes,
+                        guide,
+                        () -> site.validator().note(),
+                        clockUs.getAsLong()));
     }
 
     private void order(Link relay, int site, RelayOrders orders) {
@@ -185,10 +210,11 @@ final class ForwarderLane {
     }
 
     private NodeVitals vitalsOf(ForwardedSite site, long nowUs) {
-        return site.plane().boxes().isEmpty()
+        return site.plane().boxes().isEmpty() && !relays.containsKey(site.id())
                 ? vitals
                 : vitals.toBuilder()
                         .addAllConcerns(relaysOf(site).concerns(nowUs))
+                        .addAllAttached(relaysOf(site).releases())
                         .build();
     }
 
@@ -305,7 +331,9 @@ final class ForwarderLane {
             site.endDueHandoffs(nowUs);
             site.sendLoss();
             if (i % TICKS_PER_COUNTERS == tick) {
-                site.sendCounters(() -> nowAt(site), vitalsOf(site, nowUs));
+                site.onWallTime(wallMs.getAsLong());
+                reviewOwnReading(site);
+                site.sendCounters(() -> nowAt(site), ports.addTo(vitalsOf(site, nowUs), site.id()));
                 // Not at each change, or a cut's fallback would wait behind that sync.
                 if (!site.readings().isSaved()) {
                     followLog();

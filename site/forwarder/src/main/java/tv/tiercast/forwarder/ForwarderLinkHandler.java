@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +18,7 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.forwarder.ToForwarder;
+import tv.tiercast.protocol.ports.SitePorts;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Identity.Role;
 import tv.tiercast.runtime.Link;
@@ -40,6 +42,7 @@ final class ForwarderLinkHandler implements LinkHandler {
     private final Pulses pulses;
     private final SavedRevocations revocations;
     private final CatalogKeeper catalog;
+    private final PortsKeeper ports;
     private final LongSupplier clockUs;
     private final Map<Link, Heartbeat> heartbeats = new ConcurrentHashMap<>();
 
@@ -50,6 +53,7 @@ final class ForwarderLinkHandler implements LinkHandler {
             Pulses pulses,
             SavedRevocations revocations,
             CatalogKeeper catalog,
+            PortsKeeper ports,
             LongSupplier clockUs) {
         this.hosted = hosted;
         this.fence = fence;
@@ -57,6 +61,7 @@ final class ForwarderLinkHandler implements LinkHandler {
         this.pulses = pulses;
         this.revocations = revocations;
         this.catalog = catalog;
+        this.ports = ports;
         this.clockUs = clockUs;
     }
 
@@ -110,6 +115,7 @@ final class ForwarderLinkHandler implements LinkHandler {
                         .ifPresent(
                                 saved -> send(link, FromForwarder.newBuilder().setCatalog(saved)));
             }
+            exchangePorts(link, parsed, heartbeat.portsVersions);
             dispatch(link, parsed.getCallsList());
         } catch (InvalidProtocolBufferException e) {
             LOG.warn("Closing the link from {}: {}", link.peer().name(), e.getMessage());
@@ -126,6 +132,28 @@ final class ForwarderLinkHandler implements LinkHandler {
             fence.onClose(link);
             lanes.forEach(lane -> lane.loop().execute(() -> lane.onClose(link)));
         }
+    }
+
+    /** An agent that opens a site gets its ports table, to bring back if this disk or the controllers' are lost. */
+    private void exchangePorts(Link link, ToForwarder frame, Map<Integer, Long> peerHas) {
+        SitePorts brought = frame.getPorts();
+        if (frame.hasPorts() && isAgentOf(brought.getSite(), link)) {
+            peerHas.put(brought.getSite(), brought.getVersion());
+            ports.offer(brought);
+        }
+        for (ForwarderCall call : frame.getCallsList()) {
+            if (call.hasOpen() && isAgentOf(call.getSite(), link)) {
+                SitePorts kept = ports.of(call.getSite());
+                if (kept.getVersion() > peerHas.getOrDefault(call.getSite(), 0L)) {
+                    peerHas.put(call.getSite(), kept.getVersion());
+                    send(link, FromForwarder.newBuilder().setPorts(kept));
+                }
+            }
+        }
+    }
+
+    private boolean isAgentOf(int site, Link link) {
+        return hosted.contains(site) && link.peer().is(Role.AGENT, site);
     }
 
     private void identify(Link link, ToForwarder frame) {
@@ -211,6 +239,10 @@ final class ForwarderLinkHandler implements LinkHandler {
 
     private final class Heartbeat {
         final Loop.Timer timer;
+
+        /** By site, of the ports tables that the peer is known to have. */
+        final Map<Integer, Long> portsVersions = new HashMap<>();
+
         int silent;
         int fenced;
 

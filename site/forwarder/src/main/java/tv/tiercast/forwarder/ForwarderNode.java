@@ -15,6 +15,7 @@ import tv.tiercast.forwarder.plane.ByteCounters;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.ExpiryConcern;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Loop;
@@ -33,6 +34,7 @@ public final class ForwarderNode {
     private static final int MOST_LOOPS_UNASKED = 4;
     private static final long COMPACTION_CHECK_MS = 1_000;
 
+    private final List<ForwarderLane> lanes = new ArrayList<>();
     private final Network.Listener listener;
 
     /** A forwarder that only counts bytes. */
@@ -60,8 +62,8 @@ public final class ForwarderNode {
                         platform.network().guard().expiring(), Instant.ofEpochMilli(platform.wallMs())))
                 .build();
         CatalogKeeper catalog = new CatalogKeeper(platform, folder.disk());
+        PortsKeeper ports = new PortsKeeper(platform, folder.disk(), planes.uploadedPorts());
         DataPlane.Factory remembering = new SkewKeeper(platform, folder.disk()).serve(catalog.serve(planes));
-        List<ForwarderLane> lanes = new ArrayList<>();
         LinkFence fence = new LinkFence();
         Pulses pulses =
                 new Pulses(laneId -> lanes.forEach(lane -> lane.loop().execute(() -> lane.onPulseChange(laneId))));
@@ -73,6 +75,8 @@ public final class ForwarderNode {
                     loop,
                     folder,
                     remembering,
+                    catalog::guide,
+                    ports,
                     pulses,
                     fence,
                     vitals,
@@ -95,8 +99,15 @@ public final class ForwarderNode {
                                 pulses,
                                 new SavedRevocations(platform, folder.disk()),
                                 catalog,
+                                ports,
                                 clockUs));
         lanes.forEach(lane -> lane.loop().execute(lane::onListening));
+    }
+
+    /** Takes what this machine reads of a site's uplink, which stands until the next. Any thread may call it. */
+    public void onOwnReading(int site, LinkCapacity reading) {
+        ForwarderLane lane = lanes.get(ForwarderLinkHandler.laneOf(site, lanes.size()));
+        lane.loop().execute(() -> lane.onOwnReading(site, reading));
     }
 
     /** Where it listens. */

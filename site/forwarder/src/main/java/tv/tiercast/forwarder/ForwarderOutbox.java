@@ -1,16 +1,28 @@
 package tv.tiercast.forwarder;
 
+import com.google.common.collect.Sets;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.ForwarderEvent.BodyCase;
 import tv.tiercast.protocol.forwarder.FromForwarder;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.runtime.Link;
 
 /** Gathers one loop's events into a frame for each link. */
 final class ForwarderOutbox {
     private static final int FULL_FRAME_BYTES = 256 << 10;
 
+    /** These say what is delivered, or must keep their places among those that do, as must a new list of ports. */
+    private static final Set<BodyCase> CONFIRMING =
+            Sets.immutableEnumSet(BodyCase.INSTALLED, BodyCase.REJECTED, BodyCase.APPLIED, BodyCase.DELIVERY);
+
+    private final Map<Integer, Executor> confirmers = new HashMap<>();
     private final LongSupplier clockUs;
     private final Map<Link, FromForwarder.Builder> frames = new LinkedHashMap<>();
     private final Map<Link, FromForwarder.Builder> unhurried = new LinkedHashMap<>();
@@ -20,8 +32,50 @@ final class ForwarderOutbox {
         this.clockUs = clockUs;
     }
 
+    /** See {@link tv.tiercast.forwarder.plane.DataPlane#confirmer}. */
+    void confirmThrough(int site, Executor confirmer) {
+        confirmers.put(site, confirmer);
+    }
+
     void add(Link link, ForwarderEvent.Builder builder) {
         ForwarderEvent event = builder.build();
+        if (!goesThroughConfirmer(link, event)) {
+            gather(link, event);
+        }
+    }
+
+    /** Readings are never held, so a table takes the newest only as it leaves. */
+    void addTable(Link link, ForwarderEvent.Builder table, Supplier<LinkCapacity> reading) {
+        Runnable leave = () -> {
+            table.getTableBuilder().setCapacity(reading.get());
+            gather(link, table.build());
+        };
+        Executor confirmer = confirmers.get(table.getSite());
+        if (confirmer == null) {
+            leave.run();
+        } else {
+            confirmer.execute(() -> {
+                leave.run();
+                sendNow(link);
+            });
+        }
+    }
+
+    private boolean goesThroughConfirmer(Link link, ForwarderEvent event) {
+        Executor confirmer = confirmers.isEmpty() ? null : confirmers.get(event.getSite());
+        if (confirmer == null
+                || !(CONFIRMING.contains(event.getBodyCase())
+                        || event.getCounters().hasPorts())) {
+            return false;
+        }
+        confirmer.execute(() -> {
+            gather(link, event);
+            sendNow(link);
+        });
+        return true;
+    }
+
+    private void gather(Link link, ForwarderEvent event) {
         FromForwarder.Builder frame = frames.computeIfAbsent(link, first -> FromForwarder.newBuilder());
         FromForwarder.Builder earlier = unhurried.isEmpty() ? null : unhurried.remove(link);
         if (earlier != null) {
@@ -36,7 +90,10 @@ final class ForwarderOutbox {
 
     /** The event waits for the link's next one, or for {@link #flushAll}, which spares both ends a wake-up. */
     void addUnhurried(Link link, ForwarderEvent.Builder builder) {
-        unhurried.computeIfAbsent(link, first -> FromForwarder.newBuilder()).addEvents(builder.build());
+        ForwarderEvent event = builder.build();
+        if (!goesThroughConfirmer(link, event)) {
+            unhurried.computeIfAbsent(link, first -> FromForwarder.newBuilder()).addEvents(event);
+        }
     }
 
     /** Sends one link its events ahead of all other work. */

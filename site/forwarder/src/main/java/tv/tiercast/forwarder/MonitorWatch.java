@@ -9,6 +9,7 @@ import java.util.Set;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Link;
 
 /** The alarm for a site whose link was monitored, and no longer is. */
@@ -18,7 +19,7 @@ final class MonitorWatch {
     /** A monitor that withdraws its reading, and ends within this time, has been taken off the site on purpose. */
     private static final long SIGN_OFF_US = 3_000_000;
 
-    private record Report(boolean hasReading, String doubt, List<String> refusedFiles, long sinceUs) {}
+    private record Report(boolean hasReading, String doubt, List<String> refusedFiles, String version, long sinceUs) {}
 
     private final Map<Link, Report> monitors = new LinkedHashMap<>(0);
     private final Set<Link> quiet = new HashSet<>(0);
@@ -35,7 +36,13 @@ final class MonitorWatch {
         Report last = monitors.get(monitor);
         long sinceUs = last != null && last.hasReading == reading.hasKbps() ? last.sinceUs : nowUs;
         monitors.put(
-                monitor, new Report(reading.hasKbps(), reading.getDoubt(), reading.getRefusedFilesList(), sinceUs));
+                monitor,
+                new Report(
+                        reading.hasKbps(),
+                        reading.getDoubt(),
+                        reading.getRefusedFilesList(),
+                        reading.getVersion(),
+                        sinceUs));
         expected = true;
     }
 
@@ -54,6 +61,13 @@ final class MonitorWatch {
         if (last != null && !last.hasReading && nowUs - last.sinceUs <= SIGN_OFF_US) {
             expected = !monitors.isEmpty();
         }
+    }
+
+    List<NodeVitals> releases() {
+        return monitors.values().stream()
+                .map(monitor -> Readouts.attached("monitor", monitor.version))
+                .distinct()
+                .toList();
     }
 
     /** Under a name of its own, since the alarm says nothing against a restart of the forwarder. */

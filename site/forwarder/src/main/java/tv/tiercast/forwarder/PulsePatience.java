@@ -15,7 +15,15 @@ final class PulsePatience {
 
     static final long CHECK_MS = 10;
 
-    private static final int LATE_CHECKS = 10;
+    /** The second pulse in a row has failed to come. See journal/a-standbys-cut.md. */
+    private static final int SOONEST_LATE_CHECKS = 5;
+
+    /** For a lane whose pulses have had a gap, since a needless fallback makes it open the site again. */
+    private static final int LATEST_LATE_CHECKS = 10;
+
+    /** A pulse was at least 10 ms behind its turn. */
+    private static final int HITCH_CHECKS = 4;
+
     private static final int USUAL_CHECKS = 50;
 
     /** A request may wait 2 s, and the standby needs some of that to answer. */
@@ -30,8 +38,10 @@ final class PulsePatience {
     private int silentChecks;
     private int allowedChecks = USUAL_CHECKS;
     private int checksSinceGap;
+    private int checksSinceHitch = REMEMBERED_CHECKS;
 
     void onPulse() {
+        checksSinceHitch = silentChecks >= HITCH_CHECKS ? 0 : checksSinceHitch;
         if (silentChecks >= GAP_CHECKS) {
             allowedChecks = Math.max(allowedChecks, Math.min(MOST_CHECKS, TIMES_THE_GAP * silentChecks));
             checksSinceGap = 0;
@@ -45,8 +55,10 @@ final class PulsePatience {
     Verdict afterCheck() {
         checksSinceGap = Math.min(REMEMBERED_CHECKS, checksSinceGap + 1);
         silentChecks = Math.min(MOST_CHECKS, silentChecks + 1);
+        checksSinceHitch = Math.min(REMEMBERED_CHECKS, checksSinceHitch + 1);
+        int lateChecks = checksSinceHitch < REMEMBERED_CHECKS ? LATEST_LATE_CHECKS : SOONEST_LATE_CHECKS;
         return silentChecks >= allowedChecks
                 ? Verdict.SILENT
-                : silentChecks >= LATE_CHECKS ? Verdict.LATE : Verdict.PROMPT;
+                : silentChecks >= lateChecks ? Verdict.LATE : Verdict.PROMPT;
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import com.google.common.base.Ascii;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class Readouts {
     private static final long QUICK_READ_US = 10_000;
 
     private static final int MOST_READS = 3;
+    private static final int MAX_VERSION_CHARS = 40;
 
     private Readouts() {}
 
@@ -110,6 +112,14 @@ final class Readouts {
         return counters;
     }
 
+    /** A relay or a monitor, for the status. */
+    static NodeVitals attached(String role, String version) {
+        return NodeVitals.newBuilder()
+                .setRole(role)
+                .setVersion(Ascii.truncate(version, MAX_VERSION_CHARS, "..."))
+                .build();
+    }
+
     /** The process's vitals, and what the site's data plane has to say. */
     static NodeVitals.Builder vitals(Fanout fanout, NodeVitals ofProcess) {
         return ofProcess.toBuilder()
@@ -132,7 +142,7 @@ final class Readouts {
         int group = GroupKey.find(fanout.ledger(), key);
         if (group != Ledger.NONE) {
             members += groups.members(group);
-            topRank = Math.min(topRank, groups.topRank(group));
+            topRank = Math.min(topRank, fanout.ledger().topRank(group));
             counter.setAddress(groups.address(group)).setSource(groups.source(group));
         }
         return counter.setMembers(members).setPrecedence(Priorities.ofRank(topRank));

@@ -38,13 +38,6 @@ record SavedTable(
         return new InstallValidator(ledger, fallback, epoch, note);
     }
 
-    /** One entry that stands for it. */
-    TableEntry entry() {
-        Install whole = validator().checkpoint();
-        return TableEntry.of(
-                ledger.site(), whole.toBuilder().setSavedReadings(readings).build());
-    }
-
     /** The table after a logged install, which may change this one's ledger. */
     SavedTable after(Install install) {
         Ledger next = install.hasSnapshot() ? Ledger.fromSnapshot(install.getSnapshot()) : ledger;

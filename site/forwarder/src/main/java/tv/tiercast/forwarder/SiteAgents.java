@@ -78,7 +78,13 @@ final class SiteAgents {
     }
 
     /** The install is saved, and has brought the table to this version. */
-    void onSaved(Link from, Install install, InstallValidator.Accepted accepted, long version, boolean durable) {
+    void onSaved(
+            Link from,
+            Install install,
+            InstallValidator.Accepted accepted,
+            long version,
+            boolean durable,
+            boolean raises) {
         FallbackOverlay standing = accepted.fallback();
         if (followers.size() > (followers.containsKey(from) ? 1 : 0)) {
             Applied.Builder applied = Applied.newBuilder().setVersion(version).setDurable(durable);
@@ -94,8 +100,9 @@ final class SiteAgents {
             if (install.hasNote()) {
                 applied.setNote(install.getNote());
             }
-            // No controller has a copy of a fallback, and a standby's table must prove which budgets were installed.
-            boolean urgent = install.hasFallback()
+            // Should the owner and this disk be lost, only a standby can show that these were delivered.
+            boolean urgent = raises
+                    || install.hasFallback()
                     || install.hasSnapshot()
                     || install.getRecordsList().stream().anyMatch(SiteRecord::hasBudget);
             tellOthers(from, event().setApplied(applied), urgent);

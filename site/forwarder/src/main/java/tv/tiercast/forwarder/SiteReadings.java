@@ -32,12 +32,12 @@ final class SiteReadings {
     private static final class Source {
         final String name;
         final LinkCapacity reading;
-        /** Null if the reading is from the disk or the table. */
-        final @Nullable Link link;
+        /** A monitor's link, or the {@link OwnReading}. Null if the reading is from the disk or the table. */
+        final @Nullable Object link;
 
         boolean heard;
 
-        Source(String name, LinkCapacity reading, @Nullable Link link) {
+        Source(String name, LinkCapacity reading, @Nullable Object link) {
             this.name = name;
             this.reading = reading;
             this.link = link;
@@ -53,6 +53,7 @@ final class SiteReadings {
     private OptionalLong tableKbps;
     private double share;
     private long changedWallMs;
+    private long withdrawnWallMs;
     /** Of the readings that came from the disk or an agent. A withdrawal is later than any. */
     private long inheritedWallMs;
 
@@ -88,6 +89,7 @@ final class SiteReadings {
 
     private void inherit(SavedReadings earlier) {
         inheritedWallMs = earlier.getChangedWallMs();
+        withdrawnWallMs = Math.max(withdrawnWallMs, earlier.getWithdrawnWallMs());
         sources.removeIf(source -> source.link == null);
         for (int i = 0; i < Math.min(earlier.getMonitorCount(), earlier.getReadingCount()); i++) {
             String name = earlier.getMonitor(i);
@@ -123,7 +125,10 @@ final class SiteReadings {
             if (tableKbps.isPresent() && isForgotten(table.getLinkMonitor())) {
                 sources.add(new Source(
                         table.getLinkMonitor(),
-                        LinkCapacity.newBuilder().setKbps(kbps).build(),
+                        LinkCapacity.newBuilder()
+                                .setKbps(kbps)
+                                .setChangedWallMs(table.getLinkWallMs())
+                                .build(),
                         null));
                 changedWallMs += changedWallMs == 0 ? 0 : 1; // so that an agent prefers it to a higher one
             } else if (spoken.isEmpty()
@@ -135,11 +140,12 @@ final class SiteReadings {
         }
     }
 
-    /** Only for want of any other memory. A disk or an agent would know of a withdrawal that the table has yet to get. */
+    /** One from before the last withdrawal is missing here only because that has ended it. */
     private void takeHigherReadings(Budget table) {
         for (MonitorReading higher : table.getHigherReadingsList()) {
-            if (inheritedWallMs == 0 && isForgotten(higher.getMonitor())) {
-                LinkCapacity.Builder reading = LinkCapacity.newBuilder().setKbps(higher.getKbps());
+            if (higher.getWallMs() >= withdrawnWallMs && isForgotten(higher.getMonitor())) {
+                LinkCapacity.Builder reading =
+                        LinkCapacity.newBuilder().setKbps(higher.getKbps()).setChangedWallMs(higher.getWallMs());
                 sources.add(new Source(
                         higher.getMonitor(),
                         reading.setUplinkKbps(higher.getUplinkKbps()).build(),
@@ -153,7 +159,20 @@ final class SiteReadings {
         return !monitor.equals(TABLE)
                 && !spoken.contains(monitor)
                 && inheritedWallMs != Long.MAX_VALUE
-                && sources.stream().noneMatch(source -> source.name.equals(monitor));
+                && !has(monitor);
+    }
+
+    boolean has(String monitor) {
+        for (Source source : sources) {
+            if (source.name.equals(monitor)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean isEmpty() {
+        return sources.isEmpty();
     }
 
     /**
@@ -173,14 +192,20 @@ final class SiteReadings {
                 && !source.name.equals(TABLE)
                 && !Budgets.link(table).equals(OptionalLong.of(tvKbps(source.reading)))
                 && !MonitorReadings.keepsAsHigher(table, source.name, source.reading.getKbps()));
+        takeHigherReadings(table);
     }
 
-    void onReading(Link monitor, LinkCapacity reading, long wallMs) {
+    /** A monitor that names no run withdraws by giving no figure. */
+    static boolean withdraws(LinkCapacity reading) {
+        return reading.getWithdraws() || (reading.getRun() == 0 && !reading.hasKbps());
+    }
+
+    void onReading(Object monitor, String name, LinkCapacity reading, long wallMs) {
         OptionalLong before = kbpsOf(lowest());
-        String name = monitor.peer().name();
-        // A monitor that names no run withdraws by giving no figure.
-        boolean withdraws = reading.getWithdraws() || (reading.getRun() == 0 && !reading.hasKbps());
+        boolean withdraws = withdraws(reading);
         boolean ends = withdraws && sources.stream().anyMatch(source -> !source.heard);
+        long sinceWallMs = sinceWallMs(monitor, reading, wallMs);
+        int standing = sources.size();
         inheritedWallMs = withdraws ? Long.MAX_VALUE : inheritedWallMs;
         sources.removeIf(source -> source.name.equals(TABLE)
                 || (!source.heard && withdraws)
@@ -190,12 +215,15 @@ final class SiteReadings {
             sources.add(new Source(
                     name,
                     reading.toBuilder()
+                            .clearVersion()
+                            .setChangedWallMs(sinceWallMs)
                             .clearSentUs()
                             .clearDoubt()
                             .clearRefusedFiles()
                             .build(),
                     monitor));
         }
+        withdrawnWallMs = sources.size() < standing ? wallMs : withdrawnWallMs;
         spoken.add(name);
         OptionalLong after = kbpsOf(lowest());
         if (ends || !after.equals(before)) {
@@ -206,6 +234,16 @@ final class SiteReadings {
                 && !uncommitted.contains(after.orElse(NO_READING))) {
             uncommitted.add(after.orElse(NO_READING));
         }
+    }
+
+    /** A repeated figure keeps its date, and so needs no saving. */
+    private long sinceWallMs(Object monitor, LinkCapacity reading, long wallMs) {
+        for (Source source : sources) {
+            if (monitor.equals(source.link) && tvKbps(source.reading) == tvKbps(reading)) {
+                return source.reading.getChangedWallMs();
+            }
+        }
+        return wallMs;
     }
 
     /** The link has closed or fallen quiet, or brings frames again. */
@@ -276,7 +314,8 @@ final class SiteReadings {
     }
 
     private SavedReadings.Builder standing() {
-        SavedReadings.Builder all = SavedReadings.newBuilder().setChangedWallMs(changedWallMs);
+        SavedReadings.Builder all =
+                SavedReadings.newBuilder().setChangedWallMs(changedWallMs).setWithdrawnWallMs(withdrawnWallMs);
         sources.stream()
                 .sorted(Comparator.<Source, String>comparing(source -> source.name)
                         .thenComparingLong(source -> source.reading.getRun()))

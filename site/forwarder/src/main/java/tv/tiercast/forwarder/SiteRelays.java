@@ -2,8 +2,6 @@ package tv.tiercast.forwarder;
 
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,15 +13,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.plane.BoxScreen;
 import tv.tiercast.protocol.Concerns;
-import tv.tiercast.protocol.config.TicketKey;
-import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.relay.BoxList;
+import tv.tiercast.protocol.relay.ChannelGuide;
 import tv.tiercast.protocol.relay.RelayBeat;
 import tv.tiercast.protocol.relay.RelayOrders;
-import tv.tiercast.protocol.site.SiteKeys;
-import tv.tiercast.protocol.ticket.SiteKey;
-import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Link;
 
 /**
@@ -47,11 +42,14 @@ final class SiteRelays {
     private static final class KnownRelay {
         Link link;
         long heardUs;
+        String version = "";
         /** Since when it has been heard without a gap. A gap may have been our own, and so says nothing of the others. */
         long steadySinceUs;
 
         @Nullable
         BoxList told;
+
+        ChannelGuide toldGuide = ChannelGuide.getDefaultInstance();
 
         KnownRelay(Link link) {
             this.link = link;
@@ -60,24 +58,30 @@ final class SiteRelays {
 
     private final int site;
     private final Supplier<List<BoxScreen>> table;
-    private final Supplier<ByteString> agentsNote;
+    private final Supplier<ChannelGuide> guide;
+    private final BoxTickets tickets;
     private final Map<Long, KnownRelay> byRun = new HashMap<>();
     private final long openedUs;
     private @Nullable KnownRelay serving;
+    /** As the last relay that served has said. */
+    private boolean takesPhones;
+
     private long servedUs;
     private long backedUs;
     private ByteString notes = ByteString.EMPTY;
     private String faults = "";
-    private ByteString readNote = ByteString.EMPTY;
-    private @Nullable TicketKey key;
-    private List<BoxScreen> listed = List.of();
-    private BoxList boxes = BoxList.getDefaultInstance();
 
     /** @param agentsNote it holds the site's ticket keys */
-    SiteRelays(int site, Supplier<List<BoxScreen>> table, Supplier<ByteString> agentsNote, long nowUs) {
+    SiteRelays(
+            int site,
+            Supplier<List<BoxScreen>> table,
+            Supplier<ChannelGuide> guide,
+            Supplier<ByteString> agentsNote,
+            long nowUs) {
         this.site = site;
         this.table = table;
-        this.agentsNote = agentsNote;
+        this.guide = guide;
+        tickets = new BoxTickets(site, table, agentsNote);
         openedUs = nowUs;
         servedUs = nowUs;
         backedUs = nowUs;
@@ -87,9 +91,11 @@ final class SiteRelays {
         KnownRelay relay = byRun.computeIfAbsent(beat.getRun(), run -> new KnownRelay(link));
         byRun.values().removeIf(other -> other.link.equals(link) && !other.equals(relay));
         relay.told = relay.link.equals(link) ? relay.told : null;
+        relay.toldGuide = relay.link.equals(link) ? relay.toldGuide : ChannelGuide.getDefaultInstance();
         relay.link = link;
         relay.steadySinceUs = nowUs - relay.heardUs > SILENT_US / 2 ? nowUs : relay.steadySinceUs;
         relay.heardUs = nowUs;
+        relay.version = beat.getVersion().isEmpty() ? relay.version : beat.getVersion();
         if (!relay.equals(serving) && mayTakeOver(relay, beat, nowUs)) {
             LOG.info("Site {}: relay {} serves the boxes", site, link.peer().name());
             serving = relay;
@@ -99,14 +105,20 @@ final class SiteRelays {
             backedUs = nowUs;
         } else if (beat.getServing()) {
             servedUs = nowUs;
+            takesPhones = beat.getTakesPhones();
             faults = Ascii.truncate(String.join("; ", beat.getFaultsList()), MAX_FAULT_CHARS, "...");
             notes = beat.hasNotes() && beat.getNotes().size() <= MAX_NOTE_BYTES ? beat.getNotes() : notes;
         } else {
             orders.setNotes(notes);
         }
-        if (issueTickets() && !Objects.equals(boxes, relay.told)) {
+        BoxList boxes = tickets.current().orElse(null);
+        if (boxes != null && !Objects.equals(boxes, relay.told)) {
             relay.told = boxes;
             orders.setBoxes(boxes);
+        }
+        if (beat.getTakesPhones() && !guide.get().equals(relay.toldGuide)) {
+            relay.toldGuide = guide.get();
+            orders.setGuide(relay.toldGuide);
         }
         return orders.build();
     }
@@ -129,13 +141,22 @@ final class SiteRelays {
                                 nowUs)));
     }
 
+    List<NodeVitals> releases() {
+        return byRun.values().stream()
+                .map(relay -> Readouts.attached("relay", relay.version))
+                .distinct()
+                .toList();
+    }
+
     List<Concern> concerns(long nowUs) {
         Concern.Builder concern = Concern.newBuilder().setName(ALARM);
-        if (table.get().isEmpty()) {
+        if (table.get().isEmpty() && !takesPhones) {
             return List.of();
         } else if (nowUs - servedUs > ALARM_AFTER_US) {
             table.get().stream().limit(Concerns.MOST_DARK).forEach(box -> concern.addDarkViewers(box.viewer()));
-            concern.setCritical(true).setDetail("no relay serves the IGMP boxes: run 'tiercast relay'");
+            concern.setCritical(true)
+                    .setDetail("no relay serves the " + (table.get().isEmpty() ? "phones" : "IGMP boxes")
+                            + ": run 'tiercast relay'");
         } else if (!faults.isEmpty()) {
             concern.setDetail(faults);
         } else if (nowUs - backedUs > ALARM_AFTER_US) {
@@ -148,38 +169,5 @@ final class SiteRelays {
         return serving == null
                 ? beat.getServing() || nowUs - openedUs >= RETURN_US
                 : nowUs - Math.max(serving.heardUs, relay.steadySinceUs) >= SILENT_US;
-    }
-
-    /** Returns false while no agent has left a key here. */
-    private boolean issueTickets() {
-        TicketKey before = key;
-        if (!agentsNote.get().equals(readNote)) {
-            readNote = agentsNote.get();
-            key = newestKeyIn(readNote).orElse(key);
-        }
-        if (key != null && !(Objects.equals(key, before) && table.get().equals(listed))) {
-            listed = table.get();
-            SiteKey signer = new SiteKey(site, key);
-            BoxList.Builder list = BoxList.newBuilder();
-            for (BoxScreen box : listed) {
-                Ticket ticket = signer.issue(box.viewer(), box.priority(), TicketTerm.getDefaultInstance(), box.port());
-                list.addRowsBuilder()
-                        .setTicket(ticket.toText())
-                        .setDevice(box.device())
-                        .setLineKbps(box.lineKbps());
-            }
-            boxes = list.build();
-        }
-        return key != null;
-    }
-
-    private static Optional<TicketKey> newestKeyIn(ByteString note) {
-        try {
-            return SiteKeys.parseFrom(note).getKeysList().stream()
-                    .filter(each -> !each.getSecret().isEmpty())
-                    .max(Comparator.comparingInt(TicketKey::getId));
-        } catch (InvalidProtocolBufferException e) {
-            return Optional.empty(); // the agent finds the same, and writes another
-        }
     }
 }

@@ -3,16 +3,12 @@ package tv.tiercast.forwarder;
 import java.io.IOException;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.Install;
-import tv.tiercast.protocol.forwarder.LogRegister;
 import tv.tiercast.storage.UnknownFormatException;
 
-/** One record of the {@link TableLog}: an install, or a {@link Register}. */
+/** One record of the {@link TableLog}, which is an install. Those of 0.5.0 for site -1 hold none, and change nothing. */
 @SuppressWarnings("ArrayRecordComponent") // the log takes the array as it is
 record TableEntry(ForwarderCall call, byte[] bytes) {
     private static final byte FORMAT = 1;
-
-    /** It has no table, so a release that knows no registers skips them. */
-    private static final int NO_SITE = -1;
 
     static TableEntry of(int site, Install install) {
         Install.Builder saved = install.toBuilder().clearFallback().clearSavedFallback();
@@ -20,13 +16,6 @@ record TableEntry(ForwarderCall call, byte[] bytes) {
             saved.setSavedFallback(install.getFallback());
         }
         return of(ForwarderCall.newBuilder().setSite(site).setInstall(saved).build());
-    }
-
-    static TableEntry of(LogRegister register) {
-        return of(ForwarderCall.newBuilder()
-                .setSite(NO_SITE)
-                .setRegister(register)
-                .build());
     }
 
     static TableEntry parse(byte[] bytes) throws IOException {
@@ -39,15 +28,6 @@ record TableEntry(ForwarderCall call, byte[] bytes) {
 
     int site() {
         return call.getSite();
-    }
-
-    boolean isRegister() {
-        return site() == NO_SITE;
-    }
-
-    /** Whether it makes the site's earlier entries needless. */
-    boolean isWhole() {
-        return call.getInstall().hasSnapshot() && call.getInstall().hasNote();
     }
 
     private static TableEntry of(ForwarderCall call) {

@@ -81,7 +81,6 @@ final class TableFolder {
     /** Compacts the log, or replaces one that has failed. Call it about once a second. */
     void tend(List<ForwarderLane> lanes) {
         if (log.failure() == null) {
-            log.sealIfIdle();
             log.compactIfDue(lanes);
         } else {
             // Through both loops, so that the failed log has finished with the files.

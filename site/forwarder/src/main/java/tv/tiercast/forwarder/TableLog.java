@@ -1,7 +1,6 @@
 package tv.tiercast.forwarder;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,7 +15,6 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.storage.AppendLog;
 import tv.tiercast.storage.DamagedFileException;
 import tv.tiercast.storage.DiskWatch;
-import tv.tiercast.storage.LogRemains;
 
 /**
  * Every accepted install, in one log that all lanes share, so that one sync serves them all. There is
@@ -26,7 +24,6 @@ import tv.tiercast.storage.LogRemains;
 final class TableLog {
     private static final Logger LOG = LoggerFactory.getLogger(TableLog.class);
     static final String NAME = "tables";
-    private static final int LOOKS_BEFORE_SEAL = 2;
 
     private final long compactAfterBytes;
     private final AtomicBoolean compacting = new AtomicBoolean();
@@ -34,17 +31,14 @@ final class TableLog {
     private volatile @Nullable AppendLog opened;
     private volatile @Nullable DiskWatch watch;
     private volatile long compactAt;
-    // Once the log is open, its lock guards these.
-    private Register register = new Register();
-    private long looksSinceWrite = LOOKS_BEFORE_SEAL;
 
     TableLog(long compactAfterBytes) {
         this.compactAfterBytes = compactAfterBytes;
     }
 
     /**
-     * Reads the saved tables into {@code tables}. A damaged log is set aside, and a new one begins with the tables that
-     * the damage has not touched. The agents mend the others, as they do any empty table.
+     * Reads the saved tables into {@code tables}. A log that its copy cannot mend is set aside, since any of its tables
+     * could lack a cut. The agents refill them, as they do any empty table.
      */
     void open(AppendLog.Loops loops, Disk disk, Map<Integer, SavedTable> tables) throws IOException {
         AppendLog.Reader reader = (position, entry) -> replay(TableEntry.parse(entry), tables);
@@ -54,12 +48,9 @@ final class TableLog {
             log = AppendLog.open(loops, disk, NAME, reserveBytes, reader, this::onFailure);
         } catch (DamagedFileException e) {
             tables.clear();
-            tables.putAll(salvage(disk));
-            LOG.warn("Setting the log aside, and keeping the tables of {} sites: {}", tables.size(), e.getMessage());
+            LOG.warn("Setting the log aside, and starting with empty tables: {}", e.getMessage());
             AppendLog.setAside(disk, NAME);
-            register = new Register();
             log = AppendLog.open(loops, disk, NAME, reserveBytes, reader, this::onFailure);
-            write(log, tables.values().stream().map(SavedTable::entry).toList());
         }
         compactAt = log.start() + compactAfterBytes;
         opened = log;
@@ -108,19 +99,8 @@ final class TableLog {
         if (log == null) {
             loop.execute(whenSaved);
         } else {
-            write(log, entries);
+            log.appendAll(entries.stream().map(TableEntry::bytes).toList());
             log.afterSync(loop, whenSaved);
-        }
-    }
-
-    /**
-     * Ends a log that has come to rest with a register of its own, so that damage to the last install cannot pass for a
-     * torn write. Call it about once a second.
-     */
-    synchronized void sealIfIdle() {
-        AppendLog log = opened;
-        if (log != null && ++looksSinceWrite == LOOKS_BEFORE_SEAL) {
-            log.append(counted(register.entry()));
         }
     }
 
@@ -149,39 +129,11 @@ final class TableLog {
         lanes.forEach(lane -> lane.loop().execute(() -> lane.checkpoint(0, laneDone)));
     }
 
-    private synchronized void write(AppendLog log, List<TableEntry> entries) {
-        if (entries.isEmpty()) {
-            return;
-        }
-        looksSinceWrite = 0;
-        List<byte[]> records = new ArrayList<>();
-        entries.forEach(entry -> records.add(counted(entry)));
-        if (register.isDue()) {
-            records.add(counted(register.entry()));
-        }
-        log.appendAll(records);
-    }
-
-    private byte[] counted(TableEntry entry) {
-        register.count(entry);
-        return entry.bytes();
-    }
-
-    private void replay(TableEntry entry, Map<Integer, SavedTable> tables) throws IOException {
-        register.count(entry);
-        looksSinceWrite = entry.isRegister() ? looksSinceWrite : 0;
+    private static void replay(TableEntry entry, Map<Integer, SavedTable> tables) throws IOException {
         try {
             SavedTable.replay(entry, tables);
         } catch (RejectedRecordException e) {
             throw new DamagedFileException(NAME, String.valueOf(e.getMessage()));
-        }
-    }
-
-    private static Map<Integer, SavedTable> salvage(Disk disk) throws IOException {
-        try {
-            return TableSalvage.of(LogRemains.read(disk, NAME));
-        } catch (DamagedFileException unreadable) {
-            return Map.of();
         }
     }
 }

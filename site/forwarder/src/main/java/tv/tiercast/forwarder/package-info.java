@@ -1,2 +1,2 @@
-/** The stand-in for an access node, as docs/forwarder.md describes. Start at {@code ForwarderNode}. */
+/** Holds and delivers sites' tables, as docs/forwarder.md describes. Start at {@code ForwarderNode}. */
 package tv.tiercast.forwarder;

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.Install;
@@ -26,11 +27,12 @@ import tv.tiercast.runtime.Disk;
 import tv.tiercast.runtime.DiskFile;
 import tv.tiercast.runtime.Identity.Role;
 import tv.tiercast.simulator.SimDisk;
-import tv.tiercast.testing.KnownBug;
 
 /** Four sites have each saved three versions, of which the last is a cut. */
 class DamagedLogTest {
     private static final int SITES = 4;
+    private static final String LOG = ".log";
+    private static final String COPY = ".copy";
 
     private final ForwarderRig rig = new ForwarderRig(1);
     private final List<Table> saved = new ArrayList<>();
@@ -50,55 +52,89 @@ class DamagedLogTest {
         }
         saved.addAll(tables());
         rig.world.runFor(ofSeconds(3));
-        rig.forwarder.kill();
+        rig.forwarder.powerLoss();
         sound = rig.forwarder.disk().copy();
-        damage(0, 0, same -> same);
+        damage(LOG, 0, 0, same -> same);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0xFF, 0x01})
-    void anyFlippedByteCostsAtMostOneSiteAndBringsBackNoEarlierTable(int mask) throws IOException {
-        for (int at = 0; at < logBytes; at++) {
-            damage(at, 1, value -> value ^ mask);
-            assertThat(restartAndCountLostSites()).as("byte %d", at).isLessThan(2);
+    void aFlippedByteDarkensNoSite(int mask) throws IOException {
+        for (String suffix : List.of(LOG, COPY)) {
+            for (int at = 0; at < logBytes; at++) {
+                damage(suffix, at, 1, value -> value ^ mask);
+                assertThat(restartAndCountLostSites())
+                        .as("byte %d of %s", at, suffix)
+                        .isZero();
+            }
         }
     }
 
     @Test
-    void aWipedStretchBringsBackNoEarlierTable() throws IOException {
-        List<Integer> lost = new ArrayList<>();
-        for (int at = 0; at < logBytes - 160; at += 7) {
-            damage(at, 100, value -> 0);
-            lost.add(restartAndCountLostSites());
+    void norDoesAWipedStretch() throws IOException {
+        for (int at = 0; at < logBytes; at += 7) {
+            damage(LOG, at, 100, value -> 0);
+            assertThat(restartAndCountLostSites()).as("from byte %d", at).isZero();
         }
-        assertThat(lost)
-                .as("the stretch is shorter than two installs")
-                .contains(2)
-                .doesNotContain(SITES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {LOG, COPY})
+    void norDoesAFileThatIsGone(String suffix) throws IOException {
+        rig.forwarder.kill();
+        Disk disk = rig.forwarder.boot().disk(Path.of("data"));
+        for (String name : disk.list()) {
+            if (name.endsWith(suffix)) {
+                disk.delete(name);
+            }
+        }
+
+        assertThat(restartAndCountLostSites()).isZero();
     }
 
     @Test
-    void whatWasSalvagedOutlastsTheNextRestart() throws IOException {
-        damage(logBytes / 2, 1, value -> ~value);
-        int lost = restartAndCountLostSites();
+    void norDoesDamageToDifferentWritesInBothFiles() throws IOException {
+        damage(LOG, logBytes / 2, 1, value -> ~value);
+        sound = rig.forwarder.disk().copy();
+        damage(COPY, logBytes / 4, 1, value -> ~value);
+
+        assertThat(restartAndCountLostSites()).isZero();
+    }
+
+    @Test
+    void damageToTheSameWriteInBothBringsBackNoEarlierTable() throws IOException {
+        damage(LOG, logBytes / 2, 1, value -> ~value);
+        sound = rig.forwarder.disk().copy();
+        damage(COPY, logBytes / 2, 1, value -> ~value);
+
+        assertThat(restartAndCountLostSites()).isEqualTo(SITES);
+        assertThat(restartAndCountLostSites()).isEqualTo(SITES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({".log, .copy", ".copy, .log"})
+    void aFileThatWasMendedMendsTheOtherAfterAPowerLoss(String first, String second) throws IOException {
+        damage(first, logBytes / 2, 1, value -> ~value);
+        rig.restart();
         rig.world.runFor(ofMillis(50));
         rig.forwarder.powerLoss();
-        assertThat(restartAndCountLostSites()).isEqualTo(lost).isLessThan(2);
+        sound = rig.forwarder.disk().copy();
+        damage(second, logBytes / 2, 1, value -> ~value);
+
+        assertThat(restartAndCountLostSites()).isZero();
     }
 
     @Test
-    @KnownBug("the log has one copy of each record, so a site whose record is damaged has no table")
-    void aFlippedByteDarkensNoSite() throws IOException {
-        for (int at = 0; at < logBytes; at++) {
-            damage(at, 1, value -> ~value);
-            assertThat(restartAndCountLostSites()).as("byte %d", at).isZero();
-        }
+    void damageJustBeforeACrashLosesNothing() throws IOException {
+        damageJustBeforeACrash();
+
+        assertThat(tables())
+                .extracting(table -> table.getSnapshot().getVersion())
+                .containsExactly(6L, 3L, 3L, 3L);
     }
 
     /** Only site 0 has written since the log was at rest. The first of its three writes is damaged. */
-    @Test
-    @KnownBug("damage that no register follows may hide a record of any site, so all lose their tables")
-    void damageJustBeforeACrashSparesTheOtherSites() throws IOException {
+    private void damageJustBeforeACrash() throws IOException {
         rig.restart();
         ForwarderRig.Peer agent = rig.connect(Role.AGENT, "all");
         for (int version = 4; version <= 6; version++) {
@@ -106,12 +142,8 @@ class DamagedLogTest {
         }
         rig.forwarder.kill();
         sound = rig.forwarder.disk().copy();
-        damage(logBytes + 30, 1, value -> ~value);
+        damage(LOG, logBytes + 30, 1, value -> ~value);
         rig.restart();
-
-        assertThat(tables().subList(1, SITES))
-                .extracting(table -> table.getSnapshot().getVersion())
-                .containsOnly(3L);
     }
 
     private int restartAndCountLostSites() {
@@ -134,12 +166,13 @@ class DamagedLogTest {
         return IntStream.range(0, SITES).mapToObj(agent::open).toList();
     }
 
-    private void damage(int from, int length, IntUnaryOperator change) throws IOException {
+    private void damage(String suffix, int from, int length, IntUnaryOperator change) throws IOException {
         rig.forwarder.kill();
         rig.forwarder.disk().restore(sound);
         Disk disk = rig.forwarder.boot().disk(Path.of("data"));
         logBytes = 0;
-        for (String name : disk.list().stream().sorted().toList()) {
+        for (String name :
+                disk.list().stream().filter(each -> each.endsWith(suffix)).toList()) {
             try (DiskFile file = disk.open(name)) {
                 ByteBuffer bytes = file.copy();
                 int used = bytes.limit();

@@ -42,6 +42,7 @@ final class ForwarderRig {
 
     final World world;
     final Machine forwarder;
+    ForwarderNode node;
     private final DataPlane.Factory planes;
 
     ForwarderRig(long seed) {
@@ -58,7 +59,7 @@ final class ForwarderRig {
     /** Runs the forwarder, whatever its machine ran last. */
     void restart() {
         forwarder.kill();
-        forwarder.start(platform ->
+        forwarder.start(platform -> node =
                 new ForwarderNode(platform, new ForwarderSettings(ADDRESS, Path.of("data"), SITES, 2, 4_096), planes));
     }
 

@@ -129,6 +129,25 @@ class ForwarderTest {
     }
 
     @Test
+    void oneFromAReservedGroupCannotGiveWayInItsPlace() {
+        SiteRecord.Builder moves = record(0, 2, 15_000, place(2, 8, 4_500, REQUESTED)).toBuilder();
+        moves.getBudgetBuilder()
+                .getTiersBuilder()
+                .addReservedBuilder()
+                .setChannel(7)
+                .setKbps(4_500);
+        agent.install(install(5, moves.build()));
+        moves.setVersion(3).clearChanges().addChanges(place(1, 7, 2_500, BUDGET));
+        agent.install(install(5, moves.addChanges(place(2, 8, 2_500, BUDGET)).build()));
+        moves.setVersion(4).clearChanges().addChanges(place(3, 9, 4_500, REQUESTED));
+        agent.install(install(5, moves.build()));
+
+        assertThat(monitor.last(ForwarderEvent::hasDelivery, ForwarderEvent::getDelivery)
+                        .getHoldingsList())
+                .anyMatch(holding -> holding.getViewer() == 2 && holding.getHandoffKbpsCount() == 0);
+    }
+
+    @Test
     void aHandoffGivesWayToAShrinkingLinkOfWhichTheAgentHears() {
         agent.open(0);
         agent.install(install(5, record(0, 2, 10_000, place(1, 7, 2_500, BUDGET))));

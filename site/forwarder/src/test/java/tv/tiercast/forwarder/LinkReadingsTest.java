@@ -14,7 +14,6 @@ import tv.tiercast.protocol.forwarder.SavedReadings;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.Identity.Role;
-import tv.tiercast.testing.KnownBug;
 
 /** What agents are told of a site's link, whatever its monitors and the forwarder go through. */
 class LinkReadingsTest {
@@ -223,7 +222,6 @@ class LinkReadingsTest {
     }
 
     @Test
-    @KnownBug("a disk that is older than a monitor looks like one that has seen its withdrawal")
     void anOldDiskGetsASecondStoppedMonitorsReadingBack() {
         say(near, kbps(2_000));
         commitReading(1, 2_000);

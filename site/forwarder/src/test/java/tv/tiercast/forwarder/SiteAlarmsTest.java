@@ -17,6 +17,7 @@ import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.relay.RelayBeat;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Identity.Role;
 import tv.tiercast.storage.DiskWatch;
@@ -119,6 +120,24 @@ class SiteAlarmsTest {
         run(2);
         assertThat(vitals(0).getSteersVideo()).isTrue();
         assertThat(vitals(1).hasSteersVideo() && !vitals(1).getSteersVideo()).isTrue();
+    }
+
+    @Test
+    void aForwarderNamesTheReleasesOfItsRelaysAndMonitorsWhileTheyRun() {
+        agent.open(0);
+        ForwarderRig.Peer monitor = rig.connect(Role.MONITOR, "0");
+        ForwarderRig.Peer relay = rig.connect(Role.RELAY, "0");
+        relay.send(
+                0,
+                ForwarderCall.newBuilder().setRelayBeat(RelayBeat.newBuilder().setVersion("7.0")));
+        report(monitor, kbps(5_000).setVersion("8.0"), 2);
+        assertThat(vitals(0).getAttachedList())
+                .map(node -> node.getRole() + " " + node.getVersion())
+                .containsExactly("relay 7.0", "monitor 8.0");
+        monitor.link.close();
+        relay.link.close();
+        run(2);
+        assertThat(vitals(0).getAttachedList()).isEmpty();
     }
 
     private void report(ForwarderRig.Peer monitor, LinkCapacity.Builder reading, int seconds) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.forwarder.plane.BoxScreen;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.forwarder.plane.MulticastPlane;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
@@ -127,6 +128,29 @@ class SiteRelaysTest {
         assertThat(alarms()).singleElement().matches(Concern::getAdvice);
         rig.world.runFor(ofSeconds(7));
         assertThat(alarms()).singleElement().matches(alarm -> alarm.getCritical() && alarm.getDarkViewers(0) == 7);
+    }
+
+    @Test
+    void aRelayForPhonesIsToldTheChannelsAndIsMissedOnceItHasServed() {
+        boxes = List.of();
+        NetworkConfig.Builder network = NetworkConfig.newBuilder();
+        network.addChannelsBuilder()
+                .setNumber(5)
+                .setName("News")
+                .addTiersBuilder()
+                .setKbps(900);
+        agent.giveCatalog(network.build());
+        agent.open(0);
+        ForwarderCall.Builder call = ForwarderCall.newBuilder()
+                .setRelayBeat(RelayBeat.newBuilder().setServing(true).setTakesPhones(true));
+
+        first.call(0, call);
+        assertThat(ordersOf(first).getGuide().getChannelsOrThrow(5))
+                .matches(channel -> channel.getName().equals("News") && channel.getTopKbps() == 900);
+        first.call(0, call);
+        assertThat(ordersOf(first).hasGuide()).isFalse();
+        rig.world.runFor(ofSeconds(7));
+        assertThat(alarms()).singleElement().matches(alarm -> alarm.getDetail().contains("serves the phones"));
     }
 
     private DataPlane planeOf(int site, Loop loop, LongSupplier clockUs) {

@@ -16,12 +16,15 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.protocol.relay.BoxList;
+import tv.tiercast.protocol.relay.ChannelGuide;
 import tv.tiercast.protocol.relay.RelayBeat;
 import tv.tiercast.protocol.relay.RelayNotes;
 import tv.tiercast.protocol.relay.RelayOrders;
 import tv.tiercast.relay.box.BoxLines;
 import tv.tiercast.relay.box.IgmpRecord;
 import tv.tiercast.relay.box.LinePorts;
+import tv.tiercast.relay.phone.PhoneDoor;
+import tv.tiercast.relay.phone.Phones;
 import tv.tiercast.relay.play.Showings;
 import tv.tiercast.relay.play.UplinkTiers;
 import tv.tiercast.runtime.Identity;
@@ -31,9 +34,10 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.Redialer;
+import tv.tiercast.runtime.Release;
 
 /**
- * One of a site's relays. It always caches the uplink's tiers, and serves the boxes while the forwarder says so. Without
+ * One of a site's relays. It always caches the uplink's tiers, and serves the boxes and phones while the forwarder says so. Without
  * a forwarder it goes on as it was.
  */
 public final class RelayNode implements LinkHandler {
@@ -49,6 +53,7 @@ public final class RelayNode implements LinkHandler {
     private final Platform platform;
     private final RelaySettings settings;
     private final LinePorts ports;
+    private final @Nullable PhoneDoor door;
     private final Loop loop;
     private final UplinkTiers tiers;
     private final Showings showings;
@@ -59,13 +64,18 @@ public final class RelayNode implements LinkHandler {
     /** Null while it stands by. */
     private @Nullable BoxLines lines;
 
+    /** Also null if it has no door for them. */
+    private @Nullable Phones phones;
+
+    private ChannelGuide guide = ChannelGuide.getDefaultInstance();
     private BoxList boxes = BoxList.getDefaultInstance();
     private List<String> faults = List.of();
     private long beats;
     private long skips;
     private long behindUntilMs = Long.MIN_VALUE;
 
-    public RelayNode(Platform platform, RelaySettings settings, LinePorts ports) {
+    public RelayNode(Platform platform, RelaySettings settings, LinePorts ports, @Nullable PhoneDoor door) {
+        this.door = door;
         this.platform = platform;
         this.settings = settings;
         this.ports = ports;
@@ -112,21 +122,43 @@ public final class RelayNode implements LinkHandler {
 
     private void obey(RelayOrders orders) throws InvalidProtocolBufferException {
         boxes = orders.hasBoxes() ? orders.getBoxes() : boxes;
+        guide = orders.hasGuide() ? orders.getGuide() : guide;
         if (orders.getServe() && lines == null) {
             RelayNotes notes = RelayNotes.parseFrom(orders.getNotes());
             skips = tiers.skips(); // no box was harmed by those
             lines = new BoxLines(loop, agent, ports, showings, settings.addresses());
             lines.setRows(boxes);
             lines.resume(notes);
-            LOG.info("Serves the boxes, and goes on with {} streams of the last relay", notes.getStreamsCount());
+            openDoor(lines, notes);
+            LOG.info(
+                    "Serves the site, and goes on with {} streams of the last relay",
+                    notes.getStreamsCount() + notes.getPhonesCount());
         } else if (!orders.getServe() && lines != null) {
             lines.close();
             lines = null;
-            LOG.info("Stands by, since another relay serves the boxes");
+            closeDoor();
+            LOG.info("Stands by, since another relay serves the site");
         } else if (lines != null && orders.hasBoxes()) {
             lines.setRows(boxes);
         }
         ready.complete(null);
+    }
+
+    private void openDoor(BoxLines served, RelayNotes notes) {
+        if (door != null) {
+            Phones opened = new Phones(loop, agent, showings, settings, () -> guide, served::hasViewer);
+            opened.resume(notes.getPhonesList());
+            door.open(call -> loop.execute(() -> opened.onCall(call)));
+            phones = opened;
+        }
+    }
+
+    private void closeDoor() {
+        if (door != null && phones != null) {
+            door.close();
+            phones.close();
+            phones = null;
+        }
     }
 
     private void onReport(String port, List<IgmpRecord> records) {
@@ -136,11 +168,21 @@ public final class RelayNode implements LinkHandler {
     }
 
     private void beat() {
-        RelayBeat.Builder beat = RelayBeat.newBuilder().setRun(run).setServing(lines != null);
+        RelayBeat.Builder beat = RelayBeat.newBuilder()
+                .setRun(run)
+                .setVersion(Release.VERSION)
+                .setServing(lines != null)
+                .setTakesPhones(door != null);
+        if (phones != null) {
+            phones.tend();
+        }
         if (lines != null) {
             lines.tend();
             if (++beats % BEATS_PER_NOTE == 0) {
-                beat.setNotes(lines.notes().toByteString());
+                beat.setNotes(lines.notes().toBuilder()
+                        .addAllPhones(phones == null ? List.of() : phones.notes())
+                        .build()
+                        .toByteString());
                 reviewFaults();
             }
         }
@@ -164,6 +206,9 @@ public final class RelayNode implements LinkHandler {
         }
         if (loop.nowMs() < behindUntilMs) {
             found.add("the relay could not keep up in the last minute, so boxes may have lost pictures");
+        }
+        if (phones != null && phones.wasFull()) {
+            found.add("the relay has turned phones away in the last minute, since it has all that it can hold");
         }
         found.stream().filter(fault -> !faults.contains(fault)).forEach(LOG::warn);
         faults = found;

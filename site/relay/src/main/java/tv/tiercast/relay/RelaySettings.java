@@ -12,7 +12,7 @@ import tv.tiercast.runtime.Address;
  *
  * @param standby the standby agent, in case the agent has failed before the relay has heard from it
  * @param addresses by IPv4 group; like the slate, they may change while the relay runs
- * @param cacheBytes how much of the tiers may be kept in memory
+ * @param cacheBytes how much of the tiers may be kept in memory, and as much again of the phones' HLS segments
  */
 public record RelaySettings(
         int site,

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
@@ -30,12 +31,15 @@ import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.relay.BoxList;
+import tv.tiercast.protocol.relay.ChannelGuide;
 import tv.tiercast.protocol.relay.RelayBeat;
 import tv.tiercast.protocol.relay.RelayOrders;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.ts.TsPackets;
 import tv.tiercast.relay.box.IgmpRecord;
 import tv.tiercast.relay.box.LinePorts;
+import tv.tiercast.relay.phone.PhoneCall;
+import tv.tiercast.relay.phone.PhoneDoor;
 import tv.tiercast.relay.play.StreamSink;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
@@ -54,6 +58,9 @@ import tv.tiercast.simulator.World;
 final class RelayRig {
     static final int SLATE = 0;
     static final int CHANNELS = 30;
+
+    /** A relay has the memory for one HLS stream of it. */
+    static final int HUGE_CHANNEL = 4;
 
     private static final Address FORWARDER = Address.loopback(7600);
     private static final int ON_AIR = 4;
@@ -75,15 +82,25 @@ final class RelayRig {
     List<String> faults = List.of();
     int streamsOpened;
 
+    /** That of the relay which has opened it last. */
+    Consumer<PhoneCall> door;
+
     private final Map<Integer, BoxAddress> addresses = new HashMap<>();
     private final List<BiConsumer<String, List<IgmpRecord>>> hearers = new ArrayList<>();
     private final List<MulticastSwitch.Tap> taps = new ArrayList<>();
     private final List<WatchedSink> sinks = new ArrayList<>();
+    private final ChannelGuide.Builder guide = ChannelGuide.newBuilder();
     private ByteString notes = ByteString.EMPTY;
 
     RelayRig() {
         for (int channel = 1; channel <= CHANNELS; channel++) {
             addresses.put(channel, new BoxAddress(channel, "", new GroupAddress((long) channel << 16, 0), false));
+            guide.putChannels(
+                    channel,
+                    ChannelGuide.Entry.newBuilder()
+                            .setName("\"Télé\"\n" + channel)
+                            .setTopKbps(channel == HUGE_CHANNEL ? 500_000 : 1_000)
+                            .build());
         }
         Platform forwarder = machine(Identity.Role.FORWARDER, "forwarder").boot();
         Loop loop = forwarder.newLoop("forwarder");
@@ -95,7 +112,7 @@ final class RelayRig {
         Machine machine = machine(Identity.Role.RELAY, name);
         RelaySettings settings =
                 new RelaySettings(0, FORWARDER, ScriptedAgent.ADDRESS, null, () -> addresses, Slate::builtIn, 1 << 30);
-        machine.start(platform -> new RelayNode(platform, settings, new SimulatedPorts()));
+        machine.start(platform -> new RelayNode(platform, settings, new SimulatedPorts(), new SimulatedDoor()));
         run(1_500);
         return machine;
     }
@@ -130,6 +147,15 @@ final class RelayRig {
                 .filter(sink -> sink.port.equals(port) && world.nowMs() - sink.frameMs < 100)
                 .map(sink -> world.nowMs() - sink.markMs < 100 ? sink.mark : SLATE)
                 .toList();
+    }
+
+    /** The channel that a piece of a stream shows last, or {@link #SLATE}. */
+    static int markIn(byte[] packets) {
+        int mark = SLATE;
+        for (int at = 0; at < packets.length; at += TsPackets.BYTES) {
+            mark = TsPackets.pid(packets, at) == MARK_PID ? packets[at + 4] : mark;
+        }
+        return mark;
     }
 
     private Machine machine(Identity.Role role, String name) {
@@ -230,6 +256,16 @@ final class RelayRig {
         }
     }
 
+    private final class SimulatedDoor implements PhoneDoor {
+        @Override
+        public void open(Consumer<PhoneCall> listener) {
+            door = listener;
+        }
+
+        @Override
+        public void close() {}
+    }
+
     private final class ScriptedForwarder implements LinkHandler {
         @Override
         public void onOpen(Link link) {}
@@ -244,8 +280,11 @@ final class RelayRig {
                 notes = beat.getNotes();
                 faults = beat.getFaultsList();
             }
-            RelayOrders.Builder orders =
-                    RelayOrders.newBuilder().setServe(serves).setBoxes(rows).setNotes(notes);
+            RelayOrders.Builder orders = RelayOrders.newBuilder()
+                    .setServe(serves)
+                    .setBoxes(rows)
+                    .setGuide(guide)
+                    .setNotes(notes);
             link.send(FromForwarder.newBuilder()
                     .addEvents(ForwarderEvent.newBuilder().setRelayOrders(orders))
                     .build()

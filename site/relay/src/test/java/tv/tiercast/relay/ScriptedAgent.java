@@ -14,6 +14,7 @@ import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.FromViewer;
+import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.protocol.viewer.Report;
 import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.protocol.viewer.Welcome;
@@ -31,10 +32,13 @@ final class ScriptedAgent {
     /** Each as "viewer:channel". */
     final List<String> requests = new ArrayList<>();
 
+    final Map<Long, String> devices = new HashMap<>();
+
     final Map<Long, Report> reports = new HashMap<>();
     final Map<Long, ByteString> claims = new HashMap<>();
     final Machine machine;
     Reason refusal;
+    ByteString lapsedClaims;
 
     private final World world;
     private final DatagramPort port;
@@ -62,10 +66,16 @@ final class ScriptedAgent {
         long viewer = Datagrams.viewer(data);
         FromViewer message = Datagrams.readFromViewer(data, length);
         relay = from;
-        if (message.hasHello()) {
+        if (message.hasHello()
+                && !Datagrams.verify(
+                        DatagramKey.of(KEY.secretFor(message.getHello().getClaims())), data, length)) {
+            byte[] hint = new byte[Datagrams.MAX_BYTES];
+            port.send(from, hint, Datagrams.writeIdentify(hint, 0, viewer, Identify.Cause.BAD_TICKET));
+        } else if (message.hasHello()) {
             claims.put(viewer, message.getHello().getClaims());
-            Welcome.Builder welcome =
-                    Welcome.newBuilder().setNonce(message.getHello().getNonce());
+            Welcome.Builder welcome = Welcome.newBuilder()
+                    .setNonce(message.getHello().getNonce())
+                    .setLapsed(message.getHello().getClaims().equals(lapsedClaims));
             send(viewer, ToViewer.newBuilder().setWelcome(welcome.setClockId(1).setNowMs(1_000 + world.nowMs())));
         } else if (message.hasRequest()) {
             int channel = message.getRequest().getChannel();
@@ -74,6 +84,7 @@ final class ScriptedAgent {
                     .setMadeUnder(1)
                     .setId(message.getRequest().getId());
             if (refusal == null || channel == 0) {
+                devices.put(viewer, message.getRequest().getDevice());
                 place(viewer, channel, channel == 0 ? 0 : 1_000);
                 answer.setOutcome(Answer.Outcome.ADMITTED);
             } else {

@@ -17,10 +17,7 @@ final class DueChecks {
     private DueChecks() {}
 
     static Set<Check> in(History history, RunFacts run) {
-        Set<Check> due = EnumSet.of(Check.NUMBERING, Check.LOAD, Check.ADMISSION);
-        if (run.sitesPlan()) {
-            due.add(Check.PARENT);
-        }
+        Set<Check> due = EnumSet.of(Check.NUMBERING, Check.LOAD, Check.ADMISSION, Check.PARENT);
         if (history.runEvents().stream().anyMatch(RunEvent::hasStored)) {
             due.add(Check.STORED_FIRST);
         }

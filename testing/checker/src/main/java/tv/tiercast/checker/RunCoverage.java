@@ -73,7 +73,7 @@ public final class RunCoverage {
         return overstayed;
     }
 
-    /** Sites whose forwarder was down or unmended at the end. */
+    /** Sites whose forwarder was down or without its table at the end. */
     public long darkSites() {
         return darkSites;
     }

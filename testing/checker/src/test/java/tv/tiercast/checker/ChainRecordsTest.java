@@ -11,6 +11,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.DeclarationAnswered;
 import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.history.LedgerSample;
+import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.Holding;
@@ -66,6 +68,14 @@ class ChainRecordsTest {
         assertThat(stored().opens(holds(1, 1, 4_500, REQUESTED), holds(4, 2, 4_500, REQUESTED))
                         .broken())
                 .containsExactly("durable");
+    }
+
+    @Test
+    void aLedgerThatIsReadLaterHasEveryDeliveredMoveButThoseOfAnEarlyCut() {
+        assertThat(sampled(chainOfTwo().joins(3, 3, 400), 1_027).broken()).isEmpty();
+        assertThat(sampled(chainOfTwo().joins(3, 3, 400), 1_026, 3L).broken()).isEmpty();
+        assertThat(sampled(cut(chainOfTwo()), 1_026).broken()).isEmpty();
+        assertThat(sampled(chainOfTwo().joins(3, 3, 400), 1_026).broken()).containsExactly("durable");
     }
 
     @Test
@@ -196,6 +206,15 @@ class ChainRecordsTest {
         story.showsDecisions = false;
         assertThat(story.at(1).joins(1, 1, 4_500).verdict().doubts())
                 .containsExactly("the check durable.parent judged no case");
+    }
+
+    private static Story sampled(Story story, long version, Long... unconfirmed) {
+        return story.at(2.2)
+                .run(RunEvent.newBuilder()
+                        .setLedgerSample(LedgerSample.newBuilder()
+                                .setSentUs(2_100_000)
+                                .setVersion(version)
+                                .addAllUnconfirmed(List.of(unconfirmed))));
     }
 
     private static Story withAJoinInTheTail() {

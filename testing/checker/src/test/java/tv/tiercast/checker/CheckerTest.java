@@ -33,9 +33,9 @@ class CheckerTest {
             Story story = twoViewers().fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1);
             (silent ? story.fallsSilent(4) : story.measures(4, 50_000))
                     .at(4)
-                    .skips(1)
-                    .budget(5_000);
-            story.shows(story.delivery(), holds(4, 2, 400, BUDGET).setNumber(3));
+                    .budget(5_000)
+                    .commits(holds(4, 2, 400, BUDGET));
+            story.shows(story.untoldInstall());
             assertThat(story.waitsUntil(12).broken()).isEqualTo(silent ? List.of() : List.of("durable"));
         }
     }
@@ -125,6 +125,22 @@ class CheckerTest {
     }
 
     @Test
+    void aPlannedCutIsFittedByItsStartAndNoMoreThanFifteenSecondsBefore() {
+        assertThat(twoViewers()
+                        .plans(9_000, 17)
+                        .at(3)
+                        .budget(9_000)
+                        .delivers()
+                        .at(18)
+                        .broken())
+                .isEmpty();
+        assertThat(twoViewers().plans(9_000, 19).at(3).budget(9_000).delivers().broken())
+                .containsExactly("budget");
+        assertThat(twoViewers().plans(9_000, 30).at(9).broken()).isEmpty();
+        assertThat(twoViewers().plans(9_000, 8).at(9).broken()).containsExactly("budget");
+    }
+
+    @Test
     void noDeclarationLiftsASitePastItsUplink() {
         assertThat(twoViewers().declares(1, 50_000, IN_FORCE).at(3).delivers().broken())
                 .isEmpty();
@@ -210,14 +226,12 @@ class CheckerTest {
                 new Story().site(SiteEvent.newBuilder().setForwarderUp(false)).at(1);
         story.shows(story.delivery().setWhole(true).setAtUs(0)).at(2).asks(1, 1);
         story.hears(1, ADMITTED, REQUESTED).at(2.5);
-        story.shows(
-                story.delivery().setVersion(1).setAtUs(2_000_000),
-                holds(1, 1, 400, REQUESTED).setNumber(1));
+        story.shows(story.commits(holds(1, 1, 400, REQUESTED)).untoldInstall().setAtUs(2_000_000));
         assertThat(story.at(3).delivers().broken()).isEmpty();
     }
 
     @Test
-    void onlyASpoiledDiskExcusesAnOlderTableAndOnlyUntilItIsMended() {
+    void onlyASpoiledDiskExcusesAnOlderTableAndOnlyUntilItIsRefilled() {
         assertThat(forwarderReturnsEmpty("disk=empty", 4).broken()).isEmpty();
         assertThat(forwarderReturnsEmpty("disk=kept", 4).broken()).containsExactly("durable");
         assertThat(forwarderReturnsEmpty("disk=full", 4).broken()).containsExactly("durable");
@@ -334,10 +348,10 @@ class CheckerTest {
                 .delivers(holds(4, 2, kbps, OWN_LINK).addHandoffKbps(4_500));
     }
 
-    private static Story forwarderReturnsEmpty(String disk, double mendedAtS) {
+    private static Story forwarderReturnsEmpty(String disk, double refilledAtS) {
         Story story = twoViewers().fault(Fault.Kind.KILL, Fault.Target.FORWARDER, disk, 1);
         story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(3);
-        story.shows(story.delivery().setWhole(true).setVersion(0)).at(mendedAtS);
+        story.shows(story.delivery().setWhole(true).setVersion(0)).at(refilledAtS);
         return story.shows(
                 story.delivery(),
                 holds(1, 1, 4_500, REQUESTED).setNumber(1),

@@ -64,23 +64,20 @@ class CutOffTest {
 
     @Test
     void aCutThatEndedBeforeTheSiteHeardOfItMovesNobody() {
-        assertThat(returnsFromAnEndedCut()
-                        .budget(10_000)
-                        .delivers(Story.holds(4, 2, 4_500, Reason.RECOVERY))
-                        .broken())
+        assertThat(returnsFromAnEndedCut().voids().budget(10_000).delivers().broken())
                 .isEmpty();
         assertThat(returnsFromAnEndedCut().budget(10_000).delivers().broken()).containsExactly("priority");
         assertThat(returnsFromAnEndedCut().delivers().broken()).containsExactly("priority");
     }
 
     @Test
-    void itsMendMayLowerAViewerForANewcomerWhoseRoomComesFreeInTheSameInstall() {
+    void theNextRecordMayLowerAViewerForANewcomerWhoseRoomComesFreeInTheSameInstall() {
         for (int newcomerKbps : new int[] {4_500, 400}) {
             Story story = returnsFromAnEndedCut()
+                    .voids()
                     .budget(10_000)
                     .asks(11, 3)
-                    .commits(Story.holds(11, 3, newcomerKbps, Reason.REQUESTED))
-                    .commitsMend(Story.holds(4, 2, 400, Reason.BUDGET))
+                    .commits(Story.holds(11, 3, newcomerKbps, Reason.REQUESTED), Story.holds(4, 2, 400, Reason.BUDGET))
                     .asks(1, 0)
                     .delivers(Story.holds(1, 0, 0, Reason.REQUESTED));
             assertThat(story.broken().stream().distinct().toList())
@@ -89,19 +86,16 @@ class CutOffTest {
     }
 
     @Test
-    void onlyASiteThatForgotItsTableAndHasNotHadItBackMayBeLoweredByOne() {
-        for (boolean agentToo : new boolean[] {true, false}) {
+    void norIsASiteThatForgotItsTableLoweredByOne() {
+        for (int kbps : new int[] {4_500, 400}) {
             Story story = twoViewers().fault(KILL, FORWARDER, "disk=empty", 0.5);
-            if (agentToo) {
-                story.fault(KILL, AGENT, "", 0.5);
-            }
+            story.fault(KILL, AGENT, "", 0.5);
             story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(2.5);
             story.shows(story.delivery().setWhole(true).setVersion(0)).at(3).fault(CUT_OFF, SITE_LINK, "", 3);
-            story.at(4).declares(1, 5_000, DeclarationAnswered.Outcome.PENDING).budget(5_000);
-            story.commits(Story.holds(1, 1, 4_500, Reason.BUDGET), Story.holds(4, 2, 400, Reason.BUDGET));
+            story.at(4).declares(1, 5_000, DeclarationAnswered.Outcome.PENDING);
             story.at(5).declares(2, 10_000, DeclarationAnswered.Outcome.PENDING).at(6);
-            story.budget(10_000).mends(Story.holds(4, 2, 400, Reason.BUDGET));
-            assertThat(story.broken()).isEqualTo(agentToo ? List.of() : List.of("priority"));
+            story.grants().reopens(Story.holds(4, 2, kbps, Reason.BUDGET));
+            assertThat(story.broken()).isEqualTo(kbps == 4_500 ? List.of() : List.of("priority"));
         }
     }
 

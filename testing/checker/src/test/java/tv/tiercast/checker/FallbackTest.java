@@ -17,9 +17,8 @@ import tv.tiercast.protocol.viewer.Answer;
 /** What a site may lower by itself. In each test the last story is not allowed. */
 class FallbackTest {
     @Test
-    void theControllersTakeItIntoTheLedger() {
-        assertThat(fallen().answers(holds(4, 2, 400, BUDGET)).waitsUntil(20).broken())
-                .isEmpty();
+    void anOpeningTakesItIntoTheLedger() {
+        assertThat(fallen().reopens().waitsUntil(20).broken()).isEmpty();
         assertThat(fallen().fault(Fault.Kind.CUT_OFF, Fault.Target.SITE_LINK, "", 30)
                         .waitsUntil(20)
                         .broken())
@@ -122,64 +121,31 @@ class FallbackTest {
     }
 
     @Test
-    void aHeldRecordMayTrailTheFallbacksNumberButNotForAViewerThatFell() {
-        for (long viewer : new long[] {1, 4}) {
-            Story story = fallen().asks(viewer, 3)
-                    .budget(10_000)
-                    .commits(holds(viewer, 3, 400, REQUESTED))
-                    .budget(5_000);
-            (viewer == 1 ? story.answers(holds(4, 2, 400, BUDGET)) : story.answers())
-                    .hears(viewer, Answer.Outcome.ADMITTED, REQUESTED);
-            assertThat(story.broken().stream().distinct().toList())
-                    .isEqualTo(viewer == 1 ? List.of() : List.of("durable"));
-        }
+    void noRecordEndsIt() {
+        assertThat(fallen().reopens().broken()).isEmpty();
+        assertThat(fallen().commits().delivers(holds(4, 2, 400, BUDGET)).findings())
+                .anyMatch(line -> line.contains("planned on version 2, but delivered after 3"));
     }
 
     @Test
-    void aRecordThatWaitsForTheAnswerIsJudgedWithMeasurements() {
-        for (int linkKbps : new int[] {2_000, 50_000}) {
-            Story story = new Story().at(1).measures(4, linkKbps).joins(1, 1, 4_500);
-            story.joins(4, 1, 1_500).joins(14, 2, 1_500).at(9).linkReads(6_400);
-            story.fallsBack(6_400, holds(14, 2, 400, BUDGET))
-                    .linkReads(5_300)
-                    .budget(5_300)
-                    .commits(holds(4, 1, 400, BUDGET), holds(14, 2, 400, BUDGET))
-                    .answers(holds(14, 2, 400, BUDGET));
-            assertThat(story.broken()).isEqualTo(linkKbps < 4_500 ? List.of() : List.of("priority"));
-        }
-    }
-
-    @Test
-    void theAnswerIsJudgedAgainstWhatWasDelivered() {
-        assertThat(bothFell()
-                        .answers(holds(1, 1, 1_500, RECOVERY), holds(4, 2, 400, BUDGET))
-                        .broken())
-                .isEmpty();
-        assertThat(bothFell()
-                        .answers(holds(1, 1, 400, BUDGET), holds(4, 2, 1_500, RECOVERY))
-                        .broken())
-                .containsExactly("priority");
-        assertThat(bothFell()
-                        .fallsSilent(1)
-                        .at(20.5)
-                        .answers(holds(1, 1, 1_500, RECOVERY), holds(4, 2, 400, BUDGET))
-                        .broken())
-                .containsExactly("fresh");
+    void theOpeningIsJudgedAgainstWhatWasDelivered() {
+        assertThat(bothFell().reopens().broken()).isEmpty();
+        assertThat(bothFell().reopens(holds(1, 1, 0, BUDGET)).broken()).containsExactly("priority");
+        assertThat(bothFell().reopens(holds(1, 1, 1_500, RECOVERY)).broken()).containsExactly("fresh");
     }
 
     @Test
     void oneThatIsLostWithEveryCopyIsReplacedUnderAHigherNumber() {
         assertThat(lost(true)
                         .at(4)
-                        .skips(1)
-                        .budget(10_000)
-                        .mends(holds(4, 2, 4_500, RECOVERY))
+                        .grants()
+                        .reopens(holds(4, 2, 4_500, RECOVERY))
                         .waitsUntil(30)
                         .broken())
                 .isEmpty();
         assertThat(lost(true).at(4).delivers().waitsUntil(30).verdict().toText())
                 .contains("it still follows #3");
-        assertThat(lost(false).at(9).verdict().toText()).as("the agent knew it").contains("unmended");
+        assertThat(lost(false).at(9).verdict().toText()).as("the agent knew it").contains("not put back");
     }
 
     @Test
@@ -206,21 +172,6 @@ class FallbackTest {
     }
 
     @Test
-    void aMendThatItOvertookGivesNoGainUpToWhatWasHeldBefore() {
-        for (double answeredS : new double[] {20.5, 23}) {
-            Story story = twoViewers().measures(1, 50_000).measures(4, 50_000).at(20);
-            story.linkReads(800).fallsBack(800, holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET));
-            story.commits(holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET))
-                    .at(answeredS)
-                    .budget(5_000)
-                    .commitsMend(holds(4, 2, 4_500, RECOVERY))
-                    .budget(800)
-                    .answers(holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET));
-            assertThat(story.broken()).isEqualTo(answeredS < 21 ? List.of() : List.of("priority"));
-        }
-    }
-
-    @Test
     void aFullDiskMayLoseItOnlyIfThatDiskWasEmptiedMeanwhile() {
         for (String disk : List.of("disk=empty", "disk=kept")) {
             Story story = fallen().at(3).fault(Fault.Kind.DEGRADE, Fault.Target.FORWARDER, "disk=full", 5);
@@ -236,28 +187,14 @@ class FallbackTest {
     }
 
     @Test
-    void itsOwnAnswerHasNoSuchExcuseThoughARecordFollowsIt() {
-        Story story = twoViewers().measures(1, 50_000).measures(4, 50_000).at(20);
-        story.linkReads(800).fallsBack(800, holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET));
-        story.commits(holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET))
-                .at(20.5)
-                .linkReads(5_000)
-                .budget(5_000)
-                .commitsMend(holds(1, 1, 400, BUDGET), holds(4, 2, 4_500, RECOVERY))
-                .delivers();
-        assertThat(story.broken()).containsExactly("priority");
-    }
-
-    @Test
-    void itsAnswerMayWithdrawOnlyAnAdmissionThatWasNeverDelivered() {
+    void itsOpeningMayLeaveOutOnlyAnAdmissionThatWasNeverDelivered() {
         for (boolean delivered : new boolean[] {false, true}) {
             Story story = twoViewers().asks(4, 3);
             if (delivered) {
                 story.delivers(holds(4, 3, 4_500, REQUESTED)).hears(4, Answer.Outcome.ADMITTED, REQUESTED);
             }
             story.at(3).linkReads(5_000).fallsBack(5_000, holds(4, delivered ? 3 : 2, 400, BUDGET));
-            story.budget(10_000).commits(holds(4, 3, 400, delivered ? BUDGET : REQUESTED));
-            story.budget(5_000).withdraws(holds(4, 2, 400, BUDGET));
+            story.reopens(holds(4, 2, 400, BUDGET));
             assertThat(story.broken().contains("durable")).isEqualTo(delivered);
             assertThat(story.broken().isEmpty()).isNotEqualTo(delivered);
         }
@@ -278,24 +215,24 @@ class FallbackTest {
     @Test
     void aSecondDipEarnsTheLongerHoldThoughTheSiteFellBackForIt() {
         Story story = fallen().measures(4, 50_000)
-                .answers(holds(4, 2, 400, BUDGET))
+                .reopens()
                 .at(3)
                 .linkReads(10_000)
                 .budget(10_000)
                 .delivers();
         lowersBasic(story.at(8).delivers(holds(4, 2, 4_500, RECOVERY)).at(9).linkReads(5_000))
-                .answers(holds(4, 2, 400, BUDGET));
+                .reopens();
         story.at(10).linkReads(10_000).budget(10_000).delivers();
         assertThat(story.waitsUntil(40).broken()).isEmpty();
         assertThat(story.waitsUntil(55).broken()).containsExactly("priority");
     }
 
     @Test
-    void soDoesOneThatItsAnswerDoesNotCommit() {
-        Story story = fallen().measures(4, 50_000).answers(holds(4, 2, 400, BUDGET));
+    void soDoesOneThatItsOpeningDoesNotCommit() {
+        Story story = fallen().measures(4, 50_000).reopens();
         story.at(3).linkReads(10_000).budget(10_000).delivers();
         story.at(8).delivers(holds(4, 2, 4_500, RECOVERY)).at(9).declares(1, 5_000, DeclarationAnswered.Outcome.FAILED);
-        lowersBasic(story).budget(10_000).answers(holds(4, 2, 400, BUDGET));
+        lowersBasic(story).budget(10_000).reopens();
         assertThat(story.waitsUntil(40).broken()).isEmpty();
         assertThat(story.waitsUntil(55).broken()).containsExactly("priority");
     }

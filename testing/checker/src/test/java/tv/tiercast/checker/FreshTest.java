@@ -46,9 +46,9 @@ class FreshTest {
 
     @Test
     void anInstallOfSeveralRecordsNeedsGroundsToo() {
-        assertThat(moved(lowered().at(30).skips(2), 4_500, AMPLE)).isEmpty();
-        assertThat(moved(lowered().at(30).skips(2), 4_500, 2_000)).containsExactly("fresh");
-        assertThat(moved(twoViewers().at(30).skips(2), 400, AMPLE)).containsExactly("fresh");
+        assertThat(moved(lowered().at(30).commits().commits(), 4_500, AMPLE)).isEmpty();
+        assertThat(moved(lowered().at(30).commits().commits(), 4_500, 2_000)).containsExactly("fresh");
+        assertThat(moved(twoViewers().at(30).commits().commits(), 400, AMPLE)).containsExactly("priority", "fresh");
     }
 
     @Test
@@ -72,33 +72,43 @@ class FreshTest {
     }
 
     @Test
-    void aMendDoesNotGuessForAViewerThatAnEmptyDiskHasForgotten() {
-        assertThat(mendedAfterDiskLoss(400)).isEmpty();
-        assertThat(mendedAfterDiskLoss(4_500)).containsOnly("fresh");
+    void anOpeningDoesNotGuessForAViewerThatAnEmptyDiskHasForgotten() {
+        assertThat(openedAfterDiskLoss(400)).isEmpty();
+        assertThat(openedAfterDiskLoss(4_500)).containsOnly("fresh");
     }
 
     @Test
-    void aMendDeliversAnExpiredLoweringOnlyIfItsSiteMayHaveInstalledIt() {
-        assertThat(loweringHeldUp(Fault.Target.AGENT)
-                        .mends(holds(1, 1, 400, OWN_LINK))
+    void anOpeningDeliversAnExpiredLoweringOnlyIfTheForwarderMayHaveLostIt() {
+        assertThat(loweringHeldUp()
+                        .restartsForwarder("old")
+                        .grants()
+                        .reopens(holds(1, 1, 400, OWN_LINK))
                         .broken())
                 .isEmpty();
-        assertThat(loweringHeldUp(Fault.Target.CONTROLLER)
-                        .mends(holds(1, 1, 400, OWN_LINK))
-                        .broken())
-                .containsExactly("fresh");
-    }
-
-    @Test
-    void aMendTakesAnExpiredLoweringBackToTheInstalledTierAndNoFurther() {
-        assertThat(loweringHeldUp(Fault.Target.AGENT)
-                        .mends(holds(1, 1, 4_500, HOLD_DOWN))
-                        .broken())
-                .isEmpty();
-        assertThat(loweringHeldUp(Fault.Target.AGENT)
-                        .mends(holds(1, 1, 9_000, HOLD_DOWN))
-                        .broken())
+        assertThat(loweringHeldUp().grants().reopens(holds(1, 1, 400, OWN_LINK)).broken())
                 .contains("fresh");
+    }
+
+    @Test
+    void anExpiredRecordIsVoidedAndNotInstalledWithALaterOne() {
+        assertThat(loweringHeldUp().voids().delivers().broken()).isEmpty();
+        assertThat(loweringHeldUp().delivers().findings()).anyMatch(line -> line.contains("it was committed to"));
+    }
+
+    @Test
+    void anUnseenPlaceIsAGuessOnlyIfTheViewerAskedForThatChannel() {
+        for (int channel : new int[] {2, 0}) {
+            Story story = new Story()
+                    .at(1)
+                    .joins(4, 2, 1_500)
+                    .fallsSilent(4)
+                    .waitsUntil(10)
+                    .asks(4, channel);
+            story.site(SiteEvent.newBuilder().setForwarderUp(false)).skips(2);
+            story.shows(
+                    story.delivery().setWhole(true), holds(4, 2, 4_500, BUDGET).setNumber(3));
+            assertThat(story.broken()).isEqualTo(channel == 2 ? List.of() : List.of("fresh"));
+        }
     }
 
     @Test
@@ -136,28 +146,23 @@ class FreshTest {
     }
 
     @Test
-    void aLostTableIsMendedNoHigherThanWhatWasInstalled() {
-        for (boolean measured : new boolean[] {true, false}) {
+    void aLostTableIsRefilledNoHigherThanWhatWasInstalled() {
+        for (int kbps : new int[] {400, 4_500}) {
             Story story = new Story().at(1).measures(1, AMPLE).joins(1, 1, 400).at(5);
             story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 25)
                     .site(SiteEvent.newBuilder().setForwarderUp(false));
-            story.commits(holds(1, 1, 4_500, RECOVERY)).at(6);
-            (measured ? story : story.fallsSilent(1))
-                    .at(30)
-                    .shows(story.delivery().setWhole(true).setVersion(0));
-            assertThat(story.mends().broken()).isEqualTo(measured ? List.of() : List.of("fresh"));
+            story.commits(holds(1, 1, 4_500, RECOVERY)).at(6).fallsSilent(1).at(30);
+            assertThat(story.reopensEmptyDisk(holds(1, 1, kbps, RECOVERY))
+                            .broken()
+                            .contains("fresh"))
+                    .isEqualTo(kbps > 400);
         }
     }
 
     @Test
-    void aCutThatWasNeverInstalledIsTakenBackWithNoMeasurement() {
+    void aCutThatWasNeverInstalledIsVoidedAndNotTakenBackUnmeasured() {
+        assertThat(cutWhileSilent().voids().budget(10_000).delivers().broken()).isEmpty();
         assertThat(cutWhileSilent()
-                        .budget(10_000)
-                        .delivers(holds(4, 2, 4_500, RECOVERY))
-                        .broken())
-                .isEmpty();
-        assertThat(cutWhileSilent()
-                        .delivers()
                         .budget(10_000)
                         .delivers(holds(4, 2, 4_500, RECOVERY))
                         .broken())
@@ -165,134 +170,29 @@ class FreshTest {
     }
 
     @Test
-    void aMendThatWasOvertakenMayNameATierThatWasHeldWhenItWasPlanned() {
-        assertThat(cutWhileSilent()
-                        .delivers()
-                        .budget(10_000)
-                        .commitsMend(holds(4, 2, 4_500, RECOVERY))
-                        .budget(5_000)
-                        .mends(holds(4, 2, 400, BUDGET))
-                        .broken())
-                .isEmpty();
-        assertThat(cutWhileSilent()
-                        .delivers()
-                        .at(12)
-                        .budget(10_000)
-                        .commitsMend(holds(4, 2, 4_500, RECOVERY))
-                        .budget(5_000)
-                        .mends(holds(4, 2, 400, BUDGET))
-                        .broken())
-                .containsExactly("fresh");
-    }
-
-    @Test
-    void aPlaceInASnapshotIsAGuessOnlyIfTheViewerAskedForThatChannel() {
-        assertThat(snapshotWhileAsking(2, 4_500)
-                        .delivers(holds(4, 2, 4_500, BUDGET))
-                        .broken())
-                .isEmpty();
-        assertThat(snapshotWhileAsking(0, 400)
-                        .mends(holds(4, 2, 1_500, RECOVERY))
-                        .broken())
-                .as("a cut that was never installed is taken back")
-                .isEmpty();
-        assertThat(snapshotWhileAsking(0, 4_500)
-                        .delivers(holds(4, 2, 4_500, BUDGET))
-                        .broken())
-                .as("a request to leave is no ground for a rise")
-                .containsExactly("fresh");
-    }
-
-    @Test
-    void aMendMayGiveBackARequestsGuessThatASnapshotHides() {
-        Story changing =
-                new Story().at(1).joins(4, 2, 1_500).fallsSilent(4).at(10).asks(4, 3);
-        assertThat(changing.commitsSnapshot(holds(4, 3, 400, BUDGET).setNumber(2))
-                        .mends(holds(4, 3, 4_500, RECOVERY))
-                        .broken())
-                .isEmpty();
-        assertThat(snapshotWhileAsking(2, 400)
-                        .mends(holds(4, 2, 1_500, RECOVERY))
-                        .broken())
-                .isEmpty();
-        assertThat(snapshotWhileAsking(2, 400)
-                        .mends(holds(4, 2, 4_500, RECOVERY))
-                        .broken())
-                .as("it holds the channel, so there is no guess left")
-                .contains("fresh");
-    }
-
-    @Test
-    void recordsAfterThatSnapshotLeaveTheGuessUntilOneIsDelivered() {
-        for (boolean delivered : new boolean[] {false, true}) {
-            Story story =
-                    new Story().at(1).joins(4, 2, 1_500).fallsSilent(4).at(10).asks(4, 3);
-            story.commitsSnapshot(holds(4, 3, 400, BUDGET).setNumber(2)).commits(holds(4, 3, 400, RECOVERY));
-            if (delivered) {
-                story.delivers();
-            }
-            assertThat(story.mends(holds(4, 3, 4_500, RECOVERY)).broken().contains("fresh"))
-                    .isEqualTo(delivered);
-        }
-    }
-
-    @Test
-    void aMendMayAlsoGoBelowASnapshotsPlaceForARequestThatWasNeverDelivered() {
-        Story changing =
-                new Story().at(1).joins(4, 2, 1_500).fallsSilent(4).at(10).asks(4, 3);
-        assertThat(changing.commitsSnapshot(holds(4, 3, 4_500, RECOVERY).setNumber(2))
-                        .mends(holds(4, 3, 400, HOLD_DOWN))
-                        .broken())
-                .isEmpty();
-        assertThat(snapshotWhileAsking(2, 4_500)
-                        .mends(holds(4, 2, 400, HOLD_DOWN))
-                        .broken())
-                .as("it holds more of that channel")
-                .containsExactly("priority");
-    }
-
-    @Test
-    void butItMayNotParkThatViewerBesideFreeRoom() {
-        Story changing =
-                new Story().at(1).joins(4, 2, 1_500).fallsSilent(4).at(10).asks(4, 3);
-        assertThat(changing.commitsSnapshot(holds(4, 3, 4_500, RECOVERY).setNumber(2))
-                        .mends(holds(4, 3, 0, BUDGET))
-                        .broken())
-                .contains("priority");
-    }
-
-    @Test
-    void aMendMayLeaveAViewerOnItsInstalledTierThoughItsRepeatedRequestWasGivenLess() {
+    void anOpeningMayLeaveAViewerOnItsInstalledTierThoughItsRepeatedRequestWasGivenLess() {
         for (int kbps : new int[] {1_500, 4_500}) {
             Story story =
                     new Story().at(1).joins(4, 2, 1_500).fallsSilent(4).at(10).asks(4, 2);
-            story.commits(holds(4, 2, 400, REQUESTED)).mends(holds(4, 2, kbps, RECOVERY));
+            story.commits(holds(4, 2, 400, REQUESTED)).grants().reopens(holds(4, 2, kbps, RECOVERY));
             assertThat(story.broken().contains("fresh")).isEqualTo(kbps > 1_500);
         }
-    }
-
-    /** A silent viewer on 1,500 of channel 2 asks for a channel, and a snapshot then has it on another tier. */
-    private static Story snapshotWhileAsking(int channel, int kbps) {
-        Story story = new Story().at(1).joins(4, 2, 1_500).fallsSilent(4).at(10).asks(4, channel);
-        return story.commitsSnapshot(holds(4, 2, kbps, BUDGET).setNumber(2));
     }
 
     private static Story cutWhileSilent() {
         return twoViewers().fallsSilent(4).at(10).budget(5_000).commits(holds(4, 2, 400, BUDGET));
     }
 
-    private static List<String> mendedAfterDiskLoss(int kbps) {
+    private static List<String> openedAfterDiskLoss(int kbps) {
         Story story = new Story().at(1).measures(1, 600).joins(1, 1, 400).at(10);
         story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1);
         story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(11);
-        return story.shows(story.delivery().setWhole(true).setVersion(0))
-                .mends(holds(1, 1, kbps, HOLD_DOWN))
-                .broken();
+        return story.reopensEmptyDisk(holds(1, 1, kbps, HOLD_DOWN)).broken();
     }
 
     /** A move down for its link is committed at 10 s, and still waits at 20 s, when the viewer is silent. */
-    private static Story loweringHeldUp(Fault.Target paused) {
-        Story story = twoViewers().measures(1, 600).at(10).fault(Fault.Kind.PAUSE, paused, "", 10);
+    private static Story loweringHeldUp() {
+        Story story = twoViewers().measures(1, 600).at(10).fault(Fault.Kind.PAUSE, Fault.Target.AGENT, "", 10);
         return story.commits(holds(1, 1, 400, OWN_LINK))
                 .at(12)
                 .fallsSilent(1)

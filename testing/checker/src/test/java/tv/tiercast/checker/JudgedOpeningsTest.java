@@ -82,6 +82,23 @@ class JudgedOpeningsTest {
     }
 
     @Test
+    void aSilentViewerThenGetsBackWhatItHadAndNoMore() {
+        for (int kbps : new int[] {1_500, 4_500}) {
+            Story story = Story.ofChain()
+                    .at(1)
+                    .joins(1, 1, 4_500)
+                    .joins(4, 2, 1_500)
+                    .fallsSilent(4)
+                    .waitsUntil(10);
+            story.fault(Fault.Kind.CUT_OFF, Fault.Target.SITE_LINK, "", 3);
+            story.linkReads(5_000).cutsEarly(5_000, holds(4, 2, 400, BUDGET)).at(12);
+            story.fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1).restartsForwarder("empty");
+            story.grants().linkReads(10_000).budget(10_000).at(13.5);
+            assertThat(opens(story, 4_500, kbps).broken().contains("fresh")).isEqualTo(kbps > 1_500);
+        }
+    }
+
+    @Test
     void itTakesAStoredLoweringOnlyIfTheForwarderHasBeenAway() {
         for (boolean away : new boolean[] {true, false}) {
             Story story = chainOfTwo()

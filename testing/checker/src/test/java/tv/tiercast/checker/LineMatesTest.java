@@ -52,6 +52,16 @@ class LineMatesTest {
         assertThat(raised("eth1/home", 8_900, 50_000)).isEmpty();
     }
 
+    @Test
+    void aPortExcusesALoweringOnlyOnceItIsOverItsWholeRate() {
+        for (int ponKbps : new int[] {8_900, 9_000}) {
+            Story story = pair("pon1/home", 50_000);
+            story.header.getNetworkBuilder().getPolicyBuilder().putPortKbps("pon*", ponKbps);
+            assertThat(lowers(story, 4, 50_000).broken())
+                    .isEqualTo(ponKbps < 9_000 ? List.of() : List.of("priority", "fresh"));
+        }
+    }
+
     private static List<String> raised(String port, int ponKbps, int lineKbps) {
         Story story = new Story();
         story.port = port;

@@ -12,24 +12,20 @@ import static tv.tiercast.protocol.ledger.Reason.RECOVERY;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.protocol.config.NetworkConfig;
-import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
 
 /** No record lowers or parks a viewer so that it is passed over. In each test the last story is not allowed. */
 class LoweringTest {
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aDeepCutIsJudgedTierByTier(boolean showsDecisions) {
-        assertThat(cutTo(2_000, showsDecisions, 1_500, 400).broken()).isEmpty();
-        assertThat(cutTo(2_000, showsDecisions, 400, 1_500).broken()).containsExactly("priority");
+    @Test
+    void aDeepCutIsJudgedTierByTier() {
+        assertThat(cutTo(2_000, 1_500, 400).broken()).isEmpty();
+        assertThat(cutTo(2_000, 400, 1_500).broken()).containsExactly("priority");
     }
 
     @Test
@@ -41,19 +37,18 @@ class LoweringTest {
                 .containsOnly("priority");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void droppingEveryoneToTheLowestTierIsNoFit(boolean showsDecisions) {
-        assertThat(cutTo(4_800, showsDecisions, 1_500, 1_500).broken()).isEmpty();
-        assertThat(cutTo(4_800, showsDecisions, 400, 400).broken()).containsExactly("priority");
+    @Test
+    void droppingEveryoneToTheLowestTierIsNoFit() {
+        assertThat(cutTo(4_800, 1_500, 1_500).broken()).isEmpty();
+        assertThat(cutTo(4_800, 400, 400).broken()).containsExactly("priority");
     }
 
     @Test
     void onePercentMayBeHeldBackButNotFromAPicture() {
-        assertThat(cutTo(1_919, true, 400, 400).broken()).isEmpty();
-        assertThat(cutTo(799, true, 400, 0).broken()).isEmpty();
-        assertThat(cutTo(1_920, true, 400, 400).broken()).containsOnly("priority");
-        assertThat(cutTo(800, true, 400, 0).broken()).containsExactly("priority");
+        assertThat(cutTo(1_919, 400, 400).broken()).isEmpty();
+        assertThat(cutTo(799, 400, 0).broken()).isEmpty();
+        assertThat(cutTo(1_920, 400, 400).broken()).containsOnly("priority");
+        assertThat(cutTo(800, 400, 0).broken()).containsExactly("priority");
     }
 
     @ParameterizedTest
@@ -103,11 +98,9 @@ class LoweringTest {
                 .containsExactly("priority");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aParkingInsideAnInstallOfTwoRecordsIsJudged(boolean showsDecisions) {
+    @Test
+    void aParkingInsideAnInstallOfTwoRecordsIsJudged() {
         Story story = twoViewers();
-        story.showsDecisions = showsDecisions;
         assertThat(story.budget(4_600)
                         .commits(holds(1, 1, 0, BUDGET))
                         .delivers()
@@ -129,8 +122,8 @@ class LoweringTest {
 
     @Test
     void theLowerPriorityIsParkedFirst() {
-        assertThat(cutTo(500, true, 400, 0).broken()).isEmpty();
-        assertThat(cutTo(500, true, 0, 400).broken()).containsExactly("priority");
+        assertThat(cutTo(500, 400, 0).broken()).isEmpty();
+        assertThat(cutTo(500, 0, 400).broken()).containsExactly("priority");
     }
 
     @Test
@@ -158,44 +151,17 @@ class LoweringTest {
     }
 
     @Test
-    void aLateRecordIsJudgedByTheReportsOfItsOwnTime() {
-        for (double plannedS : new double[] {11, 23.9}) {
-            Story story = new Story().at(1).measures(2, 50_000);
-            story.plannedAtS = 1;
-            story.joins(2, 1, 4_500).at(8).measures(2, 2_000).at(12).measures(2, 50_000);
-            story.plannedAtS = plannedS;
-            assertThat(story.at(24)
-                            .delivers(holds(2, 1, 1_500, Reason.OWN_LINK))
-                            .broken()
-                            .contains("priority"))
-                    .isEqualTo(plannedS > 12);
-        }
-    }
-
-    @Test
-    void aRecordThatWaitedOutAFaultIsDatedByTheNewestOfItsInstall() {
-        for (double plannedS : new double[] {11, 23.9}) {
-            Story story = new Story().at(1).measures(2, 50_000).joins(2, 1, 4_500);
-            story.at(8).measures(2, 2_000).at(12).measures(2, 50_000);
-            story.fault(Fault.Kind.CUT_OFF, Fault.Target.SITE_LINK, "", 2);
-            story.plannedAtS = plannedS;
-            story.at(24).commits(holds(2, 1, 1_500, Reason.OWN_LINK));
-            story.plannedAtS = 23.9;
-            assertThat(story.delivers().broken().contains("priority")).isEqualTo(plannedS > 12);
-        }
-    }
-
-    @Test
-    void aMendLowersNobodyWhoseReportsShowAmpleRoom() {
-        for (int linkKbps : new int[] {5_000, 50_000}) {
-            Story story =
-                    new Story().at(1).measures(2, linkKbps).joins(2, 1, 4_500).at(10);
-            story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1)
-                    .site(SiteEvent.newBuilder().setForwarderUp(false))
-                    .at(11);
-            story.shows(story.delivery().setWhole(true).setVersion(0));
-            assertThat(story.mends(holds(2, 1, 400, Reason.HOLD_DOWN)).broken())
-                    .isEqualTo(linkKbps == 5_000 ? List.of() : List.of("priority"));
+    void anOpeningOnAnEmptyDiskLowersNobodyHoweverThinItsHeadroom() {
+        for (int kbps : new int[] {4_500, 400}) {
+            Story story = new Story()
+                    .at(1)
+                    .measures(2, 5_000)
+                    .joins(2, 1, 4_500)
+                    .at(10)
+                    .restartsForwarder("empty");
+            assertThat(story.reopensEmptyDisk(holds(2, 1, kbps, Reason.HOLD_DOWN))
+                            .broken())
+                    .isEqualTo(kbps == 4_500 ? List.of() : List.of("priority"));
         }
     }
 
@@ -204,13 +170,13 @@ class LoweringTest {
         for (int pausedS : new int[] {20, 2}) {
             Story story = new Story().at(1).measures(2, 50_000).joins(2, 1, 400);
             story.header.setAgentsPerSite(2);
-            story.at(7).reported(2, 50_000, 50_000, 50_000).delivers(holds(2, 1, 4_500, Reason.RECOVERY));
             story.at(8).coveredPause("first-agent", pausedS).waitsUntil(20);
+            story.reported(2, 50_000, 50_000, 50_000).delivers(holds(2, 1, 4_500, Reason.RECOVERY));
             story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1)
                     .fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1);
             story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(21);
-            story.shows(story.delivery().setWhole(true).setVersion(0));
-            assertThat(story.mends(holds(2, 1, 400, Reason.HOLD_DOWN)).broken())
+            assertThat(story.reopensEmptyDisk(holds(2, 1, 400, Reason.HOLD_DOWN))
+                            .broken())
                     .isEqualTo(pausedS == 20 ? List.of() : List.of("priority"));
         }
     }
@@ -232,27 +198,36 @@ class LoweringTest {
 
     @Test
     void aSiteThatHasForgottenItsTableNeedNotGiveARiseBackUnmeasured() {
-        assertThat(mendedAfterARise(Fault.Kind.KILL, Fault.Target.AGENT, 1_500).broken())
+        assertThat(openedAfterARise(Fault.Kind.KILL, Fault.Target.AGENT, 1_500).broken())
                 .isEmpty();
-        assertThat(mendedAfterARise(Fault.Kind.KILL, Fault.Target.AGENT, 400).broken())
+        assertThat(openedAfterARise(Fault.Kind.KILL, Fault.Target.AGENT, 400).broken())
                 .containsExactly("priority");
-        assertThat(mendedAfterARise(Fault.Kind.PAUSE, Fault.Target.AGENT, 1_500).broken())
+        assertThat(openedAfterARise(Fault.Kind.PAUSE, Fault.Target.AGENT, 1_500).broken())
                 .containsExactly("priority");
-        assertThat(mendedAfterARise(Fault.Kind.KILL, Fault.Target.FORWARDER, 1_500)
+        assertThat(openedAfterARise(Fault.Kind.KILL, Fault.Target.FORWARDER, 1_500)
                         .broken())
                 .containsExactly("priority");
     }
 
     @Test
+    void butItKeepsARiseThatTheControllersHaveHadTimeToHearOf() {
+        Story story = new Story().at(1).measures(2, 50_000).joins(2, 1, 1_500);
+        story.at(5).delivers(holds(2, 1, 4_500, RECOVERY)).waitsUntil(7);
+        story.fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 0.5).restartsForwarder("empty");
+        assertThat(story.reopensEmptyDisk(holds(2, 1, 1_500, Reason.HOLD_DOWN)).broken())
+                .containsExactly("priority");
+    }
+
+    @Test
     void anAgentThatFailsLongAfterItCouldHavePutTheTableBackExcusesNothing() {
-        for (int failsS : new int[] {17, 19}) {
+        for (int failsS : new int[] {7, 9}) {
             Story story = new Story().at(1).measures(2, 50_000).joins(2, 1, 1_500);
-            story.at(5).delivers(holds(2, 1, 4_500, RECOVERY)).fallsSilent(2).waitsUntil(15);
+            story.at(5).delivers(holds(2, 1, 4_500, RECOVERY));
             story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1);
             story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(failsS);
             story.fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1).at(20);
-            story.shows(story.delivery().setWhole(true).setVersion(0)).mends(holds(2, 1, 1_500, Reason.HOLD_DOWN));
-            assertThat(story.broken()).isEqualTo(failsS == 17 ? List.of() : List.of("priority"));
+            story.reopensEmptyDisk(holds(2, 1, 1_500, Reason.HOLD_DOWN));
+            assertThat(story.broken()).isEqualTo(failsS == 7 ? List.of() : List.of("priority"));
         }
     }
 
@@ -261,13 +236,11 @@ class LoweringTest {
         for (int kbps : new int[] {1_500, 400}) {
             Story story = new Story().at(1).measures(2, 50_000).asks(2, 1);
             story.commits(holds(2, 1, 1_500, Reason.REQUESTED)).delivers(holds(2, 1, 4_500, RECOVERY));
-            story.hears(2, Answer.Outcome.ADMITTED, Reason.REQUESTED)
-                    .fallsSilent(2)
-                    .waitsUntil(15);
+            story.hears(2, Answer.Outcome.ADMITTED, Reason.REQUESTED);
             story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1)
                     .fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1);
             story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(16);
-            story.shows(story.delivery().setWhole(true).setVersion(0)).mends(holds(2, 1, kbps, Reason.HOLD_DOWN));
+            story.reopensEmptyDisk(holds(2, 1, kbps, Reason.HOLD_DOWN));
             assertThat(story.broken()).isEqualTo(kbps == 1_500 ? List.of() : List.of("priority"));
         }
     }
@@ -286,63 +259,23 @@ class LoweringTest {
             story.shows(
                     story.delivery().setWhole(true).setVersion(1),
                     holds(2, 1, 4_500, Reason.REQUESTED).setNumber(1));
-            story.budget(10_000)
-                    .commitsSnapshot(holds(2, 1, 4_500, RECOVERY).setNumber(3))
-                    .mends(holds(2, 1, kbps, Reason.HOLD_DOWN));
+            story.budget(10_000).grants().reopens(holds(2, 1, kbps, Reason.HOLD_DOWN));
             assertThat(story.broken()).isEqualTo(kbps == 1_500 ? List.of() : List.of("priority"));
         }
     }
 
-    @Test
-    void aMendThatARaiseOvertookLowersNobodyWhomItLeavesAsInItsTable() {
-        assertThat(raisedAfterTable1(5.001)
-                        .commitsMendOf(1, heldDown(1_500))
-                        .delivers(holds(2, 1, 4_500, RECOVERY))
-                        .broken())
-                .isEmpty();
-    }
-
-    @Test
-    void itDoesLowerAViewerIfItIsDelivered() {
-        assertThat(raisedAfterTable1(5.001)
-                        .commitsMendOf(1, heldDown(1_500))
-                        .delivers()
-                        .broken())
-                .containsExactly("priority");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"5.001, 1, 400", "5.001, 2, 1500", "9, 1, 1500"})
-    void soItDoesBelowItsTableOrIfItWasPlannedAfterTheRaise(double atS, long table, int kbps) {
-        assertThat(raisedAfterTable1(atS)
-                        .commitsMendOf(table, heldDown(kbps))
-                        .delivers(holds(2, 1, 4_500, RECOVERY))
-                        .broken())
-                .containsExactly("priority");
-    }
-
-    /** The raise is delivered at 5 s, and the story goes on at the given time. */
-    private static Story raisedAfterTable1(double atS) {
-        Story story = new Story().at(1).measures(2, 50_000).joins(2, 1, 1_500);
-        return story.at(5).delivers(holds(2, 1, 4_500, RECOVERY)).at(atS);
-    }
-
-    private static Holding.Builder heldDown(int kbps) {
-        return holds(2, 1, kbps, Reason.HOLD_DOWN);
-    }
-
-    private static Story mendedAfterARise(Fault.Kind alsoFault, Fault.Target of, int kbps) {
+    private static Story openedAfterARise(Fault.Kind alsoFault, Fault.Target of, int kbps) {
         Story story =
                 new Story().at(1).measures(2, 50_000).joins(2, 1, 1_500).at(5).delivers(holds(2, 1, 4_500, RECOVERY));
-        story.fallsSilent(2).waitsUntil(15).fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1);
+        story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1);
         story.fault(alsoFault, of, "", 1);
         story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(16);
-        return story.shows(story.delivery().setWhole(true).setVersion(0)).mends(holds(2, 1, kbps, Reason.HOLD_DOWN));
+        return story.reopensEmptyDisk(holds(2, 1, kbps, Reason.HOLD_DOWN));
     }
 
-    private static Story cutTo(long budgetKbps, boolean showsDecisions, int criticalKbps, int basicKbps) {
-        Story story = twoViewers();
-        story.showsDecisions = showsDecisions;
-        return story.budget(budgetKbps).delivers(holds(1, 1, criticalKbps, BUDGET), holds(4, 2, basicKbps, BUDGET));
+    private static Story cutTo(long budgetKbps, int criticalKbps, int basicKbps) {
+        return twoViewers()
+                .budget(budgetKbps)
+                .delivers(holds(1, 1, criticalKbps, BUDGET), holds(4, 2, basicKbps, BUDGET));
     }
 }

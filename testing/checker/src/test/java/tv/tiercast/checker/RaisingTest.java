@@ -61,14 +61,14 @@ class RaisingTest {
     }
 
     @Test
-    void aRaiseThatIsTakenBackUndeliveredEndsNoWait() {
-        for (int mendedKbps : new int[] {4_500, 400}) {
+    void aRaiseThatIsVoidedEndsNoWait() {
+        for (boolean voided : new boolean[] {false, true}) {
             Story story = recovered(AMPLE).waitsUntil(14).reported(1, AMPLE, AMPLE, AMPLE);
             story.commits(holds(1, 1, 4_500, RECOVERY)).reported(1, AMPLE, AMPLE, AMPLE);
-            story.mends(holds(1, 1, mendedKbps, Reason.HOLD_DOWN)).waitsUntil(20);
+            (voided ? story.voids() : story).delivers().waitsUntil(20);
             assertThat(story.verdict().violations().stream()
                             .anyMatch(found -> found.toString().contains("it was left at")))
-                    .isEqualTo(mendedKbps == 400);
+                    .isEqualTo(voided);
         }
     }
 
@@ -112,9 +112,9 @@ class RaisingTest {
 
     @Test
     void theClockStandsStillAfterALateTakeover() {
-        assertThat(agentFailed().changesOwner().waitsUntil(34).broken()).isEmpty();
+        assertThat(agentFailed().reopens().waitsUntil(34).broken()).isEmpty();
         assertThat(agentFailed().waitsUntil(34).broken()).containsExactly("priority");
-        assertThat(agentFailed().changesOwner().waitsUntil(42).broken()).containsExactly("priority");
+        assertThat(agentFailed().reopens().waitsUntil(42).broken()).containsExactly("priority");
     }
 
     private static Story agentFailed() {
@@ -261,6 +261,27 @@ class RaisingTest {
     }
 
     @Test
+    void aRequestMayEnterTheGroupThatARiseLeavesButNotTakeWhatAWeakLinkFrees() {
+        assertThat(basicJoinsAsALinkMoves(400, 4_500, 1).broken()).isEmpty();
+        assertThat(basicJoinsAsALinkMoves(1_500, 400, 3).broken()).containsOnly("priority");
+    }
+
+    /** The join costs as much as the group that the mover leaves. Without it, a premium viewer could rise. */
+    private static Story basicJoinsAsALinkMoves(int fromKbps, int toKbps, int joined) {
+        Story story = new Story().budget(400 + fromKbps + toKbps + 800).at(1).measures(2, 2_000);
+        story.header.getNetworkBuilder().getChannelsBuilder(2).removeTiers(0);
+        story.measures(1, fromKbps + 200).measures(11, toKbps + 200);
+        return story.joins(2, 2, 400)
+                .joins(1, 1, fromKbps)
+                .joins(11, 1, toKbps)
+                .waitsUntil(10)
+                .measures(1, toKbps + 200)
+                .waitsUntil(11)
+                .asks(4, joined)
+                .delivers(holds(4, joined, fromKbps, REQUESTED), holds(1, 1, toKbps, OWN_LINK));
+    }
+
+    @Test
     void onlyAViewersOwnDroppedReportsExcuseALateRaise() {
         assertThat(droppingEachSecond(-0.1, 0.1, 30).waitsUntil(30).broken()).isEmpty();
         assertThat(droppingEachSecond(-0.1, 0.1, 30).waitsUntil(50).broken())
@@ -275,7 +296,7 @@ class RaisingTest {
     }
 
     @Test
-    void aMendThatLeavesALowerPriorityWhatItHoldsGivesItNothing() {
+    void aVoidThatLeavesALowerPriorityWhatItHoldsGivesItNothing() {
         for (boolean delivered : new boolean[] {false, true}) {
             Story story = new Story()
                     .budget(5_000)
@@ -285,9 +306,9 @@ class RaisingTest {
                     .joins(4, 2, 4_500)
                     .at(8);
             story.budget(800).commits(holds(4, 2, 400, BUDGET));
-            assertThat((delivered ? story.delivers() : story)
+            assertThat((delivered ? story.delivers() : story.voids())
                             .budget(5_000)
-                            .mends(holds(4, 2, 4_500, RECOVERY))
+                            .delivers(holds(4, 2, 4_500, RECOVERY))
                             .broken())
                     .isEqualTo(delivered ? List.of("priority") : List.of());
         }

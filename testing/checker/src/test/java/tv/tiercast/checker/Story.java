@@ -35,6 +35,7 @@ import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.PlannedStart;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -54,8 +55,9 @@ final class Story {
     private final List<SiteEvent> site = new ArrayList<>();
     private final List<Decision> undelivered = new ArrayList<>();
     private final Map<Long, Holding.Builder> netEffect = new LinkedHashMap<>();
+    private final Map<Long, Holding> table = new LinkedHashMap<>();
 
-    /** The release's forwarders showed only net effects. */
+    /** Otherwise deliveries show only net effects. */
     boolean showsDecisions = true;
 
     long configVersion = 1;
@@ -88,10 +90,10 @@ final class Story {
         return new Story().at(1).joins(1, 1, 4_500).joins(4, 2, 4_500).at(2);
     }
 
-    /** A site that plans, which has been opened with nobody in it. */
+    /** A site that has been opened with nobody in it. */
     static Story ofChain() {
         Story story = new Story();
-        story.header.setSitesPlan(true).setAgentsPerSite(1);
+        story.header.setAgentsPerSite(1);
         return story.opens();
     }
 
@@ -118,9 +120,10 @@ final class Story {
         return this;
     }
 
-    /** Records that the forwarder takes in one install with the next. */
+    /** Records that nobody sees. */
     Story skips(int records) {
         version += records;
+        parent = version;
         return this;
     }
 
@@ -217,33 +220,7 @@ final class Story {
         return commits(holdings).install();
     }
 
-    /** The same for a record that answers a mend. */
-    Story mends(Holding.Builder... holdings) {
-        return commitsMend(holdings).install();
-    }
-
-    /** A mend puts a viewer back where it was before its last admission. */
-    Story withdraws(Holding.Builder holding) {
-        return commits(SiteRecord.newBuilder().setMendId(1).addWithdrawn(holding.getViewer()), holding)
-                .install();
-    }
-
-    Story changesOwner() {
-        return commits(SiteRecord.newBuilder().setOwner(Owner.newBuilder().setEpoch(version)))
-                .install();
-    }
-
-    Story commitsMend(Holding.Builder... holdings) {
-        return commits(SiteRecord.newBuilder().setMendId(1), holdings);
-    }
-
-    /** The mend answers an owner that had installed this version. */
-    Story commitsMendOf(long installedVersion, Holding.Builder... holdings) {
-        return commits(SiteRecord.newBuilder().setMendId(1).setInstalledVersion(installedVersion), holdings);
-    }
-
-    /** The forwarder takes a snapshot of the whole table, in one install with the next record. */
-    Story commitsSnapshot(Holding.Builder... holdings) {
+    private Story commitsSnapshot(Holding.Builder... holdings) {
         SiteSnapshot.Builder snapshot = SiteSnapshot.newBuilder()
                 .setOwner(Owner.newBuilder().setEpoch(epoch))
                 .setVersion(++version)
@@ -271,6 +248,20 @@ final class Story {
             netEffect.put(holding.getViewer(), holding.getNumber() == 0 ? holding.setNumber(parent) : holding);
         }
         return commitsSnapshot(holdings).install();
+    }
+
+    /** An opening that leaves all other viewers as they are. */
+    Story reopens(Holding.Builder... moved) {
+        List.of(moved).forEach(holding -> table.put(holding.getViewer(), holding.build()));
+        return opens(table.values().stream()
+                .filter(holding -> holding.getChannel() != 0)
+                .map(holding -> holding.toBuilder().clearNumber())
+                .toArray(Holding.Builder[]::new));
+    }
+
+    /** The forwarder is back with no table, and the site is opened from the log. */
+    Story reopensEmptyDisk(Holding.Builder... moved) {
+        return shows(delivery().setWhole(true).setVersion(0)).grants().reopens(moved);
     }
 
     /** The owner cuts without waiting for the controllers. */
@@ -324,17 +315,8 @@ final class Story {
         return shows(delivery().setSavingUs(savingUs), holdings);
     }
 
-    /** The controllers answer a fallback, under a number above it. */
-    Story answers(Holding.Builder... holdings) {
-        long fallbackKbps = budgetKbps;
-        budgetKbps = 10_000;
-        while (version < fallbackNumber) {
-            commits();
-        }
-        return budget(fallbackKbps).mends(holdings);
-    }
-
     Story told(Holding.Builder holding) {
+        table.put(holding.getViewer(), holding.build());
         return site(SiteEvent.newBuilder()
                 .setViewer(holding.getViewer())
                 .setAssignment(Assignment.newBuilder()
@@ -361,12 +343,12 @@ final class Story {
     }
 
     Story commits(SiteRecord.Builder record, Holding.Builder... holdings) {
-        for (long voided = parent + 1; header.getSitesPlan() && voided <= version; voided++) {
+        for (long voided = parent + 1; voided <= version; voided++) {
             undelivered.add(Decision.newBuilder()
                     .setRecord(SiteRecord.newBuilder().setVersion(voided))
                     .build());
         }
-        record.setParent(header.getSitesPlan() && record.getParent() == 0 ? parent : record.getParent());
+        record.setParent(record.getParent() == 0 ? parent : record.getParent());
         parent = ++version;
         record.setVersion(version)
                 .setConfigVersion(configVersion)
@@ -388,15 +370,17 @@ final class Story {
     }
 
     Story install() {
+        netEffect.values().forEach(this::told);
+        return shows(untoldInstall());
+    }
+
+    Delivery.Builder untoldInstall() {
         fallbackNumber = 0;
         Delivery.Builder delivery = delivery().addAllDecisions(showsDecisions ? undelivered : List.of());
-        for (Holding.Builder holding : netEffect.values()) {
-            delivery.addHoldings(holding);
-            told(holding);
-        }
+        netEffect.values().forEach(delivery::addHoldings);
         undelivered.clear();
         netEffect.clear();
-        return shows(delivery);
+        return delivery;
     }
 
     Story shows(Delivery.Builder delivery, Holding.Builder... holdings) {
@@ -410,6 +394,23 @@ final class Story {
                 .setVersion(version)
                 .setFallbackNumber(fallbackNumber)
                 .setBudgetKbps(budgetKbps);
+    }
+
+    /** A cut for 10 s. */
+    Story plans(long kbps, int startS) {
+        Declaration.Builder cut = Declaration.newBuilder()
+                .setSource("works")
+                .setKbps(kbps)
+                .setWithdrawn(true)
+                .setLastsMs(10_000)
+                .setStart(PlannedStart.getDefaultInstance());
+        run(RunEvent.newBuilder()
+                .setDeclarationSent(
+                        DeclarationSent.newBuilder().setDeclaration(cut).setStartsUs(startS * 1_000_000L)));
+        return run(RunEvent.newBuilder()
+                .setDeclarationAnswered(DeclarationAnswered.newBuilder()
+                        .setSource("works")
+                        .setOutcome(DeclarationAnswered.Outcome.PENDING)));
     }
 
     Story declares(long sequence, long kbps, DeclarationAnswered.Outcome outcome) {

@@ -16,7 +16,6 @@ public final class Machine {
     private final World world;
     private final int index;
     private final String name;
-    private int cores = 2;
     private final @Nullable Identity identity;
     private final SplittableRandom random;
     private final SimDisk disk;
@@ -154,15 +153,6 @@ public final class Machine {
 
     public SimDisk disk() {
         return disk;
-    }
-
-    int cores() {
-        return cores;
-    }
-
-    /** What its programs are told from now on. It changes how many loops they start, not how fast those run. */
-    public void setCores(int count) {
-        cores = count;
     }
 
     public String name() {

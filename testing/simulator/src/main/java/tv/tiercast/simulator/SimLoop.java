@@ -20,7 +20,6 @@ final class SimLoop implements Loop {
     private final Runnable wake = this::wake;
     private boolean waking;
     private long busyUntilNanos;
-    private long busyNanos;
 
     SimLoop(SimProcess process, SimEventQueue timeline, String name) {
         this.process = process;
@@ -31,11 +30,6 @@ final class SimLoop implements Loop {
     @Override
     public long nowNanos() {
         return process.clockOriginNanos() + clock().read(timeline.taskNanos());
-    }
-
-    @Override
-    public long busyNanos() {
-        return busyNanos;
     }
 
     @Override
@@ -121,7 +115,6 @@ final class SimLoop implements Loop {
             process.fail("a task on loop " + name + " threw " + e, e);
         } finally {
             busyUntilNanos = timeline.endTask() + process.machine().taskNanos();
-            busyNanos += busyUntilNanos - timeline.nowNanos();
         }
     }
 

@@ -13,7 +13,7 @@ import tv.tiercast.runtime.Platform;
 
 /** One life of a machine's program, from its start to its death. */
 final class SimProcess implements Platform {
-    private static final long WORLD_BEGINS_WALL_MS = 1_800_000_000_000L;
+    static final long WORLD_BEGINS_WALL_MS = 1_800_000_000_000L;
 
     /** A socket or link that goes when its process does. */
     interface Resource {
@@ -66,7 +66,7 @@ final class SimProcess implements Platform {
 
     @Override
     public int cores() {
-        return machine.cores();
+        return 2;
     }
 
     @Override

@@ -124,4 +124,9 @@ public final class World {
             failure = failed;
         }
     }
+
+    /** The time of day on a machine whose clock is right. */
+    public long wallMs() {
+        return SimProcess.WORLD_BEGINS_WALL_MS + nowMs();
+    }
 }

@@ -15,7 +15,7 @@ final class ExpectedFailure implements InvocationInterceptor {
         try {
             test.proceed();
         } catch (AssertionError expected) {
-            System.out.println("Failed as expected: " + bug);
+            System.out.println("Failed as expected, since " + bug + ": " + expected.getMessage());
             return;
         }
         throw new AssertionError("This known bug no longer shows, so remove its mark and its known issue: " + bug);

@@ -61,10 +61,6 @@ public record ClientProfile(Profile contents) {
         return defaultFile();
     }
 
-    public static ClientProfile find(@Nullable Path given) {
-        return load(locate(given));
-    }
-
     /** {@code ~/.config/tiercast/cluster.json}, or the like under {@code $XDG_CONFIG_HOME}. */
     public static Path defaultFile() {
         String configHome = System.getenv("XDG_CONFIG_HOME");

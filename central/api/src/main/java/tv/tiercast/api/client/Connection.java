@@ -108,19 +108,21 @@ final class Connection {
         }
         boolean explained = Endpoint.PROTOBUF.equals(http.getContentType()) && endpoint.kind() != Endpoint.Kind.OPEN;
         throw refusal(
+                endpoint.kind(),
                 status,
                 explained
                         ? Problem.parseFrom(body)
                         : Problem.newBuilder().setError("HTTP status " + status).build());
     }
 
-    private RuntimeException refusal(int status, Problem problem) {
+    private RuntimeException refusal(Endpoint.Kind kind, int status, Problem problem) {
         String cause = problem.getError();
         if (status == 404 && cause.startsWith("there is no call")) {
             return new Unavailable(this + " runs an earlier release: " + cause, true);
         }
         return switch (status) {
             case 400, 404, 413 -> new BadInputException(cause);
+            case 403 -> kind.needsToken() ? new OperationFailedException(cause) : new BadInputException(cause);
             case 429, 503 -> new Unavailable(this + ": " + cause, status == 429 || problem.getNoEffect());
             default -> new OperationFailedException(cause);
         };

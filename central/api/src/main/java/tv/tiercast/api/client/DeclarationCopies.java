@@ -26,7 +26,7 @@ import tv.tiercast.runtime.OperationFailedException;
 final class DeclarationCopies {
     /** What a copy's outcome at a site says of the whole call, from least to most. */
     private static final List<State> WEIGHT =
-            List.of(State.REFUSED, State.UNKNOWN, State.SUPERSEDED, State.PENDING, State.IN_FORCE);
+            List.of(State.REFUSED, State.UNKNOWN, State.SUPERSEDED, State.DUE, State.PENDING, State.IN_FORCE);
 
     private final List<BudgetAnswer> answers = new ArrayList<>();
     private final CompletableFuture<Boolean> allBack = new CompletableFuture<>();

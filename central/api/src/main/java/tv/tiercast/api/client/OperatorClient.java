@@ -1,5 +1,6 @@
 package tv.tiercast.api.client;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.Message;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -18,6 +20,8 @@ import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import tv.tiercast.api.model.AuditTrail;
 import tv.tiercast.api.model.BudgetAnswer;
@@ -51,9 +55,10 @@ public final class OperatorClient implements AutoCloseable {
     private static final HedgedCall.Pace DECLARING = new HedgedCall.Pace(2, 100, 10_000);
 
     private static final HedgedCall.Pace READING = new HedgedCall.Pace(1, 400, 0);
+    private static final HedgedCall.Pace ENROLLING = new HedgedCall.Pace(1, 3_000, 0);
     private static final HedgedCall.Pace SEARCHING = new HedgedCall.Pace(1, 30_000, 0);
     private static final Set<Endpoint.Kind> SENT_ONCE =
-            Set.of(Endpoint.Kind.CHANGE, Endpoint.Kind.PRIORITY, Endpoint.Kind.STUDY);
+            Set.of(Endpoint.Kind.CHANGE, Endpoint.Kind.PORTS, Endpoint.Kind.PRIORITY, Endpoint.Kind.STUDY);
     private static final int TIMEOUT_MS = 10_000;
     private static final int LONG_TIMEOUT_MS = 120_000;
     private static final int PROBE_TIMEOUT_MS = 1000;
@@ -71,11 +76,20 @@ public final class OperatorClient implements AutoCloseable {
             new DiscardPolicy());
     private final ScheduledExecutorService timer =
             new ScheduledThreadPoolExecutor(1, OperatorClient::daemon, new DiscardPolicy());
+    private final Map<Integer, CompletableFuture<Leaders>> leaderCalls = new ConcurrentHashMap<>();
     private volatile int preferred;
 
     public OperatorClient(ClientProfile profile) {
-        SSLSocketFactory sockets =
-                new SendOnceSockets(Trust.only(profile.contents()).getSocketFactory());
+        this(profile, Trust.only(profile.contents()));
+    }
+
+    /** For a machine that knows only the fingerprint of the cluster's authority. */
+    public static OperatorClient pinning(ClientProfile profile, byte[] fingerprint) {
+        return new OperatorClient(profile, Trust.pinning(fingerprint));
+    }
+
+    private OperatorClient(ClientProfile profile, SSLContext trust) {
+        SSLSocketFactory sockets = new SendOnceSockets(trust.getSocketFactory());
         profile.contents()
                 .getControllersList()
                 .forEach(listed -> controllers.add(new Connection(
@@ -103,6 +117,9 @@ public final class OperatorClient implements AutoCloseable {
         if (endpoint.readsHistory()) {
             await(hedged(Endpoints.LEADERS, Empty.getDefaultInstance(), READING, OperatorClient::hasQuorum));
             return await(hedged(to -> to.call(endpoint, request, LONG_TIMEOUT_MS), SEARCHING, answer -> true));
+        }
+        if (endpoint.kind() == Endpoint.Kind.MACHINE) {
+            return await(hedged(endpoint, request, ENROLLING, answer -> true));
         }
         if (!SENT_ONCE.contains(endpoint.kind())) {
             return await(hedged(endpoint, request, READING, OperatorClient::hasQuorum));
@@ -161,16 +178,20 @@ public final class OperatorClient implements AutoCloseable {
         return declare(request.build()).thenApply(OperatorClient::inForce);
     }
 
-    /** Each shard's leader, or -1, as one controller sees it. Fails within a second or two if that one is down. */
+    /**
+     * Each shard's leader, or -1, as one controller sees it. Fails within a second if that one is down. The next call then waits
+     * for the same answer, since a new connection would cost a slow controller as much as twenty calls.
+     */
     public CompletableFuture<int[]> leaders(int controller) {
-        return CompletableFuture.supplyAsync(
-                () -> withId(controller)
-                        .call(Endpoints.LEADERS, Empty.getDefaultInstance(), PROBE_TIMEOUT_MS)
-                        .getLeadersList()
-                        .stream()
-                        .mapToInt(Integer::intValue)
-                        .toArray(),
-                threads);
+        Supplier<Leaders> ask =
+                () -> withId(controller).call(Endpoints.LEADERS, Empty.getDefaultInstance(), TIMEOUT_MS);
+        return leaderCalls
+                .compute(
+                        controller,
+                        (id, last) ->
+                                last == null || last.isDone() ? CompletableFuture.supplyAsync(ask, threads) : last)
+                .thenApply(answer -> Ints.toArray(answer.getLeadersList()))
+                .orTimeout(PROBE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     }
 
     /** The committed ledger, from a leader with a quorum. */
@@ -182,8 +203,17 @@ public final class OperatorClient implements AutoCloseable {
 
     /** Whether every controller says that it is ready. */
     public boolean ready() {
+        return controllers.stream().allMatch(OperatorClient::saysReady);
+    }
+
+    /** Whether that controller says so. */
+    public CompletableFuture<Boolean> ready(int controller) {
+        return CompletableFuture.supplyAsync(() -> saysReady(withId(controller)), threads);
+    }
+
+    private static boolean saysReady(Connection controller) {
         try {
-            controllers.forEach(each -> each.call(Endpoints.READY, Empty.getDefaultInstance(), PROBE_TIMEOUT_MS));
+            controller.call(Endpoints.READY, Empty.getDefaultInstance(), PROBE_TIMEOUT_MS);
             return true;
         } catch (Connection.Unavailable e) {
             return false;

@@ -20,11 +20,15 @@ final class Warmer {
     private static final long PAUSE_MS = 500;
     private static final int TIMEOUT_MS = 2000;
 
+    /** A controller that is slow to answer has better things to do. */
+    private static final int ROUND_TRIPS_APART = 10;
+
     private final Connection controller;
     private final Executor threads;
     private final ScheduledExecutorService timer;
     private final AtomicInteger unanswered = new AtomicInteger();
     private final AtomicInteger eagerLeft = new AtomicInteger(EAGER_ROUNDS);
+    private volatile long restsUntilNanos = System.nanoTime();
 
     Warmer(Connection controller, Executor threads, ScheduledExecutorService timer) {
         this.controller = controller;
@@ -34,7 +38,7 @@ final class Warmer {
 
     @SuppressWarnings("FutureReturnValueIgnored") // it stops when the client closes
     void start() {
-        if (unanswered.compareAndSet(0, AT_ONCE)) {
+        if (System.nanoTime() - restsUntilNanos >= 0 && unanswered.compareAndSet(0, AT_ONCE)) {
             for (int i = 0; i < AT_ONCE; i++) {
                 dryRun();
             }
@@ -44,6 +48,7 @@ final class Warmer {
 
     @SuppressWarnings("FutureReturnValueIgnored") // a controller that is down is simply tried again
     private void dryRun() {
+        long sentNanos = System.nanoTime();
         BudgetRequest.Builder request = BudgetRequest.newBuilder().setDryRun(true);
         new HedgedCall<>(
                         List.of(controller),
@@ -54,6 +59,7 @@ final class Warmer {
                         timer)
                 .start()
                 .whenComplete((answer, failure) -> {
+                    restsUntilNanos = sentNanos + ROUND_TRIPS_APART * (System.nanoTime() - sentNanos);
                     if (unanswered.decrementAndGet() == 0) {
                         eagerLeft.updateAndGet(left -> Math.max(0, left - 1));
                     }

@@ -59,7 +59,7 @@ final class ApiAuthorizer {
 
     /** Returns the name of the caller's token, or for an open call its address. */
     String admit(Endpoint.Kind kind, @Nullable String authorization, String address) {
-        String name = kind == Endpoint.Kind.OPEN ? address : authorize(kind, authorization);
+        String name = kind.needsToken() ? authorize(kind, authorization) : address;
         if (count(new Caller(name, kind)) > kind.callsPerSecond) {
             throw new ApiException(429, "a caller may make " + kind.callsPerSecond + " such calls a second");
         }

@@ -83,7 +83,9 @@ public final class ApiServer implements AutoCloseable {
         StatusCalls status = new StatusCalls(backend, fleet, credentials);
         HistoryAccess history = new HistoryAccess(backend, exchange);
         PastViewerCalls past = new PastViewerCalls(history, fleet);
-        routes = new ArrayList<>(Routes.of(backend, fleet, status, past, new AuditLog(backend, timer), credentials));
+        AuditLog audit = new AuditLog(backend, timer);
+        routes = new ArrayList<>(Routes.of(backend, fleet, status, past, audit, credentials));
+        routes.addAll(EnrolmentRoutes.of(backend, audit, credentials, keys));
         routes.addAll(HistoryRoutes.of(history, past));
         RestoredTokens.watch(backend, timer);
         metrics = Suppliers.memoize(() -> new Metrics(backend, fleet, status, credentials));
@@ -151,6 +153,7 @@ public final class ApiServer implements AutoCloseable {
                 routes.stream().<Endpoint<?, ?>>map(Route::endpoint).toList()));
         config.routes.get(
                 "/openapi.json", http -> http.contentType(Endpoint.JSON).result(openApi.get()));
+        Console.holdJarOpen();
         config.routes.get("/", http -> Console.serve(http, "index.html"));
         config.routes.get("/runbook", Runbook::serve);
         config.routes.get("/console/{file}", http -> Console.serve(http, http.pathParam("file")));
@@ -163,7 +166,7 @@ public final class ApiServer implements AutoCloseable {
             settings.requireOwnCertificate();
         }
         String who = gate.admit(kind, http.header("Authorization"), http.req().getRemoteAddr());
-        if (kind != Endpoint.Kind.OPEN) {
+        if (kind.needsToken()) {
             listener.onToken(http, who);
         }
         return who;

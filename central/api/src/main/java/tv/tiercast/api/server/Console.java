@@ -1,8 +1,10 @@
 package tv.tiercast.api.server;
 
+import com.google.common.io.Resources;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,6 +19,17 @@ final class Console {
             "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
     private Console() {}
+
+    /** Call it at the start. Java then keeps the jar open for all its pages, so they outlast a new package that removes it. */
+    static void holdJarOpen() {
+        try {
+            Resources.getResource(Console.class, "/console/index.html")
+                    .openStream()
+                    .close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     static void serve(Context http, String name) throws IOException {
         Matcher parts = NAME.matcher(name);

@@ -65,7 +65,7 @@ final class OpenApi {
                         "description",
                         "At most " + kind.callsPerSecond + " such calls a second, and " + kind.callsAtOnce + " at once."
                                 + (kind.roles.isEmpty() ? "" : " Needs the role " + kind.rolesInWords() + "."));
-        if (kind == Endpoint.Kind.OPEN) {
+        if (!kind.needsToken()) {
             call.putArray("security");
         }
         Descriptor request = endpoint.request().getDescriptorForType();

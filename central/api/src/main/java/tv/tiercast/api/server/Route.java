@@ -38,7 +38,7 @@ record Route<Q extends Message, A extends Message>(
         Function<byte[], A> call = body -> gate.run(endpoint.kind(), () -> {
             Q request = read(http, body);
             return settings.answer(need.apply(request), () -> {
-                if (endpoint.kind() != Endpoint.Kind.OPEN) {
+                if (endpoint.kind().needsToken()) {
                     gate.authorize(endpoint.kind(), http.header("Authorization"));
                 }
                 try (OpenCall open = new OpenCall(http, pauses)) {

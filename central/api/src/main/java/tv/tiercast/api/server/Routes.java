@@ -8,21 +8,30 @@ import tv.tiercast.api.server.SettingsGate.Need;
 import tv.tiercast.api.service.AuditLog;
 import tv.tiercast.api.service.Backend;
 import tv.tiercast.api.service.BudgetCalls;
+import tv.tiercast.api.service.BudgetListing;
+import tv.tiercast.api.service.ChannelRuleCalls;
 import tv.tiercast.api.service.ConfigCalls;
+import tv.tiercast.api.service.EmergencyCalls;
 import tv.tiercast.api.service.FleetQueries;
 import tv.tiercast.api.service.MembershipCalls;
 import tv.tiercast.api.service.PastViewerCalls;
+import tv.tiercast.api.service.PortsQueries;
+import tv.tiercast.api.service.PortsUploads;
 import tv.tiercast.api.service.PriorityCalls;
 import tv.tiercast.api.service.Replanner;
 import tv.tiercast.api.service.RestartSafety;
 import tv.tiercast.api.service.RevocationCalls;
+import tv.tiercast.api.service.SharedLinkQueries;
 import tv.tiercast.api.service.SiteCalls;
 import tv.tiercast.api.service.StatusCalls;
 import tv.tiercast.api.service.TicketCalls;
 import tv.tiercast.api.service.TierCalls;
 import tv.tiercast.api.service.TokenCalls;
 import tv.tiercast.api.service.ViewerCalls;
+import tv.tiercast.api.wire.ChannelRuleEndpoints;
 import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.api.wire.LinkEndpoints;
+import tv.tiercast.api.wire.PortsEndpoints;
 import tv.tiercast.runtime.keys.Credentials;
 
 /** Which code answers which endpoint. One that names no {@link Need} is answered only from confirmed settings. */
@@ -44,9 +53,14 @@ final class Routes {
         PriorityCalls priorities = new PriorityCalls(backend, audit);
         RevocationCalls revocations = new RevocationCalls(backend, audit, credentials);
         TierCalls tiers = new TierCalls(backend, audit);
+        EmergencyCalls emergencies = new EmergencyCalls(backend, fleet, audit);
         MembershipCalls members = new MembershipCalls(backend, audit);
         RestartSafety restarts = new RestartSafety(backend, fleet);
         Replanner replanner = new Replanner(backend, fleet);
+        ChannelRuleCalls rules = new ChannelRuleCalls(backend, replanner, audit);
+        PortsQueries ports = new PortsQueries(backend);
+        PortsUploads uploads = new PortsUploads(backend, audit);
+        SharedLinkQueries links = new SharedLinkQueries(backend, fleet);
         ConfigCalls configs = new ConfigCalls(backend, fleet, replanner, audit);
         return List.of(
                 new Route<>(Endpoints.READY, Need.NOTHING, (none, who) -> status.health()),
@@ -56,6 +70,11 @@ final class Routes {
                 new Route<>(Endpoints.SAFE_TO_RESTART, Need.PREFERRED, (request, who) -> restarts.judge(request)),
                 new Route<>(Endpoints.SITES, Need.PREFERRED, (request, who) -> fleet.sites(request)),
                 new Route<>(Endpoints.SITE, Need.PREFERRED, (request, who) -> sites.site(request)),
+                new Route<>(LinkEndpoints.LIST, Need.PREFERRED, (none, who) -> links.list()),
+                new Route<>(LinkEndpoints.ONE, (request, who) -> links.link(request)),
+                new Route<>(PortsEndpoints.LIST, (none, who) -> ports.list()),
+                new Route<>(PortsEndpoints.ONE, (request, who) -> ports.rows(request)),
+                new Route<>(PortsEndpoints.UPLOAD, uploads::upload),
                 new Route<>(Endpoints.LEDGER, Need.FOR_REFUSALS, (request, who) -> sites.ledger(request)),
                 new Route<>(
                         Endpoints.VIEWER,
@@ -69,6 +88,8 @@ final class Routes {
                                         ? request.toBuilder().setDryRun(true).build()
                                         : request,
                                 who)),
+                new Route<>(
+                        Endpoints.BUDGET_LIST, Need.PREFERRED, (request, who) -> BudgetListing.of(backend, request)),
                 new Route<>(Endpoints.READINGS, Need.FOR_REFUSALS, (request, who) -> budgets.readings(request, who)),
                 new Route<>(Endpoints.WHAT_IF, (request, who) -> replanner.whatIf(request)),
                 new Route<>(Endpoints.CONFIG, (request, who) -> configs.config(request)),
@@ -76,10 +97,18 @@ final class Routes {
                 new Route<>(Endpoints.CONFIG_PREVIEW, (change, who) -> configs.preview(change)),
                 new Route<>(Endpoints.CONFIG_APPLY, configs::apply),
                 new Route<>(Endpoints.TICKET, (request, who) -> tickets.issue(request)),
+                new Route<>(Endpoints.TICKET_BATCH, (batch, who) -> tickets.issueAll(batch)),
                 new Route<>(Endpoints.PRIORITIES, (request, who) -> priorities.list(request)),
                 new Route<>(Endpoints.DISABLED_TIERS, (none, who) -> tiers.list()),
                 new Route<>(Endpoints.TIER_DISABLE, tiers::disable),
                 new Route<>(Endpoints.TIER_ENABLE, tiers::enable),
+                new Route<>(ChannelRuleEndpoints.LIST, Need.PREFERRED, (none, who) -> rules.list()),
+                new Route<>(ChannelRuleEndpoints.ADD, rules::add),
+                new Route<>(ChannelRuleEndpoints.PREVIEW, (request, who) -> rules.preview(request)),
+                new Route<>(ChannelRuleEndpoints.CLEAR, rules::clear),
+                new Route<>(Endpoints.EMERGENCIES, Need.PREFERRED, (none, who) -> emergencies.list()),
+                new Route<>(Endpoints.EMERGENCY_BEGIN, emergencies::begin),
+                new Route<>(Endpoints.EMERGENCY_END, emergencies::end),
                 new Route<>(Endpoints.PRIORITY_SET, priorities::set),
                 new Route<>(Endpoints.PRIORITY_CLEAR, priorities::clear),
                 new Route<>(Endpoints.TICKET_KEYS, (none, who) -> tickets.keys()),

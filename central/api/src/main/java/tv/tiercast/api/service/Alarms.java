@@ -46,13 +46,14 @@ final class Alarms {
     }
 
     static List<Alarm> of(Status status, FleetQueries.View view, Map<Integer, NodeVitals> controllers) {
-        Alarms found = new Alarms(status, view);
+        Alarms found = new Alarms(status, view.where(false));
         found.shards();
         found.sites();
         status.getControllersList()
                 .forEach(controller -> found.controller(
                         controller, controllers.getOrDefault(controller.getId(), NodeVitals.getDefaultInstance())));
         found.siteNodes();
+        found.maintenance(view.where(true));
         found.alarms.sort(Comparator.comparing(alarm -> !alarm.getCritical()));
         return found.alarms;
     }
@@ -125,7 +126,7 @@ final class Alarms {
                 "change_put_off",
                 false,
                 SiteState::getPutsOff,
-                "putting off a part of a change of the network, which would park viewers");
+                "putting off a part of a change of the network, which would park viewers or force them up");
         sites(
                 "no_agent",
                 false,
@@ -134,6 +135,32 @@ final class Alarms {
                         .filter(site ->
                                 site.getCondition() == Condition.NO_AGENT && !unreported.contains(site.getSite()))
                         .mapToInt(SiteSummary::getSite)));
+    }
+
+    /** One piece of advice stands in for all the alarms of the sites that are under maintenance. */
+    private void maintenance(FleetQueries.View quiet) {
+        Alarms held = new Alarms(status, quiet);
+        held.sites();
+        held.siteNodes();
+        String names = held.alarms.stream()
+                .filter(alarm -> !alarm.getAdvice())
+                .map(Alarm::getName)
+                .distinct()
+                .collect(Collectors.joining(", "));
+        SiteSet sites = SiteSet.of(quiet.sites().stream().mapToInt(SiteSummary::getSite));
+        if (sites.size() > 0) {
+            alarms.add(Alarm.newBuilder()
+                    .setName("maintenance")
+                    .setAdvice(true)
+                    .setDetail(subject(sites) + "under maintenance"
+                            + (names.isEmpty() ? "" : ", which holds back " + names))
+                    .setSites(sites.toString())
+                    .build());
+        }
+    }
+
+    private static String subject(SiteSet sites) {
+        return sites.size() == 1 ? "1 site is " : sites.size() + " sites are ";
     }
 
     private void parked(ToIntFunction<SiteState> count, String cause) {
@@ -171,11 +198,7 @@ final class Alarms {
 
     private void sites(String name, boolean critical, String what, SiteSet found) {
         if (found.size() > 0) {
-            add(
-                    name,
-                    critical,
-                    (found.size() == 1 ? "1 site is " : found.size() + " sites are ") + what,
-                    found.toString());
+            add(name, critical, subject(found) + what, found.toString());
         }
     }
 

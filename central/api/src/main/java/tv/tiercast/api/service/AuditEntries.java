@@ -31,18 +31,33 @@ final class AuditEntries {
     static final String NOBODY = "(cluster)";
 
     static final String PRIORITY = "priority";
+    static final String ENROLMENT = "enrolment";
+    static final String PORTS = "ports";
+    static final String ENROLMENT_TOKENS = "enrolment tokens";
 
     private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
     private static final int MAX_DETAIL_CHARS = 300;
 
-    /** Programs change budgets and priorities, however often, so each can push out only its own kind. */
+    /** Programs change budgets, priorities and ports and enrol machines, however often, so each can push out only its own kind. */
     private enum Topic {
         BUDGETS,
         PRIORITIES,
+        ENROLMENTS,
+        UPLOADS,
+        INVITATIONS,
         OTHER;
 
         static Topic of(AuditEntry entry) {
-            return entry.getCall() != 0 ? BUDGETS : entry.getAction().equals(PRIORITY) ? PRIORITIES : OTHER;
+            if (entry.getCall() != 0) {
+                return BUDGETS;
+            }
+            return switch (entry.getAction()) {
+                case PRIORITY -> PRIORITIES;
+                case ENROLMENT -> ENROLMENTS;
+                case PORTS -> UPLOADS;
+                case ENROLMENT_TOKENS -> INVITATIONS;
+                default -> OTHER;
+            };
         }
     }
 

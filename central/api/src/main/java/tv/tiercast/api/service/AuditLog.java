@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.AuditEntry;
 import tv.tiercast.api.model.AuditTrail;
 import tv.tiercast.api.service.AuditNotes.Note;
@@ -21,6 +23,12 @@ public final class AuditLog {
 
     private static final long COPY_EVERY_S = 60;
     private static final long TURN_S = 5;
+
+    /**
+     * @param detail what has surely changed; null if nothing has
+     * @param sure whether the rest surely has not
+     */
+    record Done(@Nullable String detail, boolean sure) {}
 
     private final Backend backend;
     private final AuditNotes notes;
@@ -84,6 +92,11 @@ public final class AuditLog {
      * controller dies or never learns the outcome. {@code change} returns whether it changed anything.
      */
     void around(String who, String action, String detail, BooleanSupplier change) {
+        aroundParts(who, action, detail, () -> new Done(change.getAsBoolean() ? detail : null, true));
+    }
+
+    /** The same for a change of which only a part may take effect. */
+    void aroundParts(String who, String action, String detail, Supplier<Done> change) {
         AuditEntry entry = AuditEntries.of(who, action, detail);
         AuditEntry asked =
                 entry.toBuilder().setAction(action + " (unconfirmed)").build();
@@ -95,18 +108,22 @@ public final class AuditLog {
             SettingsWriter.update(
                     backend, settings -> AuditEntries.addedTo(requireCaller(who, settings), List.of(asked)));
         }
-        boolean changed;
+        Done done;
         try {
-            changed = change.getAsBoolean();
+            done = change.get();
         } catch (BadInputException refused) {
             notes.save(new Note(asked, true));
             throw refused;
         }
-        if (changed) {
-            AuditEntries.log(entry);
-            notes.save(new Note(asked, true), new Note(entry, false));
+        Note first = new Note(asked, done.sure);
+        if (done.detail != null) {
+            AuditEntry made = entry.toBuilder()
+                    .setDetail(AuditEntries.of(who, action, done.detail).getDetail())
+                    .build();
+            AuditEntries.log(made);
+            notes.save(first, new Note(made, false));
         } else {
-            notes.save(new Note(asked, true));
+            notes.save(first);
         }
     }
 

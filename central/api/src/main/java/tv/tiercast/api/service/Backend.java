@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +15,12 @@ import tv.tiercast.api.model.Access;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.sharing.LinkCalls;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Directory;
+import tv.tiercast.runtime.Identity;
 
 /** The controller as the API's threads use it: blocking calls, and its settings ready parsed. */
 public final class Backend {
@@ -51,6 +55,10 @@ public final class Backend {
 
     public List<String> enforcedRevocations() {
         return node.revocations();
+    }
+
+    List<Identity> peersNamed(String name) {
+        return node.peersNamed(name);
     }
 
     boolean recover() {
@@ -100,6 +108,11 @@ public final class Backend {
         return parsed().access();
     }
 
+    MachineRegister machines() {
+        Parsed now = parsed();
+        return new MachineRegister(now.settings(), now.access(), wallMs());
+    }
+
     /** Unlike the name, it is never given to another token. It tells nothing of the token or its mark. */
     long tokenId(String name) {
         return access().getTokensList().stream()
@@ -109,6 +122,10 @@ public final class Backend {
                         .asLong())
                 .findFirst()
                 .orElseThrow(ApiException::revokedToken);
+    }
+
+    LinkCalls callsFor(LinkConfig link) {
+        return new LinkCalls(operator(), link, configVersion(), ForkJoinPool.commonPool());
     }
 
     int shardOf(int site) {

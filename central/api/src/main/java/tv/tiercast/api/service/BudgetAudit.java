@@ -1,7 +1,5 @@
 package tv.tiercast.api.service;
 
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -12,6 +10,7 @@ import tv.tiercast.api.model.AuditEntry;
 import tv.tiercast.api.wire.Units;
 import tv.tiercast.controller.query.DeclaredAt;
 import tv.tiercast.controller.site.DeclarationHistory;
+import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.runtime.SiteSet;
 
@@ -61,18 +60,24 @@ final class BudgetAudit {
                 .flatMapToLong(part -> LongStream.of(part.getLeastKbps(), part.getMostKbps()))
                 .summaryStatistics();
         boolean expired = DeclarationHistory.isExpiry(first);
-        String figure = first.getWithdrawn()
+        String figure = PlannedBudgets.isOver(first)
                 ? (expired ? "expired" : "withdrawn")
                 : Units.mbps(kbps.getMin()) + (kbps.getMin() == kbps.getMax() ? "" : " to " + Units.mbps(kbps.getMax()))
                         + " Mbit/s";
-        String until = first.getExpiresWallMs() == 0 || expired
+        boolean started = DeclarationHistory.isStart(first);
+        String from = started
+                ? " has started"
+                : first.hasStart() && !expired
+                        ? " from " + PlannedWork.time(first.getStart().getWallMs())
+                        : "";
+        String until = first.getExpiresWallMs() == 0 || expired || started
                 ? ""
-                : " until " + Instant.ofEpochMilli(first.getExpiresWallMs()).truncatedTo(ChronoUnit.SECONDS);
+                : " until " + PlannedWork.time(first.getExpiresWallMs());
         return AuditEntries.of(
-                        expired ? AuditEntries.NOBODY : first.getWho(),
+                        expired || started ? AuditEntries.NOBODY : first.getWho(),
                         "budget",
                         first.getSource() + (first.getBorrowed() == 0 ? " #" + first.getSequence() : "") + ": " + figure
-                                + until + " at sites " + sites)
+                                + from + until + " at sites " + sites + PlannedBudgets.remark(first))
                 .toBuilder()
                 .setWallMs(first.getMadeWallMs())
                 .setCall(first.getCall())

@@ -9,9 +9,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.BudgetAnswer;
 import tv.tiercast.api.model.BudgetOutcome;
@@ -22,6 +24,8 @@ import tv.tiercast.api.model.ReadingsRequest;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.LinkBudgets;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.runtime.BadInputException;
@@ -38,7 +42,39 @@ public final class BudgetCalls {
     }
 
     public BudgetAnswer declare(BudgetRequest request, String who) {
-        Declaration common = common(request.getSource(), "operator", request.getSequence(), request.getExpiresInS());
+        Declaration common = PlannedWork.named(
+                common(request.getSource(), "operator", request.getSequence(), request.getExpiresInS()), request);
+        SiteIndex index = backend.index();
+        return request.getLink().isEmpty()
+                ? declare(request, who, common, index, BudgetTargets.resolve(request.getBudgetsList(), index))
+                : declareForLink(request, who, common, index);
+    }
+
+    /** No site's answer is {@code in_force} unless the whole link is within its budget. */
+    private BudgetAnswer declareForLink(BudgetRequest request, String who, Declaration common, SiteIndex index) {
+        if (request.getStartsWallMs() != 0) {
+            throw new BadInputException("a shared link's budget cannot start later");
+        }
+        LinkConfig link = index.link(request.getLink());
+        Map<Integer, OptionalLong> figures = BudgetTargets.resolve(request.getBudgetsList(), link);
+        BudgetTargets.requireWithin(link, figures.values());
+        BudgetAnswer.Builder answer =
+                declare(request, who, LinkBudgets.forLink(link.getName(), common), index, figures).toBuilder();
+        List<BudgetOutcome.Builder> applied = answer.getSitesBuilderList().stream()
+                .filter(site -> site.getState() == State.IN_FORCE)
+                .toList();
+        if (!applied.isEmpty() && !Backend.await(backend.callsFor(link).fit())) {
+            applied.forEach(site -> site.setState(State.PENDING));
+        }
+        return answer.setSource(common.getSource()).build();
+    }
+
+    private BudgetAnswer declare(
+            BudgetRequest request,
+            String who,
+            Declaration common,
+            SiteIndex index,
+            Map<Integer, OptionalLong> figures) {
         if (request.getBudgetsCount() == 0 && !request.getDryRun()) {
             throw new BadInputException("'budgets' needs at least one entry");
         }
@@ -50,23 +86,21 @@ public final class BudgetCalls {
                 .setWho(who)
                 .setToken(request.getDryRun() ? 0 : backend.tokenId(who))
                 .build();
-        SiteIndex index = backend.index();
         Map<Integer, BudgetOutcome> outcomes = new LinkedHashMap<>();
         List<SiteDeclaration> declarations = new ArrayList<>();
-        Map<Integer, OptionalLong> figures = BudgetTargets.resolve(request.getBudgetsList(), index);
         Map<Integer, Turn> given = Turn.given(request.getBudgetsList());
         given.values().forEach(turn -> checkSequence(turn.sequence()));
         Supplier<IntFunction<@Nullable Turn>> next =
                 Suppliers.memoize(() -> Turn.next(backend, common.getSource(), figures.keySet()));
         figures.forEach((site, kbps) -> {
-            String objection = BudgetTargets.objection(index.site(site), kbps);
+            String objection = LinkBudgets.isForLink(common) ? null : BudgetTargets.objection(index.site(site), kbps);
             if (objection != null) {
                 outcomes.put(site, refused(site, objection));
                 return;
             }
             // A call's withdrawals are an entry of their own in the audit trail.
             Declaration.Builder declaration = kbps.isPresent()
-                    ? signed.toBuilder().setCall(call).setKbps(kbps.getAsLong())
+                    ? PlannedWork.planned(signed.toBuilder().setCall(call).setKbps(kbps.getAsLong()), request)
                     : signed.toBuilder()
                             .setCall(call + 1)
                             .setWithdrawn(true)
@@ -179,9 +213,13 @@ public final class BudgetCalls {
         if (!declarations.isEmpty()) {
             Caller.requireWaiting();
         }
+        Set<Integer> planned = declarations.stream()
+                .filter(each -> each.getDeclaration().hasStart())
+                .map(SiteDeclaration::getSite)
+                .collect(Collectors.toSet());
         for (DeclarationOutcome answer : Backend.await(backend.operator().declare(declarations, Caller.gaveUp()))) {
             BudgetOutcome.Builder outcome = requireNonNull(outcomes.get(answer.getSite())).toBuilder()
-                    .setState(state(answer.getState()))
+                    .setState(state(answer.getState(), planned.contains(answer.getSite())))
                     .setVersion(answer.getVersion())
                     .setBudgetKbps(answer.getBudgetKbps())
                     .setCommittedKbps(answer.getCommittedKbps())
@@ -202,10 +240,10 @@ public final class BudgetCalls {
                 .build();
     }
 
-    private static State state(DeclarationOutcome.State state) {
+    private static State state(DeclarationOutcome.State state, boolean planned) {
         return switch (state) {
-            case IN_FORCE -> State.IN_FORCE;
-            case PENDING -> State.PENDING;
+            case IN_FORCE -> planned ? State.DUE : State.IN_FORCE;
+            case PENDING -> planned ? State.DUE : State.PENDING;
             case SUPERSEDED -> State.SUPERSEDED;
             case ERROR -> State.REFUSED;
             default -> State.UNKNOWN;

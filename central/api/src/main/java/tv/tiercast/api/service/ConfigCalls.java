@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import tv.tiercast.api.model.ConfigChange;
 import tv.tiercast.api.model.ConfigHistory;
@@ -13,6 +14,7 @@ import tv.tiercast.api.model.ConfigPreview;
 import tv.tiercast.api.model.ConfigRequest;
 import tv.tiercast.api.model.ConfigVersion;
 import tv.tiercast.api.model.Impact;
+import tv.tiercast.api.model.SiteImpact;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.config.network.AddressPlan;
 import tv.tiercast.config.network.NetworkCheck;
@@ -29,6 +31,7 @@ import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.SiteSet;
 
@@ -132,12 +135,8 @@ public final class ConfigCalls {
         if (changes.isEmpty()) {
             return describe(before.getConfig(), before);
         }
-        long parked = change.getAllowParking()
-                ? 0
-                : impact(change, before, next).getTotal().getParked();
-        if (parked > 0) {
-            throw ApiException.conflict("not applied: it would park " + parked
-                    + " viewers. To go ahead, give --allow-parking, which is 'allow_parking' in the API");
+        if (!change.getAllowParking()) {
+            requireHarmless(impact(change, before, next).getTotal());
         }
         String action = change.hasRollBackTo() ? "config rollback to " + change.getRollBackTo() : "config apply";
         String detail = change.getComment().isEmpty() ? String.join("; ", changes) : change.getComment();
@@ -147,6 +146,18 @@ public final class ConfigCalls {
             return change.getAllowParking() ? SettingsEdits.allowingParking(edited) : edited;
         });
         return describe(after.getConfig(), after);
+    }
+
+    private static void requireHarmless(SiteImpact total) {
+        String leave = "To go ahead, give --allow-parking, which is 'allow_parking' in the API";
+        if (total.getParked() > 0) {
+            throw ApiException.conflict("not applied: it would park " + total.getParked() + " viewers. " + leave);
+        }
+        if (total.getForcedUp() > 0) {
+            throw ApiException.conflict("not applied: it would take their lowest tier from " + total.getForcedUp()
+                    + " viewers, whose lines may not carry the next. Disable that tier, and remove it once it is empty. "
+                    + leave);
+        }
     }
 
     /** A new generation is a new version too, so this holds for as long as the version does. */
@@ -189,6 +200,8 @@ public final class ConfigCalls {
             case TO_NOT_SET -> throw new BadInputException("give either 'config' or 'roll_back_to'");
         };
         next = TierCalls.keepingDisabled(next, settings.getConfig());
+        next = EmergencyCalls.keeping(next, settings.getConfig(), backend.wallMs());
+        next = ChannelRuleCalls.keepingRules(next, settings.getConfig());
         if (next.getSerializedSize() > MAX_CONFIG_BYTES) {
             throw new BadInputException(
                     "a configuration takes at most " + (MAX_CONFIG_BYTES >> 20) + " MiB as protobuf");
@@ -227,13 +240,27 @@ public final class ConfigCalls {
             throw ApiException.conflict("this would remove sites that have not reported since the controllers lost"
                     + " history, and may have viewers: " + unreported + ". If they have none, allow parking");
         }
-        SiteSet watched = SiteSet.of(view.sites().stream()
+        SiteSet counted = SiteSet.of(view.sites().stream()
                 .filter(site -> next.find(site.getSite()) == null && (site.getViewers() > 0 || site.getStale()))
                 .mapToInt(SiteSummary::getSite));
+        SiteSet watched = counted.size() > 0
+                ? counted
+                : watchedJustNow(sitesThat(view, site -> next.find(site.getSite()) == null && site.getConnected()));
         if (watched.size() > 0) {
             throw ApiException.conflict("this would remove sites that still have viewers, or may have: " + watched
                     + ". Keep them in the network until they are empty");
         }
+    }
+
+    /** A site admits a viewer a moment before the counts have it, but a copy waits for the owner's word. */
+    private SiteSet watchedJustNow(SiteSet sites) {
+        ShardQueries shards = new ShardQueries(backend);
+        List<Supplier<ShardQueries.Answer>> copies =
+                sites.stream().mapToObj(site -> shards.copy(site, false)).toList();
+        return SiteSet.of(copies.stream()
+                .map(copy -> copy.get().reply().getCopy().getLedger())
+                .filter(ledger -> ledger.getViewerCount() > 0)
+                .mapToInt(SiteSnapshot::getSite));
     }
 
     private static void requireVersion(long version, Settings settings) {

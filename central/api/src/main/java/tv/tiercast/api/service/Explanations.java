@@ -10,12 +10,12 @@ import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.controller.query.Darkness;
 import tv.tiercast.controller.query.ViewerTrace;
-import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.Reasons;
+import tv.tiercast.protocol.config.Emergency;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -29,24 +29,6 @@ final class Explanations {
         return unsure
                 ? "Nobody can tell whether it is watching: without a quorum, the newest part of its story may be missing."
                 : "It is not admitted now.";
-    }
-
-    /** The move that the controllers have committed, if the viewer does not hold it yet. */
-    static String pending(Ledger applied, Ledger committed, long viewer) {
-        int slot = committed.slotOf(viewer);
-        if (slot == Ledger.NONE) {
-            return " Its session ends once the site has caught up.";
-        }
-        if (committed.number(slot) <= applied.version()) {
-            return "";
-        }
-        if (committed.kbps(slot) < applied.kbps(applied.slotOf(viewer))
-                && committed.budgetKbps() >= applied.loadKbps()) {
-            return " A cut has ended before its site applied it.";
-        }
-        return " A move is pending, and the site has not confirmed it: once it is applied, it will "
-                + (committed.kbps(slot) == 0 ? "be parked" : "have " + committed.kbps(slot) + " kbit/s") + " ("
-                + Reasons.describe(committed.reason(slot)) + ").";
     }
 
     /** The move that its site has stored, and has yet to deliver or void. */
@@ -74,7 +56,7 @@ final class Explanations {
     }
 
     /** Whether the assignment with this number has reached the site, and the viewer. */
-    static String delivery(ViewerTrace trace, long number, boolean knownApplied) {
+    static String delivery(ViewerTrace trace, long number) {
         if (!LinkState.isFresh(trace.getLink()) && wasMovedUnderEarlierAgent(trace, number)) {
             return " Whether it was told of this assignment is unknown: it is silent, and its site's agent has started or"
                     + " changed since.";
@@ -83,8 +65,7 @@ final class Explanations {
             return " It has not been told, as far as its agent knows: it has not confirmed this assignment, so it"
                     + " may be tuned to a group that it no longer gets.";
         }
-        return knownApplied
-                        || (trace.getSite().getConnected() && !trace.getSite().getForwarderDown())
+        return (trace.getSite().getConnected() && !trace.getSite().getForwarderDown())
                         || number <= trace.getSite().getInstalledVersion()
                 ? ""
                 : " The site is not known to have applied this assignment, so it may still hold an earlier one.";
@@ -122,9 +103,24 @@ final class Explanations {
         if (ruling == null) {
             return "";
         }
+        if (ruling == PriorityOverrides.STOPPED) {
+            return " An operator has stopped it: it may have no session until that is cleared.";
+        }
         return ruling == PriorityOverrides.REVOKED
                 ? " Its tickets are revoked: it may watch on as basic, but neither join nor change channel."
                 : " An override makes it " + Priorities.label(ruling) + ", whatever its ticket says.";
+    }
+
+    static String emergency(String ownChannel, Emergency shown, long wallMs) {
+        if (shown.getChannel() == 0) {
+            return " An emergency broadcast has ended, and it returns to " + ownChannel
+                    + " once its shared link has room for that.";
+        }
+        long leftMs = shown.getUntilWallMs() - wallMs;
+        return " It is shown an emergency broadcast, in one group for all. "
+                + (leftMs > 0
+                        ? "It returns to " + ownChannel + " in " + leftMs / 1_000 + " s."
+                        : "That has run out, so its site should have moved it back to " + ownChannel + ".");
     }
 
     /** What the state of its site adds to any explanation. */
@@ -180,6 +176,11 @@ final class Explanations {
             cause = "it shares a group that the site carries for other viewers";
         }
         return direction + rate + ": " + cause + measurement(event);
+    }
+
+    /** The same words for a site behind a shared link. Its records do not say which of the two budgets was short. */
+    static String behindLink(String words) {
+        return words.replace("the site's budget", "the budget of the site or of its shared link");
     }
 
     /** A move whose earlier tier is forgotten counts too. */

@@ -11,10 +11,10 @@ import tv.tiercast.api.model.SiteList;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.SiteSummary.Condition;
 import tv.tiercast.api.model.SitesRequest;
-import tv.tiercast.config.network.Regions;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.lineup.Regions;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.vitals.Concern;
 
@@ -33,7 +33,20 @@ public final class FleetQueries {
      * @param servedBy the leader of each shard that answered with a quorum
      * @param states of the sites in those shards, by rising number
      */
-    record View(List<SiteSummary> sites, Map<Integer, Integer> servedBy, List<SiteState> states, long takenNanos) {}
+    record View(List<SiteSummary> sites, Map<Integer, Integer> servedBy, List<SiteState> states, long takenNanos) {
+        /** Only the sites that are under maintenance, or only the others. */
+        View where(boolean maintenance) {
+            return new View(
+                    sites.stream()
+                            .filter(site -> site.getMaintenance() == maintenance)
+                            .toList(),
+                    servedBy,
+                    states.stream()
+                            .filter(site -> site.getMaintenance() == maintenance)
+                            .toList(),
+                    takenNanos);
+        }
+    }
 
     private final Backend backend;
     private final ShardQueries shards;
@@ -103,6 +116,7 @@ public final class FleetQueries {
                 .setLowered(state.getLowered())
                 .setParked(state.getParked())
                 .setDark(state.getDark())
+                .setMaintenance(state.getMaintenance())
                 .setRefused(refused(state))
                 .setGroups(state.getGroups())
                 .setBudgetKbps(state.getBudgetKbps())

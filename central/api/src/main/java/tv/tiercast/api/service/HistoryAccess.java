@@ -13,6 +13,7 @@ import tv.tiercast.history.HistorySettings;
 import tv.tiercast.history.ask.InquiryExchange;
 import tv.tiercast.history.ask.Investigation;
 import tv.tiercast.history.store.HistoryTable;
+import tv.tiercast.protocol.config.ChannelRule;
 import tv.tiercast.protocol.config.DisabledTier;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.replication.Directory;
@@ -69,6 +70,10 @@ public final class HistoryAccess {
 
     List<DisabledTier> disabledTiers() {
         return TierFacts.running(index().config().getDisabledTiersList(), backend.wallMs());
+    }
+
+    List<ChannelRule> channelRules() {
+        return ChannelRuleCalls.unended(index().config(), backend.wallMs());
     }
 
     /** A time of 0 is one that was not given. */

@@ -88,12 +88,10 @@ public final class Metrics {
 
     private MetricSnapshots collect() {
         MetricSnapshots.Builder all = MetricSnapshots.builder();
-        backend.operator().counters().forEach((field, count) -> {
-            String name = field.replace("_microseconds_", "_seconds_");
-            double value = name.equals(field) ? (double) count : count / 1e6;
+        backend.operator().counters().forEach((name, count) -> {
             String help =
                     "This controller's " + name.replace(COUNTER_SUFFIX, "").replace('_', ' ');
-            all.metricSnapshot(name.endsWith(COUNTER_SUFFIX) ? counter(name, help, value) : gauge(name, help, count));
+            all.metricSnapshot(name.endsWith(COUNTER_SUFFIX) ? counter(name, help, count) : gauge(name, help, count));
         });
         FleetQueries.View view = fleet.view();
         ClusterStatus replication = backend.cluster().status();
@@ -185,8 +183,10 @@ public final class Metrics {
         Map<Labels, Long> parked = new HashMap<>();
         for (SiteSummary site : fleet) {
             Labels region = Labels.of("region", site.getRegion());
-            sites.merge(region.add("condition", JsonWriter.label(site.getCondition())), 1L, Long::sum);
-            parked.merge(region, site.getStale() ? 0L : site.getParked(), Long::sum);
+            // These series page.
+            String condition = site.getMaintenance() ? "maintenance" : JsonWriter.label(site.getCondition());
+            sites.merge(region.add("condition", condition), 1L, Long::sum);
+            parked.merge(region, site.getStale() || site.getMaintenance() ? 0L : site.getParked(), Long::sum);
         }
         all.metricSnapshot(gauges(
                         "region_sites",
@@ -196,7 +196,7 @@ public final class Metrics {
                         Map.Entry::getValue))
                 .metricSnapshot(gauges(
                         "region_viewers_parked",
-                        "The region's viewers on the slate",
+                        "The region's viewers on the slate, but for sites under maintenance",
                         List.copyOf(parked.entrySet()),
                         Map.Entry::getKey,
                         Map.Entry::getValue));

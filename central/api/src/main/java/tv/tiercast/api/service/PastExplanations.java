@@ -99,10 +99,11 @@ final class PastExplanations {
                         .setChannel(past.getFromChannel())
                         .setKbps((int) past.getFromKbps())
                         .build();
-        return Explanations.event(
+        String words = Explanations.event(
                 event,
                 previous,
                 index.channelName(past.getChannel()),
                 Blame.isForLink(event) ? Optional.of(Blame.AS_REPORTED) : Optional.empty());
+        return index.isBehindLink(past.getSite()) ? Explanations.behindLink(words) : words;
     }
 }

@@ -2,16 +2,22 @@ package tv.tiercast.api.service;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import tv.tiercast.api.wire.Units;
 import tv.tiercast.core.fit.ViewerFit;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.PlannedBudgets;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.LinkGrant;
+import tv.tiercast.protocol.ledger.PlannedStart.Stage;
 
 /** Why a viewer has the picture that it has, worked out from its tier, its goal, its link and the budget as they are now.
  *
@@ -23,7 +29,7 @@ record PlaceExplanation(
     private static final double POOR_SCORE = 3;
 
     String words() {
-        String place = place() + unavailable();
+        String place = place() + unavailable() + favoured();
         return blame.anyLoss(ledger.channel(slot), wallMs)
                 .filter(loss -> ledger.kbps(slot) > 0
                         && upstream().filter(place::contains).isEmpty())
@@ -45,12 +51,39 @@ record PlaceExplanation(
         return words.toString();
     }
 
+    private String favoured() {
+        int rank = ledger.plannedRank(slot);
+        Ladder ladder = lineup.ladder(ledger.channel(slot));
+        boolean reserved = ladder != null && (ladder.reserved() & ladder.bitOf(ledger.kbps(slot))) != 0;
+        return (rank < ledger.rank(slot)
+                        ? " Its channel makes it " + Priorities.label(Priorities.ofRank(rank)) + "."
+                        : "")
+                + (reserved ? " Its tier is reserved, so the site carries that anyway." : "");
+    }
+
+    private String reserves() {
+        List<String> channels = ledger.budget().getTiers().getReservedList().stream()
+                .map(tier -> "channel " + tier.getChannel())
+                .distinct()
+                .toList();
+        return channels.isEmpty()
+                ? ""
+                : ". Of that, " + Units.mbps(lineup.charges().reservedKbps()) + " are reserved for "
+                        + Concerns.few(channels);
+    }
+
     private String place() {
         ViewerFit fit = ViewerFit.of(lineup, ledger, slot, link);
+        if (ledger.kbps(slot) == 0
+                && fit.obstacle() == ViewerFit.Obstacle.SHARED_LINK
+                && !lineup.hasTierFor(ledger.channel(slot), ledger.device(slot))) {
+            return "It is parked: " + sharedLink()
+                    + " cannot carry even the lowest tier of every watched channel. It resumes by itself, in priority order, when there is room.";
+        }
         if (ledger.kbps(slot) == 0 && fit.obstacle() != ViewerFit.Obstacle.NO_TIER) {
             return parked();
         }
-        double minScore = lineup.minScore(ledger.rank(slot));
+        double minScore = lineup.minScore(ledger.plannedRank(slot));
         String below = "It is below its goal";
         String unmeasured =
                 "It has no measurement from the last 5 s, so it stays where it is unless the budget forces it down.";
@@ -67,6 +100,9 @@ record PlaceExplanation(
                                         ? ""
                                         : " More budget would not help.");
             case BUDGET -> below + ", for lack of budget. It needs " + fit.goalKbps() + " kbit/s. " + budget() + ".";
+            case SHARED_LINK ->
+                below + ". It needs " + fit.goalKbps() + " kbit/s, and " + sharedLink()
+                        + " has not opened that tier. The link opens tiers by priority, as it has room.";
             case GROUP_LIMIT ->
                 below + ": its channel already has the " + lineup.maxGroups() + " groups that max_groups allows.";
             case DELAY ->
@@ -94,7 +130,9 @@ record PlaceExplanation(
         double ifFaster = ladder.goal(device(), ladder.playable(device()), ViewerFit.loss(link), minScore);
         double ifClean = ladder.goal(device(), options, 0, minScore);
         if (ViewerFit.reaches(fit.goal(), Math.max(ifFaster, ifClean))) {
-            return "because its channel has no better tier for its device.";
+            return ledger.ownChannel(slot) != 0
+                    ? "because an emergency broadcast uses no higher tier."
+                    : "because its channel has no better tier for its device.";
         }
         boolean lossy = ifClean > ifFaster || LinkState.has(link, LinkState.LOSSY);
         if (!lossy && upstream().isPresent()) {
@@ -138,9 +176,15 @@ record PlaceExplanation(
         return LinkState.has(link, LinkState.THIN);
     }
 
+    private String sharedLink() {
+        LinkGrant grant = ledger.budget().getTiers().getLink();
+        return "the shared link " + grant.getLink() + ", with its budget of " + Units.mbps(grant.getBudgetKbps())
+                + " Mbit/s,";
+    }
+
     private String budget() {
         return "The site has committed " + Units.mbps(ledger.loadKbps()) + " of its " + Units.mbps(ledger.budgetKbps())
-                + " Mbit/s" + origin();
+                + " Mbit/s" + origin() + reserves();
     }
 
     /** What sets the budget, unless it is the normal one. */
@@ -150,6 +194,11 @@ record PlaceExplanation(
             if (!limit.getWithdrawn() && limit.getKbps() == ledger.budgetKbps()) {
                 boolean overdue = limit.getOverdueWallMs() != 0 && limit.getOverdueWallMs() < wallMs;
                 return ", set by '" + limit.getSource() + "'"
+                        + (PlannedBudgets.stageOf(limit) == Stage.FITTING ? ", which is about to start" : "")
+                        + PlannedBudgets.remark(limit)
+                        + (limit.hasStart() && limit.getExpiresWallMs() != 0
+                                ? ", until " + PlannedWork.time(limit.getExpiresWallMs())
+                                : "")
                         + (overdue ? ", which its poller has stopped renewing, so the link may be well by now" : "");
             }
         }
@@ -157,7 +206,7 @@ record PlaceExplanation(
     }
 
     private Ladder ladder() {
-        return requireNonNull(lineup.ladder(ledger.channel(slot)));
+        return requireNonNull(lineup.unshared().ladder(ledger.channel(slot)));
     }
 
     private int device() {

@@ -55,24 +55,26 @@ public final class PriorityCalls {
             list.addOverridesBuilder()
                     .setSite(Integer.toString(site))
                     .setViewer(overrides.viewers().get(row))
-                    .setPriority(priority == PriorityOverrides.REVOKED ? Priority.BASIC : priority)
-                    .setRevoked(priority == PriorityOverrides.REVOKED);
+                    .setPriority(PriorityOverrides.revokes(priority) ? Priority.BASIC : priority)
+                    .setRevoked(PriorityOverrides.revokes(priority))
+                    .setStopped(priority == PriorityOverrides.STOPPED);
         }
         return list.build();
     }
 
     public PriorityOutcome set(PriorityOverride request, String who) {
-        boolean revoked = request.getRevoked();
+        boolean revoked = request.getRevoked() || request.getStopped();
         Priority priority = revoked && request.getPriorityValue() == 0 ? Priority.BASIC : request.getPriority();
         if (!Priorities.isValid(priority) || (revoked && priority != Priority.BASIC)) {
-            throw new BadInputException("give a 'priority' (critical, premium, standard or basic), or else 'revoked'");
+            throw new BadInputException(
+                    "give a 'priority' (critical, premium, standard or basic), or else 'revoked' or 'stopped'");
         }
         return rule(
                 who,
                 request.getSite(),
                 request.getViewer(),
                 request.getSequence(),
-                revoked ? PriorityOverrides.REVOKED : priority);
+                request.getStopped() ? PriorityOverrides.STOPPED : revoked ? PriorityOverrides.REVOKED : priority);
     }
 
     public PriorityOutcome clear(ViewerRequest request, String who) {
@@ -109,8 +111,11 @@ public final class PriorityCalls {
         long viewer = call.getViewer();
         boolean numbered = call.getSequence() != 0;
         String subject = "viewer " + viewer + " at site " + site;
-        String words =
-                ruling == null ? "cleared" : ruling == PriorityOverrides.REVOKED ? "revoked" : JsonWriter.label(ruling);
+        String words = ruling == null
+                ? "cleared"
+                : ruling == PriorityOverrides.REVOKED
+                        ? "revoked"
+                        : ruling == PriorityOverrides.STOPPED ? "stopped" : JsonWriter.label(ruling);
         return audit.change(who, AuditEntries.PRIORITY, subject + ": " + words, settings -> {
             if (numbered && OverrideOrder.compare(settings, call) <= 0) {
                 throw new NotNewer();
@@ -182,9 +187,10 @@ public final class PriorityCalls {
     /** For a site that has the override. */
     static State stateOf(ViewerTrace trace, @Nullable Priority wanted) {
         if (!trace.hasPlace()) {
-            return State.NOT_WATCHING;
+            return wanted == PriorityOverrides.STOPPED ? State.IN_FORCE : State.NOT_WATCHING;
         }
-        boolean ranked = wanted == null || trace.getPlace().getPriority() == wanted;
+        boolean ranked =
+                wanted == null ? !trace.getMisranked() : trace.getPlace().getPriority() == wanted;
         return ranked && trace.getSite().getInstalledVersion() >= trace.getNumber() ? State.IN_FORCE : State.PENDING;
     }
 }

@@ -16,9 +16,14 @@ import tv.tiercast.api.model.Impact;
 import tv.tiercast.api.model.SiteImpact;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.WhatIfRequest;
+import tv.tiercast.controller.query.SiteCopy;
+import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.LinkBudgets;
+import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.runtime.BadInputException;
@@ -44,9 +49,45 @@ public final class Replanner {
     interface NextBudget {
         long kbps(int site, Budget present);
 
+        /** A shared link's budget under the change, given that of one of its sites. */
+        default long linkKbps(LinkConfig link, Budget present) {
+            return LinkBudgets.budgetKbps(link, LinkBudgets.liveIn(present, link.getName()));
+        }
+
+        /** Whether shared links must be planned anew, even under the present network. */
+        default boolean changesLinks() {
+            return false;
+        }
+
         /** Whether the site goes on with the earlier channels and devices that it has kept for its viewers. */
         default boolean keepsHoldover() {
             return true;
+        }
+    }
+
+    /** A figure for a shared link, as in {@link #whatIf}. */
+    private record LinkFigure(String link, String source, OptionalLong kbps) implements NextBudget {
+        @Override
+        public long kbps(int site, Budget present) {
+            return Budgets.effectiveKbps(declared(present));
+        }
+
+        @Override
+        public long linkKbps(LinkConfig config, Budget present) {
+            return source.isEmpty()
+                    ? kbps.orElse(LinkBudgets.normalKbps(config))
+                    : NextBudget.super.linkKbps(config, declared(present));
+        }
+
+        @Override
+        public boolean changesLinks() {
+            return true;
+        }
+
+        private Budget declared(Budget present) {
+            return Budgets.take(
+                    source.isEmpty() ? LinkBudgets.onlyFor("", present) : present,
+                    LinkBudgets.forLink(link, newest(source, kbps)));
         }
     }
 
@@ -60,14 +101,36 @@ public final class Replanner {
         this.shards = new ShardQueries(backend);
     }
 
-    /** With a source, the figures are its declarations. Without, they stand for the sites' whole budgets. */
+    /** With a source, the figures are its declarations. Without one or a time, they stand for the sites' whole budgets. */
     public Impact whatIf(WhatIfRequest request) {
         SiteIndex index = backend.index();
-        Map<Integer, OptionalLong> figures = BudgetTargets.resolve(request.getBudgetsList(), index);
+        LinkConfig link = request.getLink().isEmpty() ? null : index.link(request.getLink());
+        Map<Integer, OptionalLong> figures = link == null
+                ? BudgetTargets.resolve(request.getBudgetsList(), index)
+                : BudgetTargets.resolve(request.getBudgetsList(), link);
         if (figures.isEmpty()) {
             throw new BadInputException("'budgets' needs at least one entry");
         }
         BudgetTargets.checkSource(request.getSource());
+        long atMs = request.getAtWallMs();
+        if (atMs != 0) {
+            PlannedWork.requireComing(atMs, backend.wallMs());
+        }
+        boolean whole = request.getSource().isEmpty() && atMs == 0;
+        if (link != null) {
+            if (atMs != 0) {
+                throw new BadInputException("a shared link can be previewed only for the present");
+            }
+            BudgetTargets.requireWithin(link, request.getSource().isEmpty() ? List.of() : figures.values());
+            return impact(
+                    index,
+                    figures.keySet(),
+                    index.lineup(),
+                    new LinkFigure(
+                            link.getName(),
+                            request.getSource(),
+                            figures.values().iterator().next()));
+        }
         figures.forEach((site, kbps) -> {
             String objection = BudgetTargets.objection(index.site(site), kbps);
             if (objection != null && !request.getSource().isEmpty()) {
@@ -76,16 +139,10 @@ public final class Replanner {
         });
         NextBudget budget = (site, present) -> {
             OptionalLong kbps = figures.getOrDefault(site, OptionalLong.empty());
-            Budget beside = request.getSource().isEmpty() ? Budgets.of(present.getBaseKbps()) : present;
-            Declaration declaration = Declaration.newBuilder()
-                    .setSource(request.getSource())
-                    .setSequence(Long.MAX_VALUE)
-                    .setKbps(kbps.orElse(0))
-                    .setWithdrawn(kbps.isEmpty())
-                    .build();
-            long declaredKbps = Budgets.effectiveKbps(Budgets.take(beside, declaration));
+            Budget beside = whole ? Budgets.of(present.getBaseKbps()) : PlannedBudgets.at(atMs, present);
+            long declaredKbps = Budgets.effectiveKbps(Budgets.take(beside, newest(request.getSource(), kbps)));
             // Without a source, the question may be what a larger uplink would do.
-            return request.getSource().isEmpty()
+            return whole
                     ? declaredKbps
                     : Math.min(declaredKbps, index.site(site).getUplinkKbps());
         };
@@ -98,15 +155,28 @@ public final class Replanner {
                 .build();
     }
 
+    private static Declaration newest(String source, OptionalLong kbps) {
+        return Declaration.newBuilder()
+                .setSource(source)
+                .setSequence(Long.MAX_VALUE)
+                .setKbps(kbps.orElse(0))
+                .setWithdrawn(kbps.isEmpty())
+                .build();
+    }
+
     /** Replans every one of the sites: a sample would miss the one at which viewers are parked. */
     Impact impact(SiteIndex index, Set<Integer> sites, Lineup lineup, NextBudget budget) {
         List<SiteSummary> order = new ArrayList<>(fleet.view().sites());
         order.removeIf(site -> !sites.contains(site.getSite()));
         List<SiteReplan> done = new ArrayList<>();
+        LinkForecast links = budget.changesLinks() || !lineup.equals(index.lineup())
+                ? new LinkForecast(shards, index, lineup, budget)
+                : null;
         Iterator<SiteSummary> toCopy = order.iterator();
         Queue<Supplier<ShardQueries.Answer>> copies = new ArrayDeque<>();
         long viewersAhead = 0;
         IntStream.Builder otherRelease = IntStream.builder();
+        IntStream.Builder inEmergency = IntStream.builder();
         for (SiteSummary site : order) {
             while (copies.size() < COPIES_AHEAD && viewersAhead < VIEWERS_AHEAD && toCopy.hasNext()) {
                 SiteSummary next = toCopy.next();
@@ -119,17 +189,35 @@ public final class Replanner {
                 throw ApiException.unavailable(
                         "site " + site.getSite() + " has no leader with a quorum, so its audience is unknown");
             }
-            if (copy.reply().getCopy().getState().getVitalsList().stream()
-                    .anyMatch(node ->
-                            node.getRole().equals("agent") && !node.getVersion().equals(Release.VERSION))) {
+            if (isPlannedByAnotherRelease(copy.reply().getCopy().getState())) {
                 otherRelease.add(site.getSite());
             }
-            done.add(new SiteReplan(site, copy.reply().getCopy(), index.lineup(), lineup, budget));
+            SiteCopy judged = copy.reply().getCopy();
+            if (judged.getState().getAlertChannel() != 0) {
+                inEmergency.add(site.getSite());
+                judged = WhatIfPlanner.afterEmergency(judged, index.lineup());
+            }
+            done.add(new SiteReplan(
+                    site,
+                    judged,
+                    index.lineup(),
+                    lineup,
+                    budget,
+                    backend.wallMs(),
+                    links == null ? null : links.grantAt(site.getSite())));
         }
         SiteSet unlike = SiteSet.of(otherRelease.build());
+        SiteSet alerted = SiteSet.of(inEmergency.build());
         return summarise(done)
+                .setInEmergency(alerted.size() == 0 ? "" : alerted.toString())
                 .setOtherRelease(unlike.size() == 0 ? "" : unlike.toString())
                 .build();
+    }
+
+    static boolean isPlannedByAnotherRelease(SiteState site) {
+        return site.getVitalsList().stream()
+                .anyMatch(node ->
+                        node.getRole().equals("agent") && !node.getVersion().equals(Release.VERSION));
     }
 
     private static Impact.Builder summarise(List<SiteReplan> done) {
@@ -144,6 +232,7 @@ public final class Replanner {
                 .setMoved(sum(sites, SiteImpact::getMoved))
                 .setLowered(sum(sites, SiteImpact::getLowered))
                 .setRaised(sum(sites, SiteImpact::getRaised))
+                .setForcedUp(sum(sites, SiteImpact::getForcedUp))
                 .setParked(sum(sites, SiteImpact::getParked))
                 .setBudgetKbps(sum(sites, SiteImpact::getBudgetKbps))
                 .setBudgetNowKbps(sum(sites, SiteImpact::getBudgetNowKbps))

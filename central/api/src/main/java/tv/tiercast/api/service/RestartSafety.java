@@ -43,6 +43,8 @@ public final class RestartSafety {
     private static final String FILE_REFUSED =
             "a node has refused a file, and may not start with it; see file_refused in the status";
 
+    private record Obstacle(String words, List<Integer> sites) {}
+
     private final Backend backend;
     private final FleetQueries fleet;
 
@@ -74,12 +76,15 @@ public final class RestartSafety {
         };
     }
 
-    private List<String> ofController(int id) {
+    private List<Obstacle> ofController(int id) {
         return ofController(
-                id,
-                backend.directory(),
-                backend.cluster().status(),
-                backend.operator().vitals());
+                        id,
+                        backend.directory(),
+                        backend.cluster().status(),
+                        backend.operator().vitals())
+                .stream()
+                .map(words -> new Obstacle(words, List.of()))
+                .toList();
     }
 
     /** Each shard that it holds must keep two other replicas that have caught up, and whose disks take writes. */
@@ -155,7 +160,7 @@ public final class RestartSafety {
         return placement.moving() ? "a move is under way" : null;
     }
 
-    private List<String> ofSites(String which, Function<SiteState, @Nullable String> ofNode) {
+    private List<Obstacle> ofSites(String which, Function<SiteState, @Nullable String> ofNode) {
         Map<Integer, SiteState> states =
                 fleet.view().states().stream().collect(toMap(SiteState::getSite, site -> site));
         Map<String, List<Integer>> sitesByObstacle = new LinkedHashMap<>();
@@ -167,9 +172,9 @@ public final class RestartSafety {
                         .add(site.getId());
             }
         }
-        List<String> obstacles = new ArrayList<>();
-        sitesByObstacle.forEach((obstacle, sites) ->
-                obstacles.add(obstacle + " (sites " + SiteSet.of(sites.stream().mapToInt(site -> site)) + ")"));
+        List<Obstacle> obstacles = new ArrayList<>();
+        sitesByObstacle.forEach((obstacle, sites) -> obstacles.add(
+                new Obstacle(obstacle + " (sites " + SiteSet.of(sites.stream().mapToInt(site -> site)) + ")", sites)));
         return obstacles;
     }
 
@@ -196,8 +201,8 @@ public final class RestartSafety {
     }
 
     /** An obstacle is reported at once. That there is none must hold for news from after the call too. */
-    static List<String> onFreshNews(Supplier<List<String>> obstacles, Runnable awaitNews) {
-        List<String> known = obstacles.get();
+    static <T> List<T> onFreshNews(Supplier<List<T>> obstacles, Runnable awaitNews) {
+        List<T> known = obstacles.get();
         if (!known.isEmpty()) {
             return known;
         }
@@ -233,10 +238,14 @@ public final class RestartSafety {
                 .orElse(null);
     }
 
-    private static RestartVerdict verdict(List<String> obstacles, String cost) {
+    private static RestartVerdict verdict(List<Obstacle> obstacles, String cost) {
         return RestartVerdict.newBuilder()
                 .setSafe(obstacles.isEmpty())
-                .addAllObstacles(obstacles)
+                .addAllObstacles(obstacles.stream().map(Obstacle::words).toList())
+                .addAllUnsafeSites(obstacles.stream()
+                        .flatMap(each -> each.sites.stream())
+                        .sorted()
+                        .toList())
                 .setCost(cost)
                 .build();
     }

@@ -63,7 +63,11 @@ public final class RestoredAccess {
                 "Each site hands back its viewers, budgets, uplink and priority overrides, and what it knows of retired"
                         + " ticket keys, revoked certificates, and later channels, devices and policy.",
                 "A later change that no site had heard of is lost. Once 'tiercast status' lists no site as unreported,"
-                        + " compare the network with 'tiercast config diff', and repeat any budget that was still pending.");
+                        + " compare the network with 'tiercast config diff', and repeat any budget that was still pending."
+                        + (Backend.accessOf(restored).getMachinesCount() == 0
+                                ? ""
+                                : " Every enrolment token is void. Give a new one to each machine that enrolled after the backup,"
+                                        + " and repeat any later 'tiercast enrolment stop'."));
     }
 
     private static String names(Settings settings) {

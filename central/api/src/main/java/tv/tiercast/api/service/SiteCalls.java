@@ -49,7 +49,7 @@ public final class SiteCalls {
         ShardQueries.Answer answer = shards.copy(config.getId(), true).get();
         SiteCopy copy = answer.reply().getCopy();
         SiteState state = copy.getState();
-        Ledger ledger = Ledger.fromSnapshot(applied(copy).getLedger());
+        Ledger ledger = Ledger.fromSnapshot(copy.getLedger());
         Site.Builder site = Site.newBuilder()
                 .setSummary(FleetQueries.summary(config, state, answer.stale()))
                 .setShard(backend.shardOf(config.getId()))
@@ -69,7 +69,7 @@ public final class SiteCalls {
             }
         }
         Darkness darkness = new Darkness(state.getVitalsList());
-        int[] links = linksBySlot(withLikelyLinks(applied(copy), ledger), ledger);
+        int[] links = linksBySlot(withLikelyLinks(copy, ledger), ledger);
         addGroups(site, ledger, darkness, index);
         addCohorts(site, ledger, links, darkness, index.lineup());
         if (state.getLowered() + state.getParked() + state.getRefused() > 0) {
@@ -80,11 +80,6 @@ public final class SiteCalls {
             site.setHoldEndsWallMs(state.getHoldEndsWallMs());
         }
         return site.build();
-    }
-
-    /** What viewers hold, which leaves out pending moves. */
-    static SiteCopy applied(SiteCopy copy) {
-        return copy.hasApplied() ? copy.getApplied() : copy;
     }
 
     /**
@@ -124,7 +119,7 @@ public final class SiteCalls {
                                         : GroupAddress.format(groups.address(group), groups.source(group)))
                         .setMembers(groups.members(group))
                         .setSilent(darkness.ofGroup(channel, groups.kbps(group)) != null)
-                        .setPrecedence(Priorities.ofRank(groups.topRank(group)))
+                        .setPrecedence(Priorities.ofRank(ledger.topRank(group)))
                         .setSampleViewer(ledger.viewer(groups.firstMember(group)));
             }
         }
@@ -142,7 +137,7 @@ public final class SiteCalls {
                     byDevice.computeIfAbsent(ledger.device(slot), key -> new Tally()))) {
                 tally.viewers++;
                 tally.atGoal += !dark && fit.obstacle() == ViewerFit.Obstacle.NONE ? 1 : 0;
-                tally.belowMinimum += ViewerFit.reaches(score, lineup.minScore(ledger.rank(slot))) ? 0 : 1;
+                tally.belowMinimum += ViewerFit.reaches(score, lineup.minScore(ledger.plannedRank(slot))) ? 0 : 1;
                 tally.parked += ledger.kbps(slot) == 0 ? 1 : 0;
                 tally.scores += score;
             }

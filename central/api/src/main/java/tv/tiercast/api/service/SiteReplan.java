@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.Move;
 import tv.tiercast.api.model.SiteImpact;
 import tv.tiercast.api.model.SiteSummary;
@@ -11,10 +12,12 @@ import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.core.fit.ViewerFit;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.lineup.FavouredChannels;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Offline;
+import tv.tiercast.protocol.ledger.LinkGrant;
 import tv.tiercast.protocol.ledger.Reason;
 
 /**
@@ -29,26 +32,50 @@ final class SiteReplan {
     private final int[] parked = new int[Priorities.COUNT];
     private final SiteImpact impact;
 
-    SiteReplan(SiteSummary site, SiteCopy copy, Lineup present, Lineup next, Replanner.NextBudget nextBudget) {
+    /** @param nextGrant that of its shared link under the change; null if it stays */
+    SiteReplan(
+            SiteSummary site,
+            SiteCopy copy,
+            Lineup present,
+            Lineup next,
+            Replanner.NextBudget nextBudget,
+            long wallMs,
+            @Nullable LinkGrant nextGrant) {
         Ledger ledger = Ledger.fromSnapshot(copy.getLedger());
         long budgetKbps = nextBudget.kbps(site.getSite(), copy.getDueBudget());
-        boolean rise = budgetKbps > ledger.budgetKbps();
+        LinkGrant grantNow = ledger.budget().getTiers().getLink();
+        LinkGrant grant = nextGrant == null ? grantNow : nextGrant;
+        boolean rise = budgetKbps > ledger.budgetKbps()
+                || (!grantNow.getLink().isEmpty() && grant.getBudgetKbps() > grantNow.getBudgetKbps());
         SiteCopy likely = SiteCalls.withLikelyLinks(copy, ledger);
         // A cut is planned at once with what is fresh. A rise waits until the viewers are measured again.
         SiteCopy planned = rise ? likely : copy;
-        Ledger without = WhatIfPlanner.of(planned, present, ledger.budgetKbps(), rise);
+        Ledger without = WhatIfPlanner.of(
+                planned,
+                present,
+                FavouredChannels.of(present.config(), site.getRegion(), wallMs),
+                grantNow,
+                ledger.budgetKbps(),
+                rise);
         Ledger after = WhatIfPlanner.of(
-                nextBudget.keepsHoldover() ? planned : withoutHoldover(planned), next, budgetKbps, rise);
+                nextBudget.keepsHoldover() ? planned : withoutHoldover(planned),
+                next,
+                FavouredChannels.of(next.config(), site.getRegion(), wallMs),
+                grant,
+                budgetKbps,
+                rise);
         int[] links = SiteCalls.linksBySlot(likely, ledger);
         List<Move> moves = new ArrayList<>();
+        Lineup own = next.under(after.budget());
         int raised = 0;
+        int forcedUp = 0;
         for (int slot = 0; slot < ledger.size(); slot++) {
             viewers[ledger.rank(slot)]++;
+            forcedUp += own.forcesUp(ledger, slot) ? 1 : 0;
             int afterSlot = after.slotOf(ledger.viewer(slot));
             int kbps = after.kbps(afterSlot);
             int anywayKbps = without.kbps(without.slotOf(ledger.viewer(slot)));
-            if (isOffAir(next.under(after.budget()), ledger, slot)
-                    || (kbps != ledger.kbps(slot) && kbps != anywayKbps)) {
+            if (isOffAir(own, ledger, slot) || (kbps != ledger.kbps(slot) && kbps != anywayKbps)) {
                 moves.add(move(ledger, slot, kbps));
                 raised += kbps > Math.max(ledger.kbps(slot), anywayKbps) ? 1 : 0;
                 // Giving up a better tier than its goal needs, to save uplink, is no harm.
@@ -67,6 +94,7 @@ final class SiteReplan {
                 .setLowered(Arrays.stream(lowered).sum())
                 .setParked(Arrays.stream(parked).sum())
                 .setRaised(raised)
+                .setForcedUp(forcedUp)
                 .setBudgetKbps(budgetKbps)
                 .setBudgetNowKbps(copy.getState().getBudgetKbps())
                 .setUnmeasured(copy.getLinksList().stream()
@@ -74,8 +102,8 @@ final class SiteReplan {
                         .count())
                 .setCommittedNowKbps(ledger.loadKbps())
                 .setCommittedKbps(moves.isEmpty() ? ledger.loadKbps() : after.loadKbps())
-                .setNeedKbps(Offline.of(next.under(after.budget()), ledger, links, copy.getRefusedList())
-                        .needKbps())
+                .setNeedKbps(
+                        Offline.of(own, ledger, links, copy.getRefusedList()).needKbps())
                 .setRefused(copy.getRefusedCount())
                 .addAllMoves(moves.stream()
                         .sorted(Comparator.comparingInt(Move::getPriorityValue))

@@ -8,13 +8,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import tv.tiercast.api.model.ControllerStatus;
 import tv.tiercast.api.model.Health;
 import tv.tiercast.api.model.Leaders;
 import tv.tiercast.api.model.ShardStatus;
 import tv.tiercast.api.model.SiteCatalog;
-import tv.tiercast.api.model.SiteNodes;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.Status;
 import tv.tiercast.api.model.Totals;
@@ -85,14 +83,7 @@ public final class StatusCalls {
                 .setConfigVersion(backend.index().config().getVersion())
                 .addAllAwaited(vitals.getOrDefault(backend.id(), NodeVitals.getDefaultInstance())
                         .getAwaitedList())
-                .addAllSiteNodes(siteNodes(view.states(), "agent"))
-                .addAllSiteNodes(siteNodes(
-                        view.states().stream()
-                                .filter(site -> site.getVitalsList().stream()
-                                        .anyMatch(node -> node.getRole().equals("standby")))
-                                .toList(),
-                        "standby"))
-                .addAllSiteNodes(siteNodes(view.states(), "forwarder"))
+                .addAllSiteNodes(SiteReleases.of(view.states()))
                 .addAllSiteCatalogs(siteCatalogs(view.states()))
                 .setTotals(totals(view.sites()))
                 .addAllChecks(health().getChecksList());
@@ -130,7 +121,7 @@ public final class StatusCalls {
             NodeVitals heard = vitals.getOrDefault(member.id(), NodeVitals.getDefaultInstance());
             ControllerStatus.Builder row = status.addControllersBuilder()
                     .setVersion(heard.getVersion())
-                    .setSharePercent(directory.sharePercent(member.id()))
+                    .setSharePercent(100)
                     .setId(member.id())
                     .setAddresses(MemberAddresses.toMessage(member))
                     .setReachable(replication.reachable().contains(member.id()))
@@ -146,29 +137,6 @@ public final class StatusCalls {
         }
         Status facts = status.build();
         return status.addAllAlarms(Alarms.of(facts, view, vitals)).build();
-    }
-
-    private static List<SiteNodes> siteNodes(List<SiteState> sites, String role) {
-        Map<String, IntStream.Builder> byVersion = new TreeMap<>();
-        for (SiteState site : sites) {
-            if (site.getConnected() && !(site.getForwarderDown() && role.equals("forwarder"))) {
-                String version = site.getVitalsList().stream()
-                        .filter(node -> node.getRole().equals(role))
-                        .map(NodeVitals::getVersion)
-                        .findFirst()
-                        .orElse("");
-                byVersion
-                        .computeIfAbsent(version, unused -> IntStream.builder())
-                        .add(site.getSite());
-            }
-        }
-        return byVersion.entrySet().stream()
-                .map(alike -> SiteNodes.newBuilder()
-                        .setRole(role)
-                        .setVersion(alike.getKey())
-                        .setSites(SiteSet.of(alike.getValue().build()).toString())
-                        .build())
-                .toList();
     }
 
     private static List<SiteCatalog> siteCatalogs(List<SiteState> sites) {

@@ -2,10 +2,15 @@ package tv.tiercast.api.service;
 
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import tv.tiercast.api.model.IssuedTicket;
+import tv.tiercast.api.model.IssuedTickets;
+import tv.tiercast.api.model.TicketBatch;
 import tv.tiercast.api.model.TicketKeyId;
 import tv.tiercast.api.model.TicketKeyList;
 import tv.tiercast.api.model.TicketRequest;
@@ -15,10 +20,12 @@ import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.query.Reply;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.lineup.Packages;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.ticket.MasterKeys;
+import tv.tiercast.protocol.ticket.PackageNames;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
@@ -28,6 +35,8 @@ import tv.tiercast.runtime.OperationFailedException;
 
 /** Viewers' tickets, and the master keys that they are made from. */
 public final class TicketCalls {
+    public static final int MAX_BATCH = 10_000;
+
     private static final int MAX_KEYS = 8;
     private static final long LONGEST_S = TimeUnit.DAYS.toSeconds(3660);
 
@@ -45,6 +54,35 @@ public final class TicketCalls {
     }
 
     public IssuedTicket issue(TicketRequest request) {
+        IssuedTicket.Builder ticket = sign(request);
+        return withAgents(ticket, stateOf(ticket.getSite()));
+    }
+
+    public IssuedTickets issueAll(TicketBatch batch) {
+        if (batch.getTicketsCount() > MAX_BATCH) {
+            throw new BadInputException("a call issues at most " + MAX_BATCH + " tickets");
+        }
+        List<IssuedTicket.Builder> signed = new ArrayList<>();
+        for (TicketRequest request : batch.getTicketsList()) {
+            try {
+                signed.add(sign(request));
+            } catch (BadInputException | ApiException e) {
+                throw new BadInputException(
+                        "no ticket was issued, because of the one for viewer "
+                                + Long.toUnsignedString(request.getViewer()) + ": " + e.getMessage(),
+                        e);
+            }
+        }
+        Map<Integer, SiteState> states = statesOfAll();
+        return IssuedTickets.newBuilder()
+                .addAllTickets(signed.stream()
+                        .map(ticket -> withAgents(
+                                ticket, states.getOrDefault(ticket.getSite(), SiteState.getDefaultInstance())))
+                        .toList())
+                .build();
+    }
+
+    private IssuedTicket.Builder sign(TicketRequest request) {
         if (request.getSite().isEmpty()) {
             throw new BadInputException("a ticket needs a 'site'");
         }
@@ -59,7 +97,7 @@ public final class TicketCalls {
         }
         Priority overridden =
                 SettingsEdits.overridesOf(backend.settings(), site).get(request.getViewer());
-        if (overridden == PriorityOverrides.REVOKED) {
+        if (PriorityOverrides.revokes(overridden)) {
             throw ApiException.conflict("the tickets of viewer " + request.getViewer() + " at site " + site
                     + " are revoked; give it a priority first");
         }
@@ -69,13 +107,31 @@ public final class TicketCalls {
                 .setExpiresS(request.getExpiresInS() == 0 ? 0 : nowMs / 1000 + request.getExpiresInS())
                 .build();
         Ticket ticket = SiteKey.derive(MasterKeys.newest(backend.settings().getTicketKeysList()), site)
-                .issue(request.getViewer(), priority, term, request.getPort());
-        SiteState state = stateOf(site);
+                .issue(request.getViewer(), priority, term, request.getPort(), packagesOf(request));
         return IssuedTicket.newBuilder()
                 .setTicket(ticket.toText())
                 .setSite(site)
-                .setPriority(overridden == null ? priority : overridden)
-                .setAgent(state.getAgent())
+                .setViewer(request.getViewer())
+                .setPriority(overridden == null ? priority : overridden);
+    }
+
+    private List<String> packagesOf(TicketRequest request) {
+        Set<String> known = Packages.of(backend.index().lineup()).names();
+        List<String> names = request.getPackagesList().stream()
+                .map(PackageNames::of)
+                .distinct()
+                .toList();
+        for (String name : names) {
+            if (!known.contains(name)) {
+                throw new BadInputException("there is no package '" + name + "'; the network has "
+                        + (known.isEmpty() ? "none" : String.join(", ", known)));
+            }
+        }
+        return names;
+    }
+
+    private static IssuedTicket withAgents(IssuedTicket.Builder ticket, SiteState state) {
+        return ticket.setAgent(state.getAgent())
                 .setStandby(state.getVitalsList().stream()
                         .map(NodeVitals::getStandby)
                         .filter(address -> !address.isEmpty())
@@ -125,6 +181,14 @@ public final class TicketCalls {
         } catch (OperationFailedException e) {
             return SiteState.getDefaultInstance();
         }
+    }
+
+    private Map<Integer, SiteState> statesOfAll() {
+        Map<Integer, SiteState> states = new HashMap<>();
+        shards.sweep(page -> Query.newBuilder().setOverview(page))
+                .values()
+                .forEach(answer -> answer.reply().getStatesList().forEach(state -> states.put(state.getSite(), state)));
+        return states;
     }
 
     private static TicketKeyList list(Settings settings) {

@@ -67,12 +67,7 @@ public final class TierCalls {
     }
 
     private Settings replace(Settings settings, DisabledTier tier, @Nullable DisabledTier ruling) {
-        SiteSet inDoubt = SiteOrigins.inDoubt(settings);
-        if (inDoubt.size() > 0) {
-            throw ApiException.conflict(
-                    "nothing was changed: sites " + inDoubt + " have not reported since the controllers lost"
-                            + " history, and may hold a later network. Wait for them, or apply one with --give-up-unreported");
-        }
+        requireReported(settings);
         List<DisabledTier> tiers = new ArrayList<>(listOf(settings).getTiersList());
         tiers.removeIf(other -> isSame(other, tier));
         if (ruling != null) {
@@ -85,6 +80,16 @@ public final class TierCalls {
                 .addAllDisabledTiers(tiers)
                 .build();
         return SettingsEdits.trimmed(SettingsEdits.withConfig(settings, next));
+    }
+
+    /** Throws while a change of the catalog could replace a later one that only the sites have. */
+    static void requireReported(Settings settings) {
+        SiteSet inDoubt = SiteOrigins.inDoubt(settings);
+        if (inDoubt.size() > 0) {
+            throw ApiException.conflict(
+                    "nothing was changed: sites " + inDoubt + " have not reported since the controllers lost"
+                            + " history, and may hold a later network. Wait for them, or apply one with --give-up-unreported");
+        }
     }
 
     private static void requireRoom(List<DisabledTier> tiers, NetworkConfig network, int channel) {
@@ -100,13 +105,17 @@ public final class TierCalls {
 
     private DisabledTier.Builder named(String channel, int kbps) {
         Ladder ladder = backend.index().ladder(channel);
+        requireTier(ladder, channel, kbps);
+        return DisabledTier.newBuilder().setChannel(ladder.number()).setKbps(kbps);
+    }
+
+    static void requireTier(Ladder ladder, String channel, int kbps) {
         if (ladder.tierOf(kbps) < 0) {
             throw ApiException.notFound("channel " + channel + " has no tier of " + kbps + " kbit/s; it has "
                     + ladder.config().getTiersList().stream()
                             .map(TierConfig::getKbps)
                             .toList());
         }
-        return DisabledTier.newBuilder().setChannel(ladder.number()).setKbps(kbps);
     }
 
     private DisabledTiers listOf(Settings settings) {

@@ -20,6 +20,7 @@ import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.ViewerTrace;
 import tv.tiercast.core.fit.ViewerFit;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Emergencies;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.Pictures;
@@ -28,7 +29,9 @@ import tv.tiercast.core.quality.Quality;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ticket.PriorityOverrides;
 
 /** Finds a viewer and tells its story. */
 public final class ViewerCalls {
@@ -65,10 +68,7 @@ public final class ViewerCalls {
         SiteSummary site = FleetQueries.summary(index.site(number), copy.getState(), found.stale());
         Viewer.Builder viewer =
                 Viewer.newBuilder().setViewer(request.getViewer()).setSite(site);
-        SiteCopy held = SiteCalls.applied(copy);
-        Ledger ledger = Ledger.fromSnapshot(held.getLedger());
-        String pendingWords =
-                site.hasFallback() || !copy.hasApplied() ? "committed, and not confirmed: " : "pending, not yet made: ";
+        Ledger ledger = Ledger.fromSnapshot(copy.getLedger());
         Blame blame = Blame.of(site, copy, backend.wallMs());
         long loweredWallMs = 0;
         ViewerEvent previous = null;
@@ -78,12 +78,16 @@ public final class ViewerCalls {
                 loweredWallMs = event.getWallMs();
             }
             boolean pending = event.getVersion() > ledger.version();
-            viewer.addEventsBuilder().setRecord(event).setExplanation((pending ? pendingWords : "") + words);
+            viewer.addEventsBuilder()
+                    .setRecord(event)
+                    .setExplanation((pending ? "committed, and not confirmed: " : "")
+                            + (index.isBehindLink(number) ? Explanations.behindLink(words) : words));
             previous = event.getRefused() ? previous : event;
         }
-        String context = Explanations.override(SettingsEdits.overridesOf(backend.settings(), site.getSite())
-                        .get(request.getViewer()))
-                + Explanations.caveat(site);
+        Priority ruling =
+                SettingsEdits.overridesOf(backend.settings(), site.getSite()).get(request.getViewer());
+        viewer.setStopped(ruling == PriorityOverrides.STOPPED);
+        String context = Explanations.override(ruling) + Explanations.caveat(site);
         Optional<Change> storedMove = copy.getLedger().getUnconfirmedList().stream()
                 .filter(move -> move.getViewer() == request.getViewer())
                 .findFirst();
@@ -103,7 +107,14 @@ public final class ViewerCalls {
             return viewer.setExplanation(Explanations.absent(found.unsure() > 0) + stored + context)
                     .build();
         }
-        int link = SiteCalls.linksBySlot(held, ledger)[slot];
+        if (ledger.ownChannel(slot) != 0) {
+            context = Explanations.emergency(
+                            index.channelName(ledger.ownChannel(slot)),
+                            Emergencies.in(ledger.budget()),
+                            backend.wallMs())
+                    + context;
+        }
+        int link = SiteCalls.linksBySlot(copy, ledger)[slot];
         Place.Builder place = place(index, ledger, slot, link);
         Darkness.Cause dark = new Darkness(copy.getState().getVitalsList()).ofViewer(ledger, slot);
         String unconfirmed = Explanations.unconfirmed(site, ledger.kbps(slot));
@@ -112,12 +123,9 @@ public final class ViewerCalls {
                     .setExplanation(unconfirmed + context)
                     .build();
         }
-        String pending = copy.hasApplied()
-                ? Explanations.pending(ledger, Ledger.fromSnapshot(copy.getLedger()), request.getViewer())
-                : stored;
         if (dark != null) {
             return viewer.setPlace(place.setDark(true).setScore(Quality.WORST))
-                    .setExplanation(Explanations.dark(dark) + pending + context)
+                    .setExplanation(Explanations.dark(dark) + stored + context)
                     .build();
         }
         return viewer.setPlace(place)
@@ -130,8 +138,8 @@ public final class ViewerCalls {
                                         blame,
                                         loweredWallMs)
                                 .words()
-                        + pending
-                        + Explanations.delivery(trace, ledger.number(slot), copy.hasApplied())
+                        + stored
+                        + Explanations.delivery(trace, ledger.number(slot))
                         + context)
                 .build();
     }
@@ -189,7 +197,7 @@ public final class ViewerCalls {
     }
 
     private static Place.Builder place(SiteIndex index, Ledger ledger, int slot, int link) {
-        Lineup lineup = index.lineup().under(ledger.budget());
+        Lineup lineup = index.lineup().under(ledger.budget()).unshared();
         ViewerFit fit = ViewerFit.of(lineup, ledger, slot, link);
         Place.Builder place = Place.newBuilder()
                 .setChannel(ledger.channel(slot))
@@ -203,9 +211,10 @@ public final class ViewerCalls {
                 .setReason(ledger.reason(slot))
                 .setScore(Units.roundedScore(fit.score()))
                 .setGoal(Units.roundedScore(fit.goal()))
-                .setMinScore(Units.roundedScore(lineup.minScore(ledger.rank(slot))))
+                .setMinScore(Units.roundedScore(lineup.minScore(ledger.plannedRank(slot))))
                 .setLink(LinkState.describe(link));
-        Ladder ladder = lineup.ladder(ledger.channel(slot));
+        Ladder ladder = lineup.unsharedUnder(Emergencies.ended(ledger.budget())).ladder(ledger.channel(slot));
+        Ladder granted = lineup.under(ledger.budget()).ladder(ledger.channel(slot));
         int device = lineup.device(ledger.device(slot));
         for (int tier = 0; ladder != null && device >= 0 && tier < ladder.size(); tier++) {
             TierConfig config = ladder.config().getTiers(tier);
@@ -214,6 +223,7 @@ public final class ViewerCalls {
                     .setHeight(config.getHeight())
                     .setFps(config.getFps())
                     .setPicture(Pictures.label(config))
+                    .setClosed(granted != null && (granted.closed() >> tier & 1) != 0)
                     .setUnavailable((ladder.unavailable() >> tier & 1) != 0);
             if ((ladder.playable(device) & (1 << tier)) != 0) {
                 row.setScore(Units.roundedScore(ladder.score(device, tier, ViewerFit.loss(link))))

@@ -3,13 +3,18 @@ package tv.tiercast.api.service;
 import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Emergencies;
+import tv.tiercast.core.lineup.FavouredChannels;
+import tv.tiercast.core.lineup.GrantedTiers;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.core.plan.Work;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.LinkGrant;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
-import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.Survey;
 
 /** Runs the live planner on a copy of a site, whose audience and links stand still. */
 final class WhatIfPlanner {
@@ -23,26 +28,48 @@ final class WhatIfPlanner {
      *
      * @param patient lets time pass until the planner has nothing left to wait for, as moves up are held back
      */
-    static Ledger of(SiteCopy copy, Lineup lineup, long budgetKbps, boolean patient) {
+    static Ledger of(
+            SiteCopy copy,
+            Lineup lineup,
+            FavouredChannels favoured,
+            LinkGrant grant,
+            long budgetKbps,
+            boolean patient) {
+        Budget present = copy.getLedger().getBudget();
+        Budget budget = favoured.applyTo(
+                budgetKbps == Budgets.effectiveKbps(present)
+                        ? present
+                        : Budgets.of(budgetKbps).toBuilder()
+                                .setRealAddressesOnly(present.getRealAddressesOnly())
+                                .setHoldover(present.getHoldover())
+                                .setTiers(present.getTiers())
+                                .build());
+        budget = GrantedTiers.applyTo(budget, grant);
+        return plan(copy, lineup, budget.equals(present) ? Work.NONE : Work.of(budget), patient);
+    }
+
+    /** A site as it will be once its emergency broadcast is over, when a smaller budget may first do harm. */
+    static SiteCopy afterEmergency(SiteCopy copy, Lineup lineup) {
+        Work end = Work.of(Emergencies.ended(copy.getLedger().getBudget()));
+        return copy.toBuilder()
+                .setLedger(plan(copy, lineup, end, true).snapshot())
+                .build();
+    }
+
+    private static Ledger plan(SiteCopy copy, Lineup lineup, Work first, boolean patient) {
         SiteSnapshot snapshot = copy.getLedger();
         Ledger ledger = Ledger.fromSnapshot(snapshot);
         Measurements measurements = new Measurements();
         measurements.accept(
                 ledger.owner().getClockId(),
-                Digest.newBuilder()
+                Survey.newBuilder()
                         .setFull(true)
                         .setOldestMeasurementMs(Long.MAX_VALUE / 2) // never too old
                         .addAllViewer(snapshot.getViewerList())
                         .addAllLink(copy.getLinksList())
                         .build());
         SitePlanner planner = new SitePlanner();
-        Work work = budgetKbps == ledger.budgetKbps()
-                ? Work.NONE
-                : Work.of(Budgets.of(budgetKbps).toBuilder()
-                        .setRealAddressesOnly(ledger.budget().getRealAddressesOnly())
-                        .setHoldover(ledger.budget().getHoldover())
-                        .setTiers(ledger.budget().getTiers())
-                        .build());
+        Work work = first;
         long nowMs = copy.getSiteNowMs();
         for (int plans = 0; plans < MOST_PLANS; plans++) {
             SiteRecord.Builder record = planner.plan(ledger, lineup, measurements, work, nowMs);

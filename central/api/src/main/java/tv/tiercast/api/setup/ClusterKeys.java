@@ -1,13 +1,9 @@
 package tv.tiercast.api.setup;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -40,6 +36,8 @@ import tv.tiercast.runtime.keys.Certificates;
 import tv.tiercast.runtime.keys.Credentials;
 import tv.tiercast.runtime.keys.Pki;
 import tv.tiercast.runtime.keys.Revocation;
+import tv.tiercast.runtime.keys.SecretFiles;
+import tv.tiercast.runtime.keys.SiteIssuer;
 
 /**
  * The operator's folder of keys. It stays on the operator's machine; each node gets only its own
@@ -47,7 +45,7 @@ import tv.tiercast.runtime.keys.Revocation;
  *
  * <pre>
  * ca/              the certificate authority
- * controller-N/    a controller's certificate, and what founds the cluster
+ * controller-N/    a controller's certificate, any issuer for sites, and what founds the cluster
  * NAME/            an enrolled agent, forwarder or monitor
  * cluster.json     a client profile with the operator role
  * read-only.json   a client profile that can change nothing
@@ -58,7 +56,6 @@ public final class ClusterKeys {
     static final String FOUNDING = "founding.json";
 
     private static final String AUTHORITY = "ca";
-    private static final String LOCK = ".keys-lock";
 
     private final Path folder;
     private final Pki pki;
@@ -77,8 +74,15 @@ public final class ClusterKeys {
 
     /** Makes every key that a new cluster needs. It never replaces an earlier cluster's. */
     public static ClusterKeys create(Path folder, List<Member> controllers) {
+        return create(folder, controllers, false);
+    }
+
+    public static ClusterKeys create(Path folder, List<Member> controllers, boolean enrolsSites) {
         Member.requireOwnPorts(controllers);
         ClusterKeys keys = new ClusterKeys(folder, Pki.create(folder.resolve(AUTHORITY)));
+        if (enrolsSites) {
+            keys.letControllersEnrolSites();
+        }
         Founding.Builder founding = Founding.newBuilder().setFormat(JsonFiles.FORMAT);
         controllers.forEach(member -> founding.addControllers(MemberAddresses.toMessage(member)));
         founding.addTokens(keys.newProfile(keys.profile(), controllers, "operator", Role.OPERATOR));
@@ -92,6 +96,11 @@ public final class ClusterKeys {
             MasterKeys.write(own.resolve(MasterKeys.FILE_NAME), masters);
         }
         return keys;
+    }
+
+    /** From now on, each controller's new keys come with a {@link SiteIssuer}. */
+    public void letControllersEnrolSites() {
+        SecretFiles.write(enrolmentMark(), "");
     }
 
     public Path controllerKeys(int id) {
@@ -177,6 +186,11 @@ public final class ClusterKeys {
         return pki.revoke(node.name(), last.plusSeconds(1));
     }
 
+    /** The same for a node that has no folder here, as its machine enrolled itself. */
+    public Revocation revokeEnrolled(String name, Instant enrolledBefore) {
+        return pki.revoke(name, enrolledBefore);
+    }
+
     /** The enrolled nodes, controllers included. Any other folder of keys, such as a copy, is left out with a warning. */
     public List<Identity> nodes(Consumer<String> warnings) {
         List<Identity> nodes = new ArrayList<>();
@@ -248,8 +262,9 @@ public final class ClusterKeys {
 
     private Path issue(Identity identity, List<String> hosts, int days) {
         Path out = folder.resolve(identity.name());
-        pki.issue(identity, hosts, days, out);
-        if (identity.role() == Identity.Role.CONTROLLER) {
+        boolean controller = identity.role() == Identity.Role.CONTROLLER;
+        pki.issue(identity, hosts, days, controller && Files.exists(enrolmentMark()), out);
+        if (controller) {
             try {
                 Files.write(issueMark(identity.name()), new byte[0]);
             } catch (IOException e) {
@@ -259,6 +274,10 @@ public final class ClusterKeys {
         return out;
     }
 
+    private Path enrolmentMark() {
+        return folder.resolve(AUTHORITY).resolve("controllers-enrol-sites");
+    }
+
     /** It outlasts the node's own folder, which an operator may tidy away. */
     private Path issueMark(String name) {
         return folder.resolve(AUTHORITY).resolve(name + ".issued");
@@ -266,14 +285,7 @@ public final class ClusterKeys {
 
     /** Two writers at once could leave the key of one beside the certificate of the other. */
     private Path locked(Supplier<Path> writer) {
-        synchronized (ClusterKeys.class) { // a file lock keeps out only other processes
-            try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE)) {
-                lock.lock();
-                return writer.get();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
+        return SecretFiles.locked(folder, writer);
     }
 
     private TokenHash newProfile(Path file, List<Member> controllers, String name, Role role) {

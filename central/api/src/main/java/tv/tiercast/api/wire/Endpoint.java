@@ -28,6 +28,8 @@ public record Endpoint<Q extends Message, A extends Message>(
     public enum Kind {
         /** Needs no token. Its rate is for each address. */
         OPEN(1000, 8, 0),
+        /** A site's machine, whose body proves who it is. Its rate is for each address. */
+        MACHINE(200, 128, 32 << 10),
         /** How a client finds a controller that has a quorum. */
         LOCATE(1000, 8, 0, Role.OPERATOR, Role.READ_ONLY, Role.VIEWING_HISTORY, Role.POLLER, Role.SUBSCRIBER_SYSTEM),
         READ(1000, 24, 0, Role.OPERATOR, Role.READ_ONLY, Role.VIEWING_HISTORY),
@@ -41,7 +43,9 @@ public record Endpoint<Q extends Message, A extends Message>(
         BUDGET(1000, 64, 4 << 20, Role.OPERATOR),
         READING(1000, 16, 4 << 20, Role.OPERATOR, Role.POLLER),
         TICKET(10_000, 16, 4 << 10, Role.OPERATOR, Role.SUBSCRIBER_SYSTEM),
+        TICKET_BATCH(100, 4, 8 << 20, Role.OPERATOR, Role.SUBSCRIBER_SYSTEM),
         PRIORITY(20, 16, 4 << 10, Role.OPERATOR, Role.SUBSCRIBER_SYSTEM),
+        PORTS(20, 2, 32 << 20, Role.OPERATOR),
         CHANGE(20, 4, 16 << 20, Role.OPERATOR);
 
         public final ImmutableList<Role> roles;
@@ -54,6 +58,10 @@ public record Endpoint<Q extends Message, A extends Message>(
             this.callsPerSecond = callsPerSecond;
             this.callsAtOnce = callsAtOnce;
             this.maxBodyBytes = maxBodyBytes;
+        }
+
+        public boolean needsToken() {
+            return !roles.isEmpty();
         }
 
         /** Such as "operator or poller". */

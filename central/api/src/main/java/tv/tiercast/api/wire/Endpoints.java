@@ -3,7 +3,10 @@ package tv.tiercast.api.wire;
 import tv.tiercast.api.model.AuditTrail;
 import tv.tiercast.api.model.Backup;
 import tv.tiercast.api.model.BackupRequest;
+import tv.tiercast.api.model.Broadcasts;
 import tv.tiercast.api.model.BudgetAnswer;
+import tv.tiercast.api.model.BudgetList;
+import tv.tiercast.api.model.BudgetListRequest;
 import tv.tiercast.api.model.BudgetRequest;
 import tv.tiercast.api.model.ConfigChange;
 import tv.tiercast.api.model.ConfigHistory;
@@ -14,10 +17,13 @@ import tv.tiercast.api.model.ControllerAddresses;
 import tv.tiercast.api.model.ControllerId;
 import tv.tiercast.api.model.DisabledTiers;
 import tv.tiercast.api.model.DrainRequest;
+import tv.tiercast.api.model.EmergencyEnd;
+import tv.tiercast.api.model.EmergencyStart;
 import tv.tiercast.api.model.Empty;
 import tv.tiercast.api.model.Health;
 import tv.tiercast.api.model.Impact;
 import tv.tiercast.api.model.IssuedTicket;
+import tv.tiercast.api.model.IssuedTickets;
 import tv.tiercast.api.model.Leaders;
 import tv.tiercast.api.model.PriorityOutcome;
 import tv.tiercast.api.model.PriorityOverride;
@@ -32,6 +38,7 @@ import tv.tiercast.api.model.SiteList;
 import tv.tiercast.api.model.SiteRequest;
 import tv.tiercast.api.model.SitesRequest;
 import tv.tiercast.api.model.Status;
+import tv.tiercast.api.model.TicketBatch;
 import tv.tiercast.api.model.TicketKeyId;
 import tv.tiercast.api.model.TicketKeyList;
 import tv.tiercast.api.model.TicketRequest;
@@ -129,6 +136,14 @@ public final class Endpoints {
             BudgetAnswer.getDefaultInstance(),
             "Declares or withdraws budgets of sites and regions");
 
+    public static final Endpoint<BudgetListRequest, BudgetList> BUDGET_LIST = new Endpoint<>(
+            "GET",
+            "/v1/budgets",
+            Kind.READ,
+            BudgetListRequest.getDefaultInstance(),
+            BudgetList.getDefaultInstance(),
+            "The budgets that stand, and those that are due");
+
     public static final Endpoint<ReadingsRequest, BudgetAnswer> READINGS = new Endpoint<>(
             "POST",
             "/v1/link-readings",
@@ -185,6 +200,13 @@ public final class Endpoints {
             IssuedTicket.getDefaultInstance(),
             "Issues a viewer's ticket");
 
+    public static final Endpoint<TicketBatch, IssuedTickets> TICKET_BATCH = new Endpoint<>(
+            "POST",
+            "/v1/tickets/batch",
+            Kind.TICKET_BATCH,
+            TicketBatch.getDefaultInstance(),
+            IssuedTickets.getDefaultInstance(),
+            "Issues up to 10,000 tickets, or none");
     public static final Endpoint<SiteRequest, PriorityOverrideList> PRIORITIES = new Endpoint<>(
             "GET",
             "/v1/sites/{site}/priorities",
@@ -198,7 +220,7 @@ public final class Endpoints {
             Kind.PRIORITY,
             PriorityOverride.getDefaultInstance(),
             PriorityOutcome.getDefaultInstance(),
-            "Overrides the priority in a viewer's tickets, or revokes them");
+            "Overrides the priority in a viewer's tickets, revokes them, or also ends its session");
     public static final Endpoint<ViewerRequest, PriorityOutcome> PRIORITY_CLEAR = new Endpoint<>(
             "DELETE",
             "/v1/sites/{site}/priorities/{viewer}",
@@ -355,6 +377,28 @@ public final class Endpoints {
             TierRequest.getDefaultInstance(),
             DisabledTiers.getDefaultInstance(),
             "Puts a tier back into service");
+
+    public static final Endpoint<Empty, Broadcasts> EMERGENCIES = new Endpoint<>(
+            "GET",
+            "/v1/emergencies",
+            Kind.READ,
+            Empty.getDefaultInstance(),
+            Broadcasts.getDefaultInstance(),
+            "The emergency broadcasts that run, and whom they reach");
+    public static final Endpoint<EmergencyStart, Broadcasts> EMERGENCY_BEGIN = new Endpoint<>(
+            "PUT",
+            "/v1/emergencies",
+            Kind.CHANGE,
+            EmergencyStart.getDefaultInstance(),
+            Broadcasts.getDefaultInstance(),
+            "Moves a region's viewers to one channel for a time");
+    public static final Endpoint<EmergencyEnd, Broadcasts> EMERGENCY_END = new Endpoint<>(
+            "DELETE",
+            "/v1/emergencies",
+            Kind.CHANGE,
+            EmergencyEnd.getDefaultInstance(),
+            Broadcasts.getDefaultInstance(),
+            "Ends an emergency broadcast early");
 
     private Endpoints() {}
 }

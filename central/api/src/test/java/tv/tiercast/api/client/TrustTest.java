@@ -27,7 +27,9 @@ import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.runtime.keys.Certificates;
 import tv.tiercast.runtime.keys.Credentials;
+import tv.tiercast.runtime.keys.Pki;
 
 /** A server at a controller's address notes the tokens that it is sent. */
 class TrustTest {
@@ -82,6 +84,27 @@ class TrustTest {
 
         assertThatThrownBy(() -> call(ClientProfile.load(keys.profile()))).hasMessageContaining("is not a controller");
         assertThat(tokens).isEmpty();
+    }
+
+    @Test
+    void aPinAdmitsOnlyItsOwnAuthority(@TempDir Path other) throws IOException {
+        serveWith(keys.controllerKeys(0));
+        ClientProfile profile = ClientProfile.load(keys.profile());
+        String foreign = Files.readString(Pki.create(other).authorityFile());
+
+        assertThatThrownBy(() -> callPinning(profile, foreign))
+                .hasMessageContaining("not the one that the token names");
+        assertThat(tokens).isEmpty();
+
+        callPinning(profile, profile.contents().getCa());
+        assertThat(tokens).hasSize(1);
+    }
+
+    private static void callPinning(ClientProfile profile, String authority) {
+        try (OperatorClient client = OperatorClient.pinning(
+                profile, Certificates.fingerprint(Certificates.parse(authority).get(0)))) {
+            client.call(Endpoints.TOKENS);
+        }
     }
 
     @Test

@@ -127,6 +127,11 @@ class AcceptedChangesTest {
                 "{'expires_in_s': " + number() + "}",
                 channel.get("number").asText(),
                 any(rates));
+        send(
+                Endpoints.EMERGENCY_BEGIN,
+                "{'everywhere': true, 'channel': '" + channel.get("number").asText() + "', 'expires_in_s': " + number()
+                        + "}");
+        send(Endpoints.EMERGENCY_END, "");
     }
 
     private void changeMembers(int port) {
@@ -223,7 +228,8 @@ class AcceptedChangesTest {
             Endpoint<?, ?> endpoint = (Endpoint<?, ?>) constant.get(null);
             if (!endpoint.method().equals("GET")
                     && endpoint.kind() != Endpoint.Kind.STUDY
-                    && endpoint.kind() != Endpoint.Kind.TICKET) {
+                    && endpoint.kind() != Endpoint.Kind.TICKET
+                    && endpoint.kind() != Endpoint.Kind.TICKET_BATCH) {
                 names.add(name(endpoint));
             }
         }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.ObjectArrays;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,9 +33,13 @@ import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.model.SiteRequest;
 import tv.tiercast.api.model.Status;
 import tv.tiercast.api.server.ThreeControllers.Response;
+import tv.tiercast.api.wire.ChannelRuleEndpoints;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.api.wire.EnrolmentEndpoints;
 import tv.tiercast.api.wire.HistoryEndpoints;
+import tv.tiercast.api.wire.LinkEndpoints;
+import tv.tiercast.api.wire.PortsEndpoints;
 import tv.tiercast.controller.query.QueryWarmUp;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.replication.Member;
@@ -67,8 +70,15 @@ class ApiServerTest {
         String manual = Files.readString(Path.of("../../docs/api.md"));
         String readOnly =
                 ClientProfile.load(cluster.keys.readOnlyProfile()).contents().getToken();
-        Field[] constants =
-                ObjectArrays.concat(Endpoints.class.getFields(), HistoryEndpoints.class.getFields(), Field.class);
+        Field[] constants = Stream.of(
+                        Endpoints.class,
+                        HistoryEndpoints.class,
+                        ChannelRuleEndpoints.class,
+                        LinkEndpoints.class,
+                        PortsEndpoints.class,
+                        EnrolmentEndpoints.class)
+                .flatMap(list -> Stream.of(list.getFields()))
+                .toArray(Field[]::new);
         for (Field constant : constants) {
             Endpoint<?, ?> endpoint = (Endpoint<?, ?>) constant.get(null);
             String name = endpoint.method() + " " + endpoint.path();
@@ -77,7 +87,7 @@ class ApiServerTest {
                     .as(name)
                     .isTrue();
             assertThat(manual).contains("`" + name + "`");
-            boolean open = name.endsWith("/readyz") || name.endsWith("/healthz");
+            boolean open = name.matches(".*/(readyz|healthz|enrolment/certificates)");
             boolean reads = (endpoint.method().equals("GET") && !name.matches(".*/(backup|history/viewers/.*)"))
                     || name.matches(".*/(whatif|preview)");
             assertThat(cluster.call("", endpoint.method(), path, "").status() == 401)
@@ -88,7 +98,7 @@ class ApiServerTest {
                     .isEqualTo(!open);
             assertThat(cluster.call(readOnly, endpoint.method(), path, "").status() == 403)
                     .as(name)
-                    .isEqualTo(!reads);
+                    .isEqualTo(!reads && !open);
         }
         assertThat(paths.findValues("responses")).hasSize(constants.length + 1);
         assertThat(cluster.call("", "GET", "/metrics", "").status()).isEqualTo(401);
@@ -362,7 +372,7 @@ class ApiServerTest {
     @Test
     void metricsHaveBaseUnitsAndNoReservedSuffix() {
         String metrics = cluster.get("/metrics").body();
-        assertThat(metrics).contains("tiercast_planning_seconds_total ", "process_cpu_seconds_total ", "system_cpus ");
+        assertThat(metrics).contains("tiercast_cuts_rehearsed_total ", "process_cpu_seconds_total ", "system_cpus ");
         assertThat(metrics.lines().filter(line -> line.startsWith("# TYPE")))
                 .noneMatch(line -> line.matches(".*_(ns|us|ms|\\w+[io]seconds|nanoseconds)[_ ].*"))
                 .noneMatch(line -> line.matches(".*_(count|sum|bucket) (gauge|counter)"));

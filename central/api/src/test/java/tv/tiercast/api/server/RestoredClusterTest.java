@@ -46,6 +46,23 @@ class RestoredClusterTest {
         }
     }
 
+    /** No ledger has it, since its site has no agent. */
+    @Test
+    void aPendingDeclarationIsBackedUp(@TempDir Path folder) throws Exception {
+        try (ThreeControllers cluster = new ThreeControllers(folder)) {
+            String cut = "{'source': 'works', 'budgets': [{'site': 0, 'kbps': 12345}]}";
+            assertThat(cluster.call("POST", "/v1/budgets", cut).body()).contains("pending");
+
+            restore(cluster, cluster.get("/v1/backup").body(), folder);
+
+            ThreeControllers.await(() -> cluster.get("/v1/sites/0")
+                            .json()
+                            .at("/budget/declarations/0/kbps")
+                            .asLong()
+                    == 12_345);
+        }
+    }
+
     @Test
     void aTokenThatWasRevokedAfterTheBackupStaysRevoked(@TempDir Path folder) throws Exception {
         try (ThreeControllers cluster = new ThreeControllers(folder)) {

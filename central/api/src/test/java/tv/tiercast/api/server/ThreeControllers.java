@@ -75,7 +75,7 @@ final class ThreeControllers implements AutoCloseable {
         IntFunction<Address> port = i -> new Address(host, held.get(i).getLocalPort());
         IntStream.range(0, 3)
                 .forEach(id -> members.add(new Member(id, port.apply(id), port.apply(id + 3), port.apply(id + 6))));
-        keys = ClusterKeys.create(folder.resolve("keys"), members);
+        keys = ClusterKeys.create(folder.resolve("keys"), members, true);
         for (ServerSocket socket : held) {
             socket.close();
         }

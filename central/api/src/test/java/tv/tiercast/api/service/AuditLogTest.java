@@ -12,6 +12,20 @@ import tv.tiercast.controller.site.DeclarationHistory;
 
 class AuditLogTest {
     @Test
+    void aFleetThatEnrolsPushesOutNeitherItsTokensEntryNorAnyOther() {
+        List<AuditEntry> earlier = List.of(
+                AuditEntries.of("operator", "token add", "night-shift"),
+                AuditEntries.of("night-shift", AuditEntries.ENROLMENT_TOKENS, "all"));
+        List<AuditEntry> fleet = IntStream.range(0, 3000)
+                .mapToObj(site -> AuditEntries.of("(site-" + site + "-main)", AuditEntries.ENROLMENT, ""))
+                .toList();
+
+        assertThat(AuditEntries.merged(earlier, fleet))
+                .hasSize(AuditEntries.KEPT + 2)
+                .containsAll(earlier);
+    }
+
+    @Test
     void aBudgetsEntryGrowsButNeverShrinks() {
         assertThat(AuditEntries.merged(List.of(budget(1, 2)), List.of(budget(1, 5))))
                 .containsExactly(budget(1, 5));

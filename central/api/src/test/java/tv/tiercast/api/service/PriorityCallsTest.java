@@ -10,7 +10,6 @@ import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.query.ViewerTrace;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
-import tv.tiercast.testing.KnownBug;
 
 class PriorityCallsTest {
     @Test
@@ -27,7 +26,6 @@ class PriorityCallsTest {
 
     /** The site has the keys without the override, but the viewer's last move is still the one that the override made. */
     @Test
-    @KnownBug("only the site knows the ticket's priority, so any installed priority is taken for it")
     void aClearingIsPendingWhileTheViewerStillHasTheOverridesPriority() {
         ViewerTrace.Builder trace = ViewerTrace.newBuilder().setNumber(9);
         trace.addEventsBuilder().setVersion(5).setAsked(true);
@@ -35,7 +33,11 @@ class PriorityCallsTest {
         trace.getPlaceBuilder().setPriority(Priority.CRITICAL);
         trace.getSiteBuilder().setConnected(true).setForwarderDown(true).setInstalledVersion(9);
 
-        assertThat(PriorityCalls.stateOf(trace.build(), null)).isEqualTo(State.PENDING);
+        assertThat(PriorityCalls.stateOf(trace.setMisranked(true).build(), null))
+                .isEqualTo(State.PENDING);
+        assertThat(PriorityCalls.stateOf(trace.setMisranked(false).build(), null))
+                .as("its ticket gives the same")
+                .isEqualTo(State.IN_FORCE);
     }
 
     @Test

@@ -118,8 +118,8 @@ class RestartSafetyTest {
             Placement second,
             Map<Integer, Map<Integer, List<Integer>>> stopped,
             Map<Integer, NodeVitals> vitals) {
-        Directory directory = new Directory(
-                1, List.of(), List.of(), List.of(), Map.of(), FIRST, List.of(FIRST, second), 1, ByteString.EMPTY);
+        Directory directory =
+                new Directory(1, List.of(), List.of(), List.of(), FIRST, List.of(FIRST, second), 1, ByteString.EMPTY);
         ClusterStatus.Shard keepers = new ClusterStatus.Shard(-1, 1, 0, true, 0, 0, List.of(), false);
         return RestartSafety.ofController(
                 id,

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.api.model.SiteImpact;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.controller.query.SiteCopy;
+import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.BuiltIn;
@@ -26,8 +27,9 @@ import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.site.Survey;
+import tv.tiercast.runtime.Release;
 
 /** The site's viewers joined one by one during a cut, so it is not where a fresh plan would put it. */
 class SiteReplanTest {
@@ -61,6 +63,18 @@ class SiteReplanTest {
                 .isEqualTo(IntStream.range(0, before.length)
                         .filter(slot -> ledger.kbps(slot) < before[slot] && ledger.reason(slot) != Reason.CONSOLIDATION)
                         .count());
+    }
+
+    @Test
+    void aPreviewIsMarkedOnlyIfTheOwnerRunsAnotherRelease() {
+        SiteState.Builder site = SiteState.newBuilder();
+        site.addVitalsBuilder().setRole("agent").setVersion(Release.VERSION);
+        site.addVitalsBuilder().setRole("forwarder").setVersion("0.5.0");
+        site.addVitalsBuilder().setRole("standby").setVersion("99.0.0");
+        assertThat(Replanner.isPlannedByAnotherRelease(site.build())).isFalse();
+
+        site.getVitalsBuilder(0).setVersion("99.0.0");
+        assertThat(Replanner.isPlannedByAnotherRelease(site.build())).isTrue();
     }
 
     @Test
@@ -105,10 +119,43 @@ class SiteReplanTest {
                 .addLinks(FAST)
                 .build();
 
-        assertThat(new SiteReplan(SiteSummary.getDefaultInstance(), copy, partly, partly, (site, now) -> BUDGET_KBPS)
+        assertThat(new SiteReplan(
+                                SiteSummary.getDefaultInstance(),
+                                copy,
+                                partly,
+                                partly,
+                                (site, now) -> BUDGET_KBPS,
+                                0,
+                                null)
                         .impact()
                         .getNeedKbps())
                 .isEqualTo(800);
+    }
+
+    @Test
+    void thoseWhoseLowestTierGoesAreCountedAsForcedUp() {
+        gather(new Random(1));
+        commit(Work.of(Budgets.of(BUDGET_KBPS / 2)));
+        NetworkConfig.Builder network = lineup.config().toBuilder().setVersion(9);
+        network.getChannelsBuilderList().forEach(channel -> channel.removeTiers(0));
+        SiteCopy copy = SiteCopy.newBuilder()
+                .setLedger(ledger.snapshot())
+                .addAllLinks(Collections.nCopies(ledger.size(), FAST))
+                .build();
+
+        SiteReplan replan = new SiteReplan(
+                SiteSummary.getDefaultInstance(),
+                copy,
+                lineup,
+                Lineup.of(network.build()),
+                (site, now) -> BUDGET_KBPS,
+                0,
+                null);
+        assertThat(replan.impact().getForcedUp())
+                .isPositive()
+                .isEqualTo(IntStream.range(0, ledger.size())
+                        .filter(slot -> ledger.kbps(slot) == 400)
+                        .count());
     }
 
     @Test
@@ -130,8 +177,7 @@ class SiteReplanTest {
             viewers.add(viewer);
             measurements.accept(
                     0,
-                    Digest.newBuilder()
-                            .setSeq(viewer)
+                    Survey.newBuilder()
                             .setFull(true)
                             .addAllViewer(viewers)
                             .addAllLink(viewers.stream().map(each -> FAST).toList())
@@ -159,7 +205,8 @@ class SiteReplanTest {
     }
 
     private SiteImpact foresee(SiteCopy.Builder copy, long kbps) {
-        return new SiteReplan(SiteSummary.getDefaultInstance(), copy.build(), lineup, lineup, (site, now) -> kbps)
+        return new SiteReplan(
+                        SiteSummary.getDefaultInstance(), copy.build(), lineup, lineup, (site, now) -> kbps, 0, null)
                 .impact();
     }
 }

@@ -25,17 +25,16 @@ class ViewerCallsTest {
     void aNewAgentCannotTellWhetherASilentViewerWasTold() {
         ViewerTrace.Builder trace = joinedAt(1_000);
         trace.getSiteBuilder().setConnected(true).getOwnerBuilder().setSinceWallMs(2_000);
-        assertThat(Explanations.delivery(trace.build(), 1, false)).contains("unknown");
-        assertThat(Explanations.delivery(trace.setUntold(true).build(), 1, false))
-                .contains("unknown");
+        assertThat(Explanations.delivery(trace.build(), 1)).contains("unknown");
+        assertThat(Explanations.delivery(trace.setUntold(true).build(), 1)).contains("unknown");
 
-        assertThat(Explanations.delivery(trace.clone().setLink(HEARD).build(), 1, false))
+        assertThat(Explanations.delivery(trace.clone().setLink(HEARD).build(), 1))
                 .contains("has not been told");
         assertThat(Explanations.delivery(
-                        trace.clone().setLink(HEARD).setUntold(false).build(), 1, false))
+                        trace.clone().setLink(HEARD).setUntold(false).build(), 1))
                 .isEmpty();
         trace.addEventsBuilder().setVersion(2).setWallMs(3_000);
-        assertThat(Explanations.delivery(trace.build(), 2, false)).contains("has not been told");
+        assertThat(Explanations.delivery(trace.build(), 2)).contains("has not been told");
     }
 
     private static ViewerTrace.Builder joinedAt(long wallMs) {

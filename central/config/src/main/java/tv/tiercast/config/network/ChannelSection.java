@@ -13,6 +13,7 @@ import tv.tiercast.config.field.Written;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.config.yaml.YamlValue;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Pictures;
 import tv.tiercast.core.quality.Codec;
@@ -64,6 +65,10 @@ final class ChannelSection {
                 .setNumber(channel.integer("number", 1, Ledger.MAX_CHANNEL))
                 .setName(channel.text("name"))
                 .setComplexity(channel.number("complexity", 1, 0.01, 100))
+                .setPriority(channel.get("priority")
+                        .map(name -> Priorities.label(name.parse(Priorities::labelled)))
+                        .orElse(""))
+                .setReserveKbps(channel.integer("reserve_kbps", 0, 1, Ladder.MAX_KBPS))
                 .addAllTiers(tiers.stream()
                         .map(tier -> TierFields.finish(tier, deviceNames))
                         .toList())
@@ -76,7 +81,17 @@ final class ChannelSection {
     }
 
     private static List<String> keys(String... more) {
-        return Stream.concat(Stream.of("number", "name", "complexity", "fps", "addresses", "scores"), Stream.of(more))
+        return Stream.concat(
+                        Stream.of(
+                                "number",
+                                "name",
+                                "complexity",
+                                "fps",
+                                "addresses",
+                                "scores",
+                                "priority",
+                                "reserve_kbps"),
+                        Stream.of(more))
                 .toList();
     }
 

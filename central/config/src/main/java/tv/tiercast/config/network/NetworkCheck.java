@@ -9,8 +9,11 @@ import tv.tiercast.config.field.TierFields;
 import tv.tiercast.config.field.Written;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.Packages;
 import tv.tiercast.protocol.config.ChannelConfig;
+import tv.tiercast.protocol.config.ChannelPackage;
 import tv.tiercast.protocol.config.DeviceConfig;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TierConfig;
@@ -26,6 +29,7 @@ public final class NetworkCheck {
     private static final String HDR_RULE = "the kinds of hdr are " + String.join(", ", TierFields.HDR_KINDS);
 
     private final Map<Integer, SiteConfig> sitesById = new HashMap<>();
+    private final Map<Integer, String> linkBySite = new HashMap<>();
     private final Set<String> siteNames = new HashSet<>();
     private final Set<String> deviceNames = new HashSet<>();
     private final Set<Integer> channelNumbers = new HashSet<>();
@@ -35,11 +39,21 @@ public final class NetworkCheck {
     public static Lineup check(NetworkConfig network) {
         NetworkCheck check = new NetworkCheck();
         network.getSitesList().forEach(check::site);
+        network.getLinksList().forEach(check::link);
         network.getDevicesList().forEach(check::device);
         network.getChannelsList().forEach(check::channel);
         require(network.getChannelsCount() > 0, "a network needs at least one channel");
         require(network.getDevicesCount() > 0, "a network needs at least one device");
-        return Lineup.of(network);
+        for (ChannelPackage each : network.getPackagesList()) {
+            for (int channel : each.getChannelsList()) {
+                require(
+                        check.channelNumbers.contains(channel),
+                        "package " + each.getName() + " has channel " + channel + ", which does not exist");
+            }
+        }
+        Lineup lineup = Lineup.of(network);
+        Packages.of(lineup);
+        return lineup;
     }
 
     /** Checks one more site, by itself and against those before it. */
@@ -61,6 +75,11 @@ public final class NetworkCheck {
                 site.getUplinkKbps() >= 1 && site.getUplinkKbps() <= MAX_UPLINK_KBPS,
                 which + ": its uplink must be above 0 and at most " + MAX_UPLINK_KBPS / 1000 + " Mbit/s");
         require(site.getTvShare() > 0 && site.getTvShare() <= 1, which + ": tv_share must be above 0 and at most 1");
+    }
+
+    /** Comes after the sites. */
+    void link(LinkConfig link) {
+        LinkSection.check(link, sitesById.keySet(), linkBySite);
     }
 
     void device(DeviceConfig device) {
@@ -104,7 +123,7 @@ public final class NetworkCheck {
         require(Written.isWhole(name), what + " has half of a character, as when an emoji is cut in two");
     }
 
-    private static void require(boolean condition, String problem) {
+    static void require(boolean condition, String problem) {
         if (!condition) {
             throw new BadInputException(problem);
         }

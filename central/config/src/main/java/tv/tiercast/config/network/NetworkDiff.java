@@ -8,10 +8,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.ChannelConfig;
+import tv.tiercast.protocol.config.ChannelPackage;
 import tv.tiercast.protocol.config.DeviceConfig;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.Policy;
 import tv.tiercast.protocol.config.SiteConfig;
@@ -45,6 +48,18 @@ public final class NetworkDiff {
                 SiteConfig::getId,
                 site -> "site " + site.getId() + (site.getName().isEmpty() ? "" : " (" + site.getName() + ")"),
                 diff::fields);
+        diff.lists(
+                old.getPackagesList(),
+                next.getPackagesList(),
+                ChannelPackage::getName,
+                each -> "package " + each.getName(),
+                diff::channelsOf);
+        diff.lists(
+                old.getLinksList(),
+                next.getLinksList(),
+                LinkConfig::getName,
+                link -> "link " + link.getName(),
+                diff::fields);
         return diff.lines;
     }
 
@@ -77,6 +92,15 @@ public final class NetworkDiff {
                 TierConfig::getKbps,
                 tier -> what + ", tier " + tier.getKbps() + " kbit/s at " + GroupAddress.of(tier),
                 this::fields);
+    }
+
+    private void channelsOf(String what, ChannelPackage old, ChannelPackage next) {
+        lists(
+                List.copyOf(new TreeSet<>(old.getChannelsList())),
+                List.copyOf(new TreeSet<>(next.getChannelsList())),
+                number -> number,
+                number -> what + ", channel " + number,
+                (same, before, after) -> {});
     }
 
     private void fields(String what, Message old, Message next) {

@@ -14,6 +14,7 @@ import tv.tiercast.core.lineup.CodecRule;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TierConfig;
@@ -34,6 +35,11 @@ public final class NetworkExport {
         root.put("max_groups", network.getPolicy().getMaxGroups());
         root.put("loss_events_constant", network.getPolicy().getLossEventsConstant());
         putUnless(false, root, "require_addresses", network.getPolicy().getRequireAddresses());
+        putUnless(
+                List.of(),
+                root,
+                "joins_may_park",
+                new ArrayList<>(network.getPolicy().getJoinsMayParkList()));
         Map<String, Object> portMbps = new TreeMap<>();
         network.getPolicy().getPortKbpsMap().forEach((pattern, kbps) -> portMbps.put(pattern, kbps / 1000.0));
         putUnless(Map.of(), root, "port_mbps", portMbps);
@@ -46,9 +52,18 @@ public final class NetworkExport {
         root.put(
                 "channels",
                 network.getChannelsList().stream().map(NetworkExport::channel).toList());
+        Map<String, Object> packages = new LinkedHashMap<>();
+        network.getPackagesList()
+                .forEach(each -> packages.put(each.getName(), new ArrayList<>(each.getChannelsList())));
+        putUnless(Map.of(), root, "packages", packages);
         root.put(
                 "sites",
                 network.getSitesList().stream().map(NetworkExport::site).toList());
+        putUnless(
+                List.of(),
+                root,
+                "links",
+                network.getLinksList().stream().map(NetworkExport::link).toList());
         DumperOptions options = new DumperOptions();
         options.setSplitLines(false);
         options.setIndicatorIndent(2);
@@ -61,12 +76,24 @@ public final class NetworkExport {
         fields.put("site", site.getId());
         putUnless("", fields, "name", site.getName());
         putUnless("", fields, "region", site.getRegion());
-        BigDecimal mbps = BigDecimal.valueOf(site.getUplinkKbps(), 3);
-        // Three decimals could be read as thousands.
-        fields.put(
-                "uplink_mbps", mbps.stripTrailingZeros().scale() == 3 ? mbps.setScale(4) : number(mbps.doubleValue()));
+        fields.put("uplink_mbps", mbps(site.getUplinkKbps()));
         fields.put("tv_share", number(site.getTvShare()));
         return fields;
+    }
+
+    private static Map<String, Object> link(LinkConfig link) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("name", link.getName());
+        fields.put("mbps", mbps(link.getKbps()));
+        fields.put("tv_share", number(link.getTvShare()));
+        fields.put("sites", new ArrayList<>(link.getSitesList()));
+        return fields;
+    }
+
+    private static Number mbps(long kbps) {
+        BigDecimal mbps = BigDecimal.valueOf(kbps, 3);
+        // Three decimals could be read as thousands.
+        return mbps.stripTrailingZeros().scale() == 3 ? mbps.setScale(4) : number(mbps.doubleValue());
     }
 
     private static Map<String, Object> device(DeviceConfig device, boolean mixesCodecs) {
@@ -88,6 +115,8 @@ public final class NetworkExport {
         fields.put("number", channel.getNumber());
         fields.put("name", channel.getName());
         fields.put("complexity", number(channel.getComplexity()));
+        putUnless("", fields, "priority", channel.getPriority());
+        putUnless(0, fields, "reserve_kbps", channel.getReserveKbps());
         fields.put(
                 "tiers",
                 channel.getTiersList().stream().map(NetworkExport::tier).toList());

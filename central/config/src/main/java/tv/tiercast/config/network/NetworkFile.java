@@ -19,6 +19,7 @@ import tv.tiercast.core.quality.Codec;
 import tv.tiercast.protocol.WireBytes;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.Policy;
 import tv.tiercast.runtime.BadInputException;
@@ -55,13 +56,16 @@ public final class NetworkFile {
         YamlMap root = YamlMap.load(file)
                 .allow(
                         "sites",
+                        "links",
                         "catalog",
                         "list_tiers",
                         "channels",
+                        "packages",
                         "devices",
                         "min_score",
                         "max_groups",
                         "port_mbps",
+                        "joins_may_park",
                         "loss_events_constant",
                         "packet_overhead_percent",
                         "require_addresses");
@@ -92,6 +96,11 @@ public final class NetworkFile {
                     network.addSites(site);
                 },
                 warnings);
+        for (YamlValue item : root.list("links")) {
+            LinkConfig link = LinkSection.read(item.map());
+            located(item::error, () -> check.link(link));
+            network.addLinks(link);
+        }
         if (root.has("list_tiers")
                 && root.get("catalog")
                         .map(YamlValue::path)
@@ -106,7 +115,8 @@ public final class NetworkFile {
                     ChannelSection.read(channel.map(), network.getDevicesList(), overheadPercent, warnings),
                     channel::error);
         }
-        return network.build();
+        return network.addAllPackages(new PackageSection(network.getChannelsList()).read(root.map("packages")))
+                .build();
     }
 
     private void addCatalog(YamlValue catalog) {
@@ -195,6 +205,11 @@ public final class NetworkFile {
                                 : given.number(1, 5));
             }
         });
+        // Off by default, since it gives up promise 3 for these priorities' sake. See Policy in config.proto.
+        root.get("joins_may_park")
+                .map(YamlValue::oneOrMore)
+                .orElse(List.of())
+                .forEach(name -> policy.addJoinsMayPark(Priorities.label(name.parse(Priorities::labelled))));
         YamlMap ports = root.map("port_mbps");
         for (String pattern : ports.keys()) {
             policy.putPortKbps(pattern, (int)

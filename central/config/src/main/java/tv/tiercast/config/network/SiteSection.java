@@ -13,6 +13,7 @@ import tv.tiercast.config.table.Row;
 import tv.tiercast.config.table.Table;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.config.yaml.YamlValue;
+import tv.tiercast.core.lineup.Regions;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.SiteSet;
@@ -20,8 +21,8 @@ import tv.tiercast.runtime.SiteSet;
 /** A network file's sites: a list, or the name of a table. */
 final class SiteSection {
     private static final List<String> FIELDS = List.of("site", "name", "region", "uplink_mbps", "tv_share");
-    private static final double MAX_UPLINK_MBPS = NetworkCheck.MAX_UPLINK_KBPS / 1000.0;
-    private static final double LEAST = 0.001;
+    static final double MAX_UPLINK_MBPS = NetworkCheck.MAX_UPLINK_KBPS / 1000.0;
+    static final double LEAST = 0.001;
 
     private final Map<String, String> firstSpellings = new HashMap<>();
 
@@ -86,7 +87,7 @@ final class SiteSection {
         }
     }
 
-    private static SiteSet numbers(String text) {
+    static SiteSet numbers(String text) {
         if (text.contains(",") && Written.isAmbiguous(text, SiteSet.MAX_SITE)) {
             throw new BadInputException(
                     "site '" + text + "' is ambiguous: write one number with no comma, or two with a space after it");

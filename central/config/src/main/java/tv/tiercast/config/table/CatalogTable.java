@@ -19,7 +19,7 @@ import tv.tiercast.core.quality.Codec;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.TierConfig;
 
-/** A catalog with one row per tier, as docs/tables.md describes it. */
+/** A catalog with one row per tier, as docs/configuration.md describes it. */
 public final class CatalogTable {
     private static final String SCORE = "score_";
 

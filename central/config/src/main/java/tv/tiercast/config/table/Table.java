@@ -47,8 +47,12 @@ public final class Table {
 
     /** What {@link #open} reads. */
     public static String text(Path file) {
+        return text(file, MAX_MIB);
+    }
+
+    public static String text(Path file, int maxMib) {
         try {
-            return TextFile.read(file, MAX_MIB);
+            return TextFile.read(file, maxMib);
         } catch (BadInputException e) {
             throw e.getCause() instanceof CharacterCodingException
                     ? new BadInputException(e.getMessage() + "; save it as \"CSV UTF-8\"", e)

@@ -16,7 +16,7 @@ import tv.tiercast.core.plan.Offline;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.protocol.ledger.Priority;
 
-/** One site's viewers with their links, as docs/tables.md describes them. */
+/** One site's viewers with their links, as docs/planner.md describes them. */
 public record ViewerTable(List<String> names, List<Offline.Viewer> viewers) {
     private static final Headings HEADINGS = new Headings(
             List.of("viewer", "channel", "device", "priority", "bandwidth_kbps", "loss_percent"), List.of());

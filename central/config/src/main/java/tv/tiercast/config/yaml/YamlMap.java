@@ -154,10 +154,6 @@ public final class YamlMap implements Fields {
         return get(key).map(YamlValue::list).orElse(List.of());
     }
 
-    public int line() {
-        return self.line();
-    }
-
     /** An error at the line where this map starts, for the caller to throw. */
     @Override
     public BadInputException error(String message) {

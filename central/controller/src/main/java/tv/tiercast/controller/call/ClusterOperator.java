@@ -27,6 +27,8 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.ExpiryConcern;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ports.PortsWrites;
+import tv.tiercast.protocol.sharing.LinkCall;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.runtime.BadInputException;
@@ -147,13 +149,25 @@ public final class ClusterOperator implements Operator {
     @Override
     public CompletableFuture<QueryAnswer> query(int shard, byte[] query) {
         ByteString copy = ByteString.copyFrom(query);
-        return call((now, result) -> now.queries.start(nextCall++, shard, copy, false, result));
+        return call((now, result) -> now.queries.start(nextCall++, shard, copy, QueryCalls.Kind.PLAIN, result));
     }
 
     @Override
     public CompletableFuture<QueryAnswer> queryPatiently(int shard, byte[] query) {
         ByteString copy = ByteString.copyFrom(query);
-        return call((now, result) -> now.queries.start(nextCall++, shard, copy, true, result));
+        return call((now, result) -> now.queries.start(nextCall++, shard, copy, QueryCalls.Kind.PATIENT, result));
+    }
+
+    @Override
+    public CompletableFuture<QueryAnswer> callLink(int shard, LinkCall call) {
+        ByteString bytes = call.toByteString();
+        return call((now, result) -> now.queries.start(nextCall++, shard, bytes, QueryCalls.Kind.FOR_LINK, result));
+    }
+
+    @Override
+    public CompletableFuture<QueryAnswer> storePorts(int shard, PortsWrites writes) {
+        ByteString bytes = writes.toByteString();
+        return call((now, result) -> now.queries.start(nextCall++, shard, bytes, QueryCalls.Kind.FOR_PORTS, result));
     }
 
     @Override

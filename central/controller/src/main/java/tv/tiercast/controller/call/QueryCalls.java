@@ -28,7 +28,16 @@ final class QueryCalls {
     /** More than the API's limits on calls let it open at 1,024 shards, so that no kind of call can crowd out another here. */
     private static final int MAX_OPEN = 1 << 17;
 
-    private record Call(int shard, ByteString query, boolean patient, CompletableFuture<QueryAnswer> result) {}
+    enum Kind {
+        PLAIN,
+        PATIENT,
+        /** Only a leader answers it. */
+        FOR_LINK,
+        /** Likewise. */
+        FOR_PORTS
+    }
+
+    private record Call(int shard, ByteString query, Kind kind, CompletableFuture<QueryAnswer> result) {}
 
     private final Loop loop;
     private final NodeContext node;
@@ -41,13 +50,13 @@ final class QueryCalls {
         this.knownUnserved = knownUnserved;
     }
 
-    void start(long id, int shard, ByteString query, boolean patient, CompletableFuture<QueryAnswer> result) {
+    void start(long id, int shard, ByteString query, Kind kind, CompletableFuture<QueryAnswer> result) {
         if (shard < 0 || shard >= node.fleet().directory().shardCount()) {
             result.completeExceptionally(new OperationFailedException("there is no shard " + shard));
         } else if (calls.size() >= MAX_OPEN) {
             result.completeExceptionally(new OperationFailedException("this controller has too many open queries"));
         } else {
-            calls.put(id, new Call(shard, query, patient, result));
+            calls.put(id, new Call(shard, query, kind, result));
             send(id, knownUnserved.test(shard) ? SENDS_TO_LEADER - 1 : 0);
         }
     }
@@ -69,7 +78,7 @@ final class QueryCalls {
         if (call == null) {
             return;
         }
-        if (sends == (call.patient ? MAX_PATIENT_SENDS : MAX_SENDS)) {
+        if (sends == (call.kind == Kind.PATIENT ? MAX_PATIENT_SENDS : MAX_SENDS)) {
             calls.remove(id);
             call.result.completeExceptionally(
                     new OperationFailedException("no replica of shard " + call.shard + " answered in time"));
@@ -79,7 +88,10 @@ final class QueryCalls {
                 .setQuery(ShardQuery.newBuilder()
                         .setCall(id)
                         .setQuery(call.query)
-                        .setAllowStale(sends >= SENDS_TO_LEADER && (!call.patient || knownUnserved.test(call.shard))))
+                        .setForLink(call.kind == Kind.FOR_LINK)
+                        .setForPorts(call.kind == Kind.FOR_PORTS)
+                        .setAllowStale(sends >= SENDS_TO_LEADER
+                                && (call.kind == Kind.PLAIN || knownUnserved.test(call.shard))))
                 .build();
         node.fleet().replicasOf(call.shard).forEach(replica -> node.peers().send(replica, call.shard, message));
         loop.schedule(REPEAT_MS, MILLISECONDS, () -> send(id, sends + 1));

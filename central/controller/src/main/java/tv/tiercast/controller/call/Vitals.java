@@ -23,7 +23,7 @@ import tv.tiercast.storage.DiskWatch;
 
 /** A running controller's counters and health checks. Any thread may read them. */
 public record Vitals(
-        NodeContext node, Cluster cluster, Map<Integer, ShardStateMachine<?, ?>> shards, IntSupplier agentLinks) {
+        NodeContext node, Cluster cluster, Map<Integer, ShardStateMachine> shards, IntSupplier agentLinks) {
     public static final long MIN_FREE_DISK_BYTES = 1L << 30;
     private static final long MAX_CLOCK_OFFSET_MS = 5000;
 
@@ -55,7 +55,7 @@ public record Vitals(
         values.put("sites_led", sumOverLed(ShardGauges::sites));
         values.put("sites_led_connected", sumOverLed(ShardGauges::connectedSites));
         values.put("viewers_led", sumOverLed(ShardGauges::viewers));
-        values.put("requests_waiting", sumOverLed(ShardGauges::waitingRequests));
+        values.put("cuts_rehearsed_total", 0L); // only sites rehearse, but the manual of 0.5.0 names it
         return values;
     }
 
@@ -65,7 +65,7 @@ public record Vitals(
         List<Integer> unserved = new ArrayList<>();
         List<Integer> shedding = new ArrayList<>();
         for (int shard = 0; shard < directory.shardCount(); shard++) {
-            ShardStateMachine<?, ?> held = shards.get(shard);
+            ShardStateMachine held = shards.get(shard);
             if (node.fleet().replicasOf(shard).contains(node.id()) && (held == null || isUnserved(shard))) {
                 unserved.add(shard);
             }
@@ -77,14 +77,13 @@ public record Vitals(
                 .map(Member::id)
                 .filter(id -> !status.reachable().contains(id))
                 .toList();
-        long faults =
-                node.counters().get(Counter.PLANNER_FAILURES) + node.counters().get(Counter.RECORDS_REJECTED);
+        long faults = node.counters().get(Counter.RECORDS_REJECTED);
         long offsetMs = node.clock().offsetMs();
         return List.of(
                 check("directory", true, status.directory().served(), whyNoDirectory()),
                 check("shards", true, unserved.isEmpty(), "shards without a quorum from here: " + unserved),
                 check("peers", false, missing.isEmpty(), "controllers out of reach: " + missing),
-                check("load", false, shedding.isEmpty(), "shards that shed reports: " + shedding),
+                check("load", false, shedding.isEmpty(), "shards that shed agents' messages: " + shedding),
                 check(
                         "disk",
                         false,
@@ -105,7 +104,11 @@ public record Vitals(
                         false,
                         Math.abs(offsetMs) <= MAX_CLOCK_OFFSET_MS,
                         offsetMs + " ms from the other controllers"),
-                check("planner", false, faults == 0, faults + " plans failed since the start; see the log"));
+                check(
+                        "planner",
+                        false,
+                        faults == 0,
+                        faults + " of the sites' plans could not be applied since the start; see the log"));
     }
 
     private String whyNoDirectory() {
@@ -118,8 +121,8 @@ public record Vitals(
     }
 
     boolean isUnserved(int shard) {
-        ShardStateMachine<?, ?> held = shards.get(shard);
-        return held != null && !held.presence().getServed();
+        ShardStateMachine held = shards.get(shard);
+        return held != null && !held.hadQuorum();
     }
 
     private long sumOverLed(ToLongFunction<ShardGauges> value) {

@@ -1,15 +1,14 @@
 package tv.tiercast.controller.link;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.Counters;
+import tv.tiercast.core.chain.Steps;
+import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.site.ControllerFrame;
-import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ProbeKey;
 import tv.tiercast.protocol.site.ToSite;
@@ -20,13 +19,12 @@ import tv.tiercast.runtime.Link;
 public final class AgentLink {
     private static final Logger LOG = LoggerFactory.getLogger(AgentLink.class);
 
-    /** An agent this far behind is dropped; it dials again and catches up from snapshots. */
+    /** An agent this far behind is dropped; it dials again, and is then sent what it lacks. */
     private static final long MAX_QUEUED_BYTES = 32 << 20;
 
     private final Link link;
     private final Counters counters;
-    private final Int2LongOpenHashMap capacityKbps = new Int2LongOpenHashMap();
-    private final Int2ObjectMap<SiteTraffic> traffic = new Int2ObjectOpenHashMap<>();
+    private final Int2LongOpenHashMap savedRevisions = new Int2LongOpenHashMap();
     private volatile boolean open = true;
     private volatile long configVersion;
     private byte @Nullable [] refusal;
@@ -47,7 +45,6 @@ public final class AgentLink {
     public AgentLink(Link link, Counters counters) {
         this.link = link;
         this.counters = counters;
-        capacityKbps.defaultReturnValue(-1);
     }
 
     public boolean isOpen() {
@@ -90,24 +87,19 @@ public final class AgentLink {
                 .build();
     }
 
-    /** Whether its site is within its limits. Call it once for each, on the link's loop. */
-    boolean admits(FromSite message) {
-        return trafficOf(message.getSite()).admits(message, readMs);
+    String certificate() {
+        return link.peer().name();
     }
 
-    /** Whether a message is more than routine digests and requests. Call it once for each, on the link's loop. */
+    /** Whether a message is more than a routine append or summary. Call it once for each, on the link's loop. */
     boolean isUrgent(FromSite message) {
         if (message.hasAppend()) {
-            return trafficOf(message.getSite()).isUrgent(message.getAppend()) || message.getRelay();
+            SiteAppend append = message.getAppend();
+            return savedRevisions.put(message.getSite(), append.getSavedRevision()) != append.getSavedRevision()
+                    || Steps.changeBudget(append.getStepsList())
+                    || message.getRelay();
         }
-        if (message.hasSummary()) {
-            return message.hasClaim() || message.hasHello() || message.hasLinkStates();
-        }
-        Digest digest = message.getDigest();
-        long kbps = digest.hasLinkCapacityKbps() ? digest.getLinkCapacityKbps() : -1;
-        boolean newCapacity = message.hasDigest() && capacityKbps.put(message.getSite(), kbps) != kbps;
-        boolean routine = message.hasDigest() || message.getRequestsCount() > 0;
-        return newCapacity || !routine || message.hasMend() || message.getRelay() || message.getCatchUp();
+        return !message.hasSummary() || message.hasClaim() || message.hasHello() || message.hasLinkStates();
     }
 
     void drop(String cause) {
@@ -136,9 +128,5 @@ public final class AgentLink {
 
     void onClosed() {
         open = false;
-    }
-
-    private SiteTraffic trafficOf(int site) {
-        return traffic.computeIfAbsent(site, (int unused) -> new SiteTraffic(readMs));
     }
 }

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.restore.Seals;
-import tv.tiercast.protocol.Planning;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.Presence;
 import tv.tiercast.protocol.site.SealedCatalog;
@@ -18,10 +18,10 @@ final class Announcements {
     private @Nullable ClusterView encoded;
     private byte[] withConfig = {};
 
-    static byte[] presence(int controller, Planning planning, long wallMs, Iterable<? extends HostedShard> shards) {
+    static byte[] presence(int controller, long wallMs, Iterable<? extends HostedShard> shards) {
         Presence.Builder presence = Presence.newBuilder()
                 .setController(controller)
-                .setProtocol(planning.protocol())
+                .setProtocol(SiteProtocol.VERSION)
                 .setWallMs(wallMs);
         shards.forEach(shard -> presence.addShards(shard.presence()));
         return ControllerFrame.newBuilder().setPresence(presence).build().toByteArray();
@@ -68,7 +68,8 @@ final class Announcements {
             }
             Topology.Controller.Builder controller = topology.addControllersBuilder()
                     .setId(member.id())
-                    .setSiteAddress(member.siteAddress().toString());
+                    .setSiteAddress(member.siteAddress().toString())
+                    .setApiAddress(member.apiAddress().toString());
             for (int shard = 0; shard < directory.shardCount(); shard++) {
                 if (directory.shards().get(shard).replicas().contains(member.id())) {
                     controller.addShards(shard);

@@ -1,9 +1,10 @@
 package tv.tiercast.controller.link;
 
 import com.google.common.primitives.Bytes;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,32 +15,30 @@ import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.restore.LostSettings;
-import tv.tiercast.protocol.Planning;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.ControllerFrame;
-import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.Echo;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SiteKeys;
 import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
-import tv.tiercast.runtime.Release;
 
 /** The agents' links on one loop. It checks who may speak for which site, and sorts messages by shard. */
 final class LinkLane implements LinkHandler {
     static final long ALL_SHARDS = -1;
 
-    private static final long PRESENCE_MS = 100;
     private static final int MAX_SILENT_TICKS = 100;
 
     private final Loop loop;
     private final NodeContext node;
-    private final Planning planning;
     private final LinkGuard guard;
+    private final SiteTraffic traffic;
     private final ProbePort probes;
     private final LostSettings lostSettings;
     private final Announcements announcements;
@@ -58,8 +57,8 @@ final class LinkLane implements LinkHandler {
     LinkLane(
             Loop loop,
             NodeContext node,
-            Planning planning,
             LinkGuard guard,
+            SiteTraffic traffic,
             ProbePort probes,
             LostSettings lostSettings,
             Announcements announcements,
@@ -67,14 +66,14 @@ final class LinkLane implements LinkHandler {
             BooleanSupplier directoryChecked) {
         this.loop = loop;
         this.node = node;
-        this.planning = planning;
         this.guard = guard;
+        this.traffic = traffic;
         this.probes = probes;
         this.lostSettings = lostSettings;
         this.announcements = announcements;
         this.shards = shards;
         this.directoryChecked = directoryChecked;
-        new LinkRounds<>(loop, PRESENCE_MS, links.values(), this::beat);
+        new LinkRounds<>(loop, SiteProtocol.PRESENCE_MS, links.values(), this::beat);
     }
 
     Loop loop() {
@@ -122,7 +121,7 @@ final class LinkLane implements LinkHandler {
         agent.probeKey = probes.issueKey();
         agent.send(
                 ControllerFrame.newBuilder().setProbeKey(agent.probeKey).build().toByteArray());
-        agent.send(Announcements.presence(node.id(), planning, node.clock().likeliestMs(), shards.values()));
+        agent.send(Announcements.presence(node.id(), node.clock().likeliestMs(), shards.values()));
     }
 
     @Override
@@ -133,24 +132,26 @@ final class LinkLane implements LinkHandler {
         }
         agent.silentTicks = 0;
         try {
-            AgentFrame parsed = AgentFrame.parseFrom(frame);
-            agent.agentMs = parsed.getNowMs();
+            UnreadFrame unread = UnreadFrame.of(frame);
             agent.readMs = loop.nowMs();
+            AgentFrame parsed = traffic.readRest(unread.rest(), agent.certificate(), agent.readMs);
+            agent.agentMs = parsed.getNowMs();
             if (guard.revoke(parsed.getRevocationsList())) {
                 lostSettings.wake();
             }
             if (parsed.hasCatalog()) {
                 lostSettings.onCatalog(parsed.getCatalog(), link.peer().name());
             }
-            if (parsed.getMessagesList().stream().anyMatch(LinkLane::isTooOld)) {
-                agent.refuse(parsed.getMessages(0).getSite(), Release.TOO_OLD);
-            } else if (parsed.getMessagesCount() > 0 && parsed.getProtocol() != planning.protocol()) {
+            if (!unread.messages().isEmpty() && parsed.getProtocol() != SiteProtocol.VERSION) {
                 agent.refuse(
-                        parsed.getMessages(0).getSite(), Planning.mismatch(parsed.getProtocol(), planning.protocol()));
+                        UnreadFrame.siteOf(unread.messages().get(0)),
+                        SiteProtocol.mismatch(parsed.getProtocol(), SiteProtocol.VERSION));
             } else {
-                route(agent, parsed.getMessagesList());
+                route(agent, admitted(agent, unread.messages()));
             }
-        } catch (InvalidProtocolBufferException e) {
+        } catch (BadInputException e) {
+            agent.drop(String.valueOf(e.getMessage()));
+        } catch (IOException e) {
             agent.drop("it sent a malformed frame: " + e.getMessage());
         }
     }
@@ -165,14 +166,27 @@ final class LinkLane implements LinkHandler {
         }
     }
 
-    /** An owner names its release in its first digest on a link. A standby sends only claims. */
-    private static boolean isTooOld(FromSite message) {
-        Digest digest = message.getDigest();
-        return (message.hasAttach() && !message.hasKeptKeys() && !message.hasClaim())
-                || (digest.getFull()
-                        && digest.getVitalsList().stream()
-                                .anyMatch(
-                                        node -> node.getRole().equals("agent") && Release.isTooOld(node.getVersion())));
+    /** Parses those that the agent may send. It is told of the others, unless they are only too many. */
+    private List<FromSite> admitted(AgentLink agent, List<ByteString> encoded) throws IOException {
+        List<FromSite> admitted = new ArrayList<>(encoded.size());
+        for (ByteString bytes : encoded) {
+            int site = UnreadFrame.siteOf(bytes);
+            try {
+                FromSite message = traffic.read(bytes, SiteTraffic.accountOf(site, agent, node.fleet()), agent.readMs);
+                if (message == null) {
+                    node.counters().count(Counter.MESSAGES_THROTTLED);
+                } else if (agent.mayServe(site)) {
+                    admitted.add(message);
+                } else {
+                    String error = "site " + Integer.toUnsignedString(site) + " is outside this agent's certificate";
+                    outbox.add(agent, ToSite.newBuilder().setSite(site).setError(error));
+                }
+            } catch (BadInputException e) {
+                outbox.add(agent, ToSite.newBuilder().setSite(site).setError(String.valueOf(e.getMessage())));
+            }
+        }
+        outbox.flush();
+        return admitted;
     }
 
     private void route(AgentLink agent, List<FromSite> messages) {
@@ -181,33 +195,25 @@ final class LinkLane implements LinkHandler {
         boolean urgent = false;
         for (FromSite message : messages) {
             int site = message.getSite();
-            if (agent.mayServe(site)) {
-                if (planning == Planning.AT_SITES && !agent.admits(message)) {
-                    node.counters().count(Counter.MESSAGES_THROTTLED);
-                    continue;
+
+            if (message.hasFigures()) {
+                if (fleet.hasSite(site)) {
+                    node.counters().figures().take(site, message.getFigures());
                 }
-                if (message.hasFigures()) {
-                    if (fleet.hasSite(site)) {
-                        node.counters().figures().take(site, message.getFigures());
-                    }
-                    continue;
-                }
-                if (message.hasAttach() || message.hasAdopt() || (message.hasHello() && message.hasKeptKeys())) {
-                    takeKept(message, fleet);
-                }
-                if ((message.hasAdopt() || message.hasClaim()) && lostSettings.delays(message, loop.nowMs())) {
-                    continue;
-                }
-                if ((message.hasClaim() || message.hasAppend()) && lostSettings.awaitsGeneration()) {
-                    continue;
-                }
-                urgent |= agent.isUrgent(message);
-                byShard.computeIfAbsent(fleet.shardOf(site), unused -> new ArrayList<>())
-                        .add(agent.vouchFor(message));
-            } else {
-                String error = "site " + Integer.toUnsignedString(site) + " is outside this agent's certificate";
-                outbox.add(agent, ToSite.newBuilder().setSite(site).setError(error));
+                continue;
             }
+            if (message.hasAttach() || (message.hasHello() && message.hasKeptKeys())) {
+                takeKept(message, fleet);
+            }
+            if (message.hasClaim() && lostSettings.delays(message, loop.nowMs())) {
+                continue;
+            }
+            if ((message.hasClaim() || message.hasAppend()) && lostSettings.awaitsGeneration()) {
+                continue;
+            }
+            urgent |= agent.isUrgent(message);
+            byShard.computeIfAbsent(fleet.shardOf(site), unused -> new ArrayList<>())
+                    .add(agent.vouchFor(message));
         }
         for (Int2ObjectMap.Entry<List<FromSite>> batch : byShard.int2ObjectEntrySet()) {
             agent.shardBits |= bitOf(batch.getIntKey());
@@ -216,7 +222,6 @@ final class LinkLane implements LinkHandler {
                 shard.inbox().offer(agent, batch.getValue(), urgent);
             }
         }
-        outbox.flush();
     }
 
     private void takeKept(FromSite message, ClusterView fleet) {
@@ -225,7 +230,7 @@ final class LinkLane implements LinkHandler {
         // The table that an agent has not read comes with the keys that an earlier one kept.
         boolean unheard = fleet.originOf(site).hasUnheard()
                 && (kept.hasSealed()
-                        || (message.hasAttach() ? !message.getAttach().getTableUnread() : message.hasAdopt()));
+                        || (message.hasAttach() && !message.getAttach().getTableUnread()));
         if (unheard
                 || !kept.getSealed().getSettings().equals(fleet.settingsOf(site).toByteString())) {
             lostSettings.onSite(site, kept, unheard);
@@ -242,7 +247,7 @@ final class LinkLane implements LinkHandler {
         for (AgentLink agent : due) {
             agent.repeatRefusal();
             if (++agent.silentTicks > MAX_SILENT_TICKS) {
-                agent.drop("it has been silent for " + MAX_SILENT_TICKS * PRESENCE_MS / 1000 + " s");
+                agent.drop("it has been silent for " + MAX_SILENT_TICKS * SiteProtocol.PRESENCE_MS / 1000 + " s");
             }
         }
         sendPresence(due);
@@ -251,8 +256,7 @@ final class LinkLane implements LinkHandler {
     private void sendPresence(List<AgentLink> agents) {
         if (!agents.isEmpty()) {
             announceNetwork();
-            byte[] presence =
-                    Announcements.presence(node.id(), planning, node.clock().likeliestMs(), shards.values());
+            byte[] presence = Announcements.presence(node.id(), node.clock().likeliestMs(), shards.values());
             long nowMs = loop.nowMs();
             // Two encoded frames in a row read as one.
             agents.forEach(agent -> agent.send(Bytes.concat(presence, echo(agent, nowMs))));

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.restore.LostSettings;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
@@ -31,19 +31,22 @@ public final class SitePort implements LinkHandler {
     public SitePort(
             Platform platform,
             NodeContext node,
-            Planning planning,
             LostSettings lostSettings,
             Map<Integer, ? extends HostedShard> shards,
             BooleanSupplier directoryChecked) {
         this.network = platform.network();
         this.probes = new ProbePort(platform);
         Announcements announcements = new Announcements();
-        for (int i = 0; i < Math.min(MAX_LANES, platform.cores()); i++) {
+        List<Loop> loops = IntStream.range(0, Math.min(MAX_LANES, platform.cores()))
+                .mapToObj(i -> platform.newLoop("sites-" + i))
+                .toList();
+        SiteTraffic traffic = new SiteTraffic(loops.get(0).nowMs());
+        for (Loop loop : loops) {
             lanes.add(new LinkLane(
-                    platform.newLoop("sites-" + i),
+                    loop,
                     node,
-                    planning,
                     network.guard(),
+                    traffic,
                     probes,
                     lostSettings,
                     announcements,

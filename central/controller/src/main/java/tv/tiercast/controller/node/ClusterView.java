@@ -7,6 +7,9 @@ import static java.util.stream.Collectors.toList;
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -22,6 +25,7 @@ import tv.tiercast.controller.operator.SiteOverrides;
 import tv.tiercast.controller.restore.Seals;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -42,6 +46,8 @@ public final class ClusterView {
     private final Settings settings;
     private final Lineup lineup;
     private final Int2ObjectMap<SiteConfig> sites;
+    private final Map<String, LinkConfig> links = new HashMap<>();
+    private final IntSet linkedSites = new IntOpenHashSet(0);
     private final Int2ObjectMap<SiteOverrides> overrides = new Int2ObjectOpenHashMap<>();
     private final Map<Integer, SiteOrigin> origins;
     private final DeclarationSeals seals;
@@ -66,6 +72,10 @@ public final class ClusterView {
                 : settings.getRestoredDeclarationsList().stream()
                         .collect(groupingBy(
                                 SiteDeclaration::getSite, mapping(SiteDeclaration::getDeclaration, toList())));
+        for (LinkConfig link : lineup.config().getLinksList()) {
+            links.put(link.getName(), link);
+            linkedSites.addAll(link.getSitesList());
+        }
         this.seals = new DeclarationSeals(settings.getTicketKeysList());
         settings.getOverridesList().forEach(site -> overrides.put(site.getSite(), site));
         this.origins = previous != null && previous.settings.getRevision() == settings.getRevision()
@@ -73,27 +83,10 @@ public final class ClusterView {
                 : new Int2ObjectOpenHashMap<>(SiteOrigins.of(settings));
     }
 
-    private ClusterView(ClusterView whole, int site) {
-        this.directory = whole.directory;
-        this.settings = whole.settings;
-        this.lineup = whole.lineup;
-        this.restored = whole.restored;
-        this.origins = Map.of();
-        this.seals = whole.seals;
-        this.sites =
-                sitesBy(List.of(whole.sites.get(site).toBuilder().setId(site).build()));
-    }
-
     private static Int2ObjectMap<SiteConfig> sitesBy(List<SiteConfig> list) {
         Int2ObjectMap<SiteConfig> byId = new Int2ObjectOpenHashMap<>(list.size());
-        byId.defaultReturnValue(SiteConfig.newBuilder().setTvShare(1).build());
         list.forEach(site -> byId.put(site.getId(), site));
         return byId;
-    }
-
-    /** The same fleet without its other sites. */
-    public ClusterView only(int site) {
-        return new ClusterView(this, site);
     }
 
     public Directory directory() {
@@ -118,6 +111,14 @@ public final class ClusterView {
 
     public boolean hasSite(int site) {
         return sites.containsKey(site);
+    }
+
+    public @Nullable LinkConfig link(String name) {
+        return links.get(name);
+    }
+
+    public boolean isBehindLink(int site) {
+        return linkedSites.contains(site);
     }
 
     public IntStream sitesOf(int shard) {

@@ -13,12 +13,11 @@ public interface Chronicler {
     Chronicler NONE = new Chronicler() {};
 
     /**
-     * A record has become part of the site's ledger. It has a change for each viewer that it moves. After a restart, the log's records come again.
+     * The site has delivered a record. It has a change for each viewer that it moves. After a restart, the log's records come again.
      *
      * @param loggedWallMs when the shard's log took it, which is the same at every replica
-     * @param pending the site is out of reach, so it has not been delivered
      */
-    default void onRecord(SiteRecord record, long loggedWallMs, boolean pending) {}
+    default void onRecord(SiteRecord record, long loggedWallMs) {}
 
     /** The log has put this ledger in the place of the site's, as when an agent opens the site. */
     default void onOpening(SiteSnapshot opening, long loggedWallMs) {}

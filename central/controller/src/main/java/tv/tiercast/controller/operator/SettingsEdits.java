@@ -85,14 +85,16 @@ public final class SettingsEdits {
     }
 
     /**
-     * The oldest that only disabled or enabled a tier, or else the oldest. A network's first and last versions do not count as
+     * The oldest that only changed disabled tiers or channels' rules, or else the oldest. A network's first and last versions do not count as
      * such, since a site that is behind looks its terms up in them.
      */
     private static int leastNeeded(List<NetworkConfig> newestFirst) {
         for (int i = newestFirst.size() - 2; i > 0; i--) {
             NetworkConfig config = newestFirst.get(i);
             NetworkConfig older = newestFirst.get(i + 1);
-            if (!config.getDisabledTiersList().equals(older.getDisabledTiersList())
+            if (!(config.getDisabledTiersList().equals(older.getDisabledTiersList())
+                            && config.getChannelRulesList().equals(older.getChannelRulesList())
+                            && config.getEmergenciesList().equals(older.getEmergenciesList()))
                     && isSameNetwork(config, older)
                     && isSameNetwork(config, newestFirst.get(i - 1))) {
                 return i;
@@ -101,13 +103,20 @@ public final class SettingsEdits {
         return newestFirst.size() - 1;
     }
 
-    /** A rollback keeps what is disabled, so it cannot tell such versions apart. */
+    /** A rollback keeps what is disabled and the channels' rules, so it cannot tell such versions apart. */
     private static boolean isSameNetwork(NetworkConfig one, NetworkConfig other) {
         return one.toBuilder()
                 .clearVersion()
                 .clearDisabledTiers()
+                .clearEmergencies()
+                .clearChannelRules()
                 .build()
-                .equals(other.toBuilder().clearVersion().clearDisabledTiers().build());
+                .equals(other.toBuilder()
+                        .clearVersion()
+                        .clearDisabledTiers()
+                        .clearEmergencies()
+                        .clearChannelRules()
+                        .build());
     }
 
     /** All the versions travel in one log entry, so a large network keeps fewer. */

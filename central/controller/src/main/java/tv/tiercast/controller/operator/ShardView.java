@@ -18,6 +18,11 @@ public interface ShardView {
         return sites();
     }
 
+    /** Whether its thread is short of CPU. */
+    default boolean isBusy() {
+        return false;
+    }
+
     @Nullable
     SiteView site(int site);
 }

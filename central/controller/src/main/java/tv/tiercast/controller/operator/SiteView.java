@@ -10,16 +10,13 @@ import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ports.SitePorts;
 import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** What a {@link QueryHandler} may read of one site. */
 public interface SiteView {
+    /** What the site is known to have delivered. */
     Ledger ledger();
-
-    /** What its viewers hold: an earlier ledger while moves are known to be pending, and otherwise {@link #ledger}. */
-    default Ledger appliedLedger() {
-        return ledger();
-    }
 
     /** What {@link #ledger} becomes if the site delivers all that is stored. It may void that instead. */
     default Ledger unconfirmedLedger() {
@@ -31,9 +28,9 @@ public interface SiteView {
         return ledger().budget();
     }
 
-    /** As its owner last counted it; null if it must be counted here. */
-    default @Nullable Shortage reportedShortage() {
-        return null;
+    /** As its owner last counted it. */
+    default Shortage shortage() {
+        return Shortage.NONE;
     }
 
     /** The newest, which may not have opened the site yet. */
@@ -49,6 +46,11 @@ public interface SiteView {
     /** Whether the agent keeps repeating this viewer's assignment, unconfirmed. */
     default boolean isUntold(long viewer) {
         return false;
+    }
+
+    /** Whether the site may have yet to deliver the priority that the keys of {@link #keysVersion} give this viewer. */
+    default boolean isMisranked(long viewer) {
+        return true;
     }
 
     /** The version of the keys and overrides by which its next request will be judged; 0 if unknown. */
@@ -90,6 +92,11 @@ public interface SiteView {
     /** What its agent and its forwarder last said of themselves; empty while it is cut off. */
     List<NodeVitals> vitals();
 
+    /** Its uploaded ports table, with version 0 if it has none. */
+    default SitePorts ports() {
+        return SitePorts.getDefaultInstance();
+    }
+
     /** The newest of the operators' declarations that took effect, oldest first. */
     Collection<Declaration> declared();
 
@@ -101,7 +108,7 @@ public interface SiteView {
      *
      * @param silentMs {@link Long#MAX_VALUE} if it has heard nothing
      * @param installedVersion confirmed by the forwarder; 0 if unknown
-     * @param budgetPending the site is not known to have applied the ledger's budget
+     * @param budgetPending the site is not known to have applied its newest budget
      * @param sentKbps from the forwarder's counters
      */
     record Contact(

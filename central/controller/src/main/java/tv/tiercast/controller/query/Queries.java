@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 import tv.tiercast.controller.operator.QueryHandler;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
@@ -17,9 +16,12 @@ import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.LedgerDifference;
+import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.core.ledger.RefusedDemand;
+import tv.tiercast.core.lineup.Emergencies;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.hold.HoldEnd;
@@ -33,23 +35,32 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 public final class Queries implements QueryHandler {
     private static final int SITES_PER_PAGE = 128;
     private static final int STORIES_PER_PAGE = 64;
-    private static final int JUDGED_VIEWERS_PER_PAGE = 10_000;
     private static final int DECLARATIONS_PER_PAGE = 4096;
-
-    private final ShortageCounts shortages = new ShortageCounts();
+    private static final int PORTS_BYTES_PER_PAGE = 128 << 10;
 
     @Override
     public byte[] answer(ShardView shard, byte[] bytes) {
         Query query = parse(bytes);
         Reply.Builder reply = Reply.newBuilder();
         switch (query.getKindCase()) {
-            case OVERVIEW -> overview(shard, query.getOverview(), reply);
+            case OVERVIEW ->
+                page(shard, query.getOverview(), SITES_PER_PAGE, reply, site -> reply.addStates(state(shard, site)));
             case STATE -> one(shard, query.getState(), site -> reply.addStates(state(shard, site)));
             case COPY -> one(shard, query.getCopy(), site -> reply.setCopy(copy(shard, site, query.getWithSeries())));
             case DECLARED -> declared(shard, query.getDeclared(), reply);
             case VIEWER -> find(shard, query.getViewer(), reply);
             case DECLARATIONS ->
                 page(shard, query.getDeclarations(), SITES_PER_PAGE, reply, site -> declarations(site, reply));
+            case PORTS ->
+                page(
+                        shard.sites(),
+                        query.getPorts(),
+                        PORTS_BYTES_PER_PAGE,
+                        site -> PORTS_BYTES_PER_PAGE / SITES_PER_PAGE
+                                + site.ports().getPacked().size(),
+                        reply,
+                        site -> ports(shard, site, reply));
+            case PORTS_OF -> one(shard, query.getPortsOf(), site -> ports(shard, site, reply));
             case KIND_NOT_SET -> throw new IllegalArgumentException("this controller does not know that query");
         }
         return reply.build().toByteArray();
@@ -114,15 +125,6 @@ public final class Queries implements QueryHandler {
         }
     }
 
-    private void overview(ShardView shard, Page page, Reply.Builder reply) {
-        ToIntFunction<SiteView> weight = site -> JUDGED_VIEWERS_PER_PAGE / SITES_PER_PAGE
-                + (shortages.known(shard, site) == null ? site.ledger().size() : 0);
-        page(shard.sites(), page, JUDGED_VIEWERS_PER_PAGE, weight, reply, site -> {
-            Shortage known = shortages.known(shard, site);
-            reply.addStates(known == null ? state(shard, site) : state(site, known));
-        });
-    }
-
     private static void declared(ShardView shard, Page page, Reply.Builder reply) {
         Map<Long, DeclaredAt.Builder> byCall = new LinkedHashMap<>();
         page(
@@ -146,7 +148,7 @@ public final class Queries implements QueryHandler {
         byCall.values().forEach(reply::addDeclared);
     }
 
-    private void find(ShardView shard, FindViewer find, Reply.Builder reply) {
+    private static void find(ShardView shard, FindViewer find, Reply.Builder reply) {
         Consumer<SiteView> trace = site -> trace(shard, site, find.getViewer(), reply);
         switch (find.getAmongCase()) {
             case MEMBERS -> members(shard, find, reply, trace);
@@ -167,17 +169,18 @@ public final class Queries implements QueryHandler {
         return site.unconfirmedLedger().contains(viewer) ? site.unconfirmedLedger() : site.ledger();
     }
 
-    private void trace(ShardView shard, SiteView site, long viewer, Reply.Builder reply) {
+    private static void trace(ShardView shard, SiteView site, long viewer, Reply.Builder reply) {
         Ledger ledger = newestWith(site, viewer);
         int slot = ledger.slotOf(viewer);
-        List<ViewerEvent> events = withHeldMove(site.story(viewer), site.appliedLedger(), viewer);
+        List<ViewerEvent> events = site.story(viewer);
         if (slot == Ledger.NONE && events.isEmpty()) {
             return;
         }
         ViewerTrace.Builder trace = reply.addViewersBuilder()
                 .setSite(state(shard, site))
                 .addAllEvents(events)
-                .setUntold(site.isUntold(viewer));
+                .setUntold(site.isUntold(viewer))
+                .setMisranked(site.isMisranked(viewer));
         if (slot != Ledger.NONE) {
             trace.setNumber(ledger.number(slot))
                     .setLink(isFresh(site) ? site.measurements().link(viewer) : LinkState.NONE)
@@ -185,20 +188,8 @@ public final class Queries implements QueryHandler {
         }
     }
 
-    /** A pending move may be all that the story has left. The ledger then tells of the one that the viewer holds. */
-    private static List<ViewerEvent> withHeldMove(List<ViewerEvent> story, Ledger applied, long viewer) {
-        int slot = applied.slotOf(viewer);
-        if (slot == Ledger.NONE
-                || story.stream().anyMatch(event -> !event.getRefused() && event.getVersion() <= applied.version())) {
-            return story;
-        }
-        ViewerEvent held = ViewerEvent.newBuilder()
-                .setVersion(applied.number(slot))
-                .setChannel(applied.channel(slot))
-                .setKbps(applied.kbps(slot))
-                .setReason(applied.reason(slot))
-                .build();
-        return Stream.concat(Stream.of(held), story.stream()).toList();
+    private static void ports(ShardView shard, SiteView site, Reply.Builder reply) {
+        reply.addStates(state(shard, site)).addPorts(site.ports());
     }
 
     private static void declarations(SiteView site, Reply.Builder reply) {
@@ -207,19 +198,15 @@ public final class Queries implements QueryHandler {
         }
     }
 
-    private SiteCopy copy(ShardView shard, SiteView site, boolean withSeries) {
-        SiteCopy.Builder copy = copy(site, site.ledger())
+    private static SiteCopy copy(ShardView shard, SiteView site, boolean withSeries) {
+        SiteCopy.Builder copy = ledgerAndLinks(site)
                 .setState(state(shard, site))
                 .setSiteNowMs(site.siteNowMs())
                 .setDueBudget(site.dueBudget())
-                .addAllRefused(RefusedDemand.of(site.appliedLedger(), site.wallMs()))
+                .addAllRefused(RefusedDemand.of(site.ledger(), site.wallMs()))
                 .addAllSeries(withSeries ? site.series() : List.of());
         if (site.ledger().owner().getEpoch() == 0 && site.ledger().size() == 0) {
             copy.getLedgerBuilder().setBudget(site.dueBudget()); // no other is in force at a site that was never opened
-        }
-        Ledger applied = site.appliedLedger();
-        if (applied.version() < site.ledger().version()) {
-            copy.setApplied(copy(site, applied));
         }
         if (site.unconfirmedLedger().version() > site.ledger().version()) {
             copy.getLedgerBuilder().addAllUnconfirmed(LedgerDifference.moves(site.ledger(), site.unconfirmedLedger()));
@@ -227,8 +214,8 @@ public final class Queries implements QueryHandler {
         return copy.build();
     }
 
-    private static SiteCopy.Builder copy(SiteView site, Ledger original) {
-        SiteSnapshot ledger = original.snapshot();
+    private static SiteCopy.Builder ledgerAndLinks(SiteView site) {
+        SiteSnapshot ledger = site.ledger().snapshot();
         SiteCopy.Builder copy = SiteCopy.newBuilder().setLedger(ledger);
         boolean fresh = isFresh(site);
         for (int i = 0; i < ledger.getViewerCount(); i++) {
@@ -242,18 +229,26 @@ public final class Queries implements QueryHandler {
         return copy;
     }
 
+    private static void countAlerted(Ledger ledger, SiteState.Builder state) {
+        state.setAlertUntilWallMs(Emergencies.in(ledger.budget()).getUntilWallMs());
+        state.setAlertChannel(Emergencies.in(ledger.budget()).getChannel());
+        Groups groups = ledger.groups();
+        for (int group = groups.first(state.getAlertChannel()); group != Ledger.NONE; group = groups.next(group)) {
+            state.setAlerted(state.getAlerted() + (groups.kbps(group) == 0 ? 0 : groups.members(group)));
+        }
+    }
+
     private static boolean isFresh(SiteView site) {
         return site.measurements().isFresh(site.ledger().owner().getClockId(), site.siteNowMs());
     }
 
-    private SiteState state(ShardView shard, SiteView site) {
-        return state(site, shortages.count(shard, site));
-    }
-
-    private static SiteState state(SiteView site, Shortage shortage) {
+    private static SiteState state(ShardView shard, SiteView site) {
         Ledger ledger = site.ledger();
+        Shortage shortage = Shortage.isPossible(shard.lineup(), ledger) ? site.shortage() : Shortage.NONE;
         SiteView.Contact contact = site.contact();
-        SiteState.Builder state = SiteState.newBuilder();
+        SiteState.Builder state = SiteState.newBuilder()
+                .setPortsVersion(site.ports().getVersion())
+                .setPortsViewers(site.ports().getViewers());
         site.dueBudget().getDeclarationsList().stream()
                 .filter(reading -> !reading.getWithdrawn() && reading.getOverdueWallMs() != 0)
                 .min(Comparator.comparingLong(Declaration::getOverdueWallMs))
@@ -263,10 +258,13 @@ public final class Queries implements QueryHandler {
             HoldEnd.wallMs(ledger.holds().saved()).ifPresent(state::setHoldEndsWallMs);
         }
         site.steersVideo().ifPresent(state::setSteersVideo);
+        countAlerted(ledger, state);
         state.setWithoutTier(shortage.withoutTier())
-                .setRefused(
-                        RefusedDemand.of(site.appliedLedger(), site.wallMs()).size())
-                .setDark(new Darkness(site.vitals()).count(site.appliedLedger()));
+                .setRefused(RefusedDemand.of(ledger, site.wallMs()).size())
+                .setDark(new Darkness(site.vitals()).count(ledger));
+        if (ledger.budget().getTiers().hasLink()) {
+            state.setLinkBudgetKbps(ledger.budget().getTiers().getLink().getBudgetKbps());
+        }
         long dueKbps = Budgets.effectiveKbps(site.dueBudget());
         state.setBudgetKbps(ledger.owner().getEpoch() == 0 ? dueKbps : ledger.budgetKbps());
         if (dueKbps != state.getBudgetKbps()) {
@@ -290,6 +288,7 @@ public final class Queries implements QueryHandler {
                 .setInstalledVersion(contact.installedVersion())
                 .addAllVitals(site.vitals())
                 .setUnreported(site.isUnreported())
+                .setMaintenance(PlannedBudgets.isUnderMaintenance(site.dueBudget()))
                 .setPutsOff(SiteTerms.putsOff(ledger.budget()))
                 .build();
     }
@@ -298,7 +297,7 @@ public final class Queries implements QueryHandler {
     private static void countShortage(SiteView site, Shortage shortage, SiteState.Builder state) {
         SiteView.Contact contact = site.contact();
         StandingFallback fallback = site.fallback();
-        int parked = site.appliedLedger().parked();
+        int parked = site.ledger().parked();
         if (fallback != null) {
             // Those who were lowered before may be among the moved, so this is the least that it can be.
             int lowered = Math.max(shortage.lowered(), fallback.getMoved()) - (fallback.getParked() - parked);

@@ -30,6 +30,11 @@ public final class Generations {
                 || (settings.getGeneration() != 0 && wallMs - FIRST_MS < settings.getGeneration() + RECENT_MS);
     }
 
+    /** A version above this one that is not below the present generation, and will be below the next. */
+    public static long versionAfter(long version, Settings settings, long wallMs) {
+        return Math.max(version + 1, Math.max(settings.getGeneration(), wallMs - FIRST_MS));
+    }
+
     /** A backup's settings as a restored cluster starts with them. They read no clock, so every founder's are alike. */
     public static Settings restored(Settings backedUp) {
         return begin(SiteOrigins.dated(backedUp), 0, 0, 0).toBuilder()

@@ -155,17 +155,15 @@ public final class LostSettings {
     }
 
     /**
-     * Whether a site's ledger must wait for the settings that it was planned under, as ours would move or park its
-     * viewers. The leader asks for the ledger again.
+     * Whether a site's claim must wait for the settings that its table was planned under, as ours would move or park its
+     * viewers. The agent repeats the claim.
      */
     public synchronized boolean delays(FromSite offer, long nowMs) {
         Settings settings = operator.settings();
         if (sites.containsKey(offer.getSite())) {
             return true;
         }
-        long configVersion = offer.hasAdopt()
-                ? offer.getAdopt().getConfigVersion()
-                : offer.getTableTerms().getConfigVersion();
+        long configVersion = offer.getTableTerms().getConfigVersion();
         if (configVersion <= SettingsEdits.catalogVersion(settings)) {
             return false;
         }

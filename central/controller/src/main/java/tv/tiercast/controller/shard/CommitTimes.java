@@ -1,29 +1,27 @@
 package tv.tiercast.controller.shard;
 
-/** The longest that one of a leader's entries has taken to commit, over the last one to two seconds. */
+/** What a leader tells its sites to expect of its next commit. */
 final class CommitTimes {
-    private static final long SPAN_MS = 1_000;
+    /** Sites that expect more leave out reports that they need, and may then lower a viewer that could have risen. */
+    private static final long HARMLESS_MS = 1_500;
 
-    private long span;
-    private long longestMs;
-    private long longestBeforeMs;
+    private final RecentLongest recent = new RecentLongest();
 
-    void add(long tookMs, long nowMs) {
-        turnTo(nowMs);
-        longestMs = Math.max(longestMs, tookMs);
-    }
+    // A round is the commit of an entry that was proposed after the last round had ended.
+    private long roundEndedMs = Long.MIN_VALUE;
+    private int slowRounds;
 
-    long longestMs(long nowMs) {
-        turnTo(nowMs);
-        return Math.max(longestMs, longestBeforeMs);
-    }
-
-    private void turnTo(long nowMs) {
-        long now = Math.floorDiv(nowMs, SPAN_MS);
-        if (now != span) {
-            longestBeforeMs = now == span + 1 ? longestMs : 0;
-            longestMs = 0;
-            span = now;
+    void add(long proposedMs, long nowMs) {
+        recent.add(nowMs - proposedMs, nowMs);
+        if (proposedMs >= roundEndedMs) {
+            roundEndedMs = nowMs;
+            slowRounds = nowMs - proposedMs > HARMLESS_MS ? slowRounds + 1 : 0;
         }
+    }
+
+    /** The slowest of late. One stall says nothing about the next commit, so it takes two in a row to expect harm. */
+    long expectedMs(long oldestOpenMs, long nowMs) {
+        long longestMs = Math.max(recent.longestMs(nowMs), oldestOpenMs);
+        return slowRounds > 1 ? longestMs : Math.min(longestMs, HARMLESS_MS);
     }
 }

@@ -12,10 +12,8 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.QueryHandler;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
-import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.controller.wire.ShardQuery;
 import tv.tiercast.controller.wire.ShardQueryAnswer;
-import tv.tiercast.replication.Cluster;
 
 /** Answers queries about one shard. An answer that is not marked stale holds all that was committed before it. */
 final class QueryDesk {
@@ -26,12 +24,12 @@ final class QueryDesk {
     private final QueryHandler handler;
     private final ShardView view;
     private final ShardPost post;
-    private final Supplier<@Nullable ShardLeader<?, ?>> leadership;
+    private final Supplier<@Nullable ShardLeader> leadership;
 
     /** The calls that wait for sites' owners, each with its newest repeat. */
     private final Map<Call, ShardQuery> waiting = new HashMap<>();
 
-    QueryDesk(QueryHandler handler, ShardView view, ShardPost post, Supplier<@Nullable ShardLeader<?, ?>> leadership) {
+    QueryDesk(QueryHandler handler, ShardView view, ShardPost post, Supplier<@Nullable ShardLeader> leadership) {
         this.leadership = leadership;
         this.handler = handler;
         this.view = view;
@@ -59,7 +57,7 @@ final class QueryDesk {
 
     /** A proof that the first copy wanted is given, although its repeats have settled for less while the owners took long. */
     private void prove(int caller, ShardQuery query, boolean proofWanted) {
-        ShardLeader<?, ?> leader = leadership.get();
+        ShardLeader leader = leadership.get();
         if (proofWanted && leader != null && leader.awaitingProof() < MAX_WAITING) {
             leader.afterProof(() -> answer(caller, query, false));
         } else if (query.getAllowStale()) {
@@ -77,7 +75,6 @@ final class QueryDesk {
         } catch (RuntimeException e) {
             answer.setError(e.getMessage() == null ? e.toString() : e.getMessage());
         }
-        PeerMessage message = PeerMessage.newBuilder().setQueryAnswer(answer).build();
-        post.node().peers().send(caller, Cluster.NO_SHARD, message);
+        post.answerQuery(caller, answer);
     }
 }

@@ -9,40 +9,39 @@ import java.util.List;
 import tv.tiercast.controller.link.ShardInbox;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.controller.site.StoredSite;
+import tv.tiercast.controller.wire.ShardEntry;
 import tv.tiercast.replication.Replica;
 
 /**
  * One term of leading a shard. It takes turns on the shard's loop, each of which may propose one entry, and keeps the
  * entries until they are applied.
- *
- * @param <S> a site
- * @param <E> what an entry was made from, so that its leader need not decode it
  */
-abstract class ShardLeader<S, E> {
+final class ShardLeader {
     /** Above this, only budget work is proposed, so that little stands before it in the log. */
     private static final int MAX_OPEN_BYTES = 512 << 10;
 
     /** The same once the log has stalled for this long. */
     static final long STALLED_MS = 2_500;
 
-    private record Proposal<E>(E content, List<Runnable> thenRun, int bytes, long atMs) {}
+    private record Proposal(ShardEntry entry, List<Runnable> thenRun, int bytes, long atMs) {}
 
-    final Replica replica;
-    final NodeContext node;
-    final ShardPost post;
-
-    /** A time of day that has surely come. */
-    long wallMs;
-
+    private final Replica replica;
+    private final NodeContext node;
+    private final ShardPost post;
     private final ShardInbox inbox;
     private final long term;
-    private final ArrayDeque<Proposal<E>> open = new ArrayDeque<>();
+    private final ArrayDeque<Proposal> open = new ArrayDeque<>();
     private final CommitTimes commitTimes = new CommitTimes();
+    private final WriteTurns turns = new WriteTurns();
     private long openBytes;
     private List<Runnable> awaitingProof = new ArrayList<>();
     private boolean turnQueued;
     private long wakeAtNanos = Long.MAX_VALUE;
     private boolean ended;
+
+    /** A time of day that has surely come. */
+    private long wallMs;
 
     ShardLeader(Replica replica, NodeContext node, ShardPost post, ShardInbox inbox) {
         this.replica = replica;
@@ -53,17 +52,10 @@ abstract class ShardLeader<S, E> {
     }
 
     /** Queues the site if it has something for the log. {@link #schedule} must follow. */
-    abstract void consider(S site);
-
-    /** Whether work waits that keeps no {@link Beat}. */
-    abstract boolean hasBudgetWork();
-
-    /** {@link Long#MAX_VALUE} if none waits. */
-    abstract long otherWorkAtNanos();
-
-    abstract void takeTurn();
-
-    abstract void afterApplying(E content);
+    void consider(StoredSite site) {
+        site.queueRevisions(wallMs);
+        turns.lineUp(site);
+    }
 
     long term() {
         return term;
@@ -79,9 +71,9 @@ abstract class ShardLeader<S, E> {
                 node.clock().earliestMs(node.fleet().replicasOf(replica.shard()).size());
     }
 
-    /** How long an entry proposed now may take to commit, going by the slowest of late. */
+    /** How long an entry proposed now may take to commit. */
     long commitMs() {
-        return Math.max(commitTimes.longestMs(post.nowMs()), oldestOpenMs());
+        return commitTimes.expectedMs(oldestOpenMs(), post.nowMs());
     }
 
     /** Runs the task once an entry proposed from now on has been applied, which proves that this replica led. */
@@ -94,15 +86,14 @@ abstract class ShardLeader<S, E> {
     }
 
     /** Every entry applied during the term is this leader's own, in the order proposed. */
-    E nextToApply() {
-        return open.element().content;
+    ShardEntry nextToApply() {
+        return open.element().entry;
     }
 
     void onApplied() {
-        Proposal<E> done = open.remove();
+        Proposal done = open.remove();
         openBytes -= done.bytes;
-        commitTimes.add(post.nowMs() - done.atMs, post.nowMs());
-        afterApplying(done.content);
+        commitTimes.add(done.atMs, post.nowMs());
         done.thenRun.forEach(replica.loop()::execute);
     }
 
@@ -111,7 +102,9 @@ abstract class ShardLeader<S, E> {
         if (turnQueued) {
             return;
         }
-        long atNanos = hasBudgetWork() ? Long.MIN_VALUE : isCongested() ? Long.MAX_VALUE : otherWorkAtNanos();
+        long atNanos = turns.hasUrgent()
+                ? Long.MIN_VALUE
+                : isCongested() ? Long.MAX_VALUE : turns.dueAtNanos(!awaitingProof.isEmpty());
         if (atNanos == Long.MAX_VALUE) {
             return;
         }
@@ -130,14 +123,15 @@ abstract class ShardLeader<S, E> {
         }
     }
 
-    /** @param forFollowers they must apply it without delay */
-    void propose(ByteString entry, E content, boolean forFollowers) {
-        if (!(forFollowers ? replica.propose(entry) : replica.proposeQuietly(entry))) {
+    private void propose(WriteTurns.Batch batch) {
+        ShardEntry entry = batch.entry.setWallMs(node.clock().likeliestMs()).build();
+        ByteString bytes = entry.toByteString();
+        if (!(batch.forFollowers ? replica.propose(bytes) : replica.proposeQuietly(bytes))) {
             ended = true;
             return;
         }
-        open.add(new Proposal<>(content, awaitingProof, entry.size(), post.nowMs()));
-        openBytes += entry.size();
+        open.add(new Proposal(entry, awaitingProof, bytes.size(), post.nowMs()));
+        openBytes += bytes.size();
         awaitingProof = new ArrayList<>();
         node.counters().count(Counter.ENTRIES_PROPOSED);
     }
@@ -146,12 +140,15 @@ abstract class ShardLeader<S, E> {
         if (ended) {
             return;
         }
-        if (!hasBudgetWork()) {
+        if (!turns.hasUrgent()) {
             inbox.deliver();
         }
         turnQueued = false;
         post.beginTurn();
-        takeTurn();
+        WriteTurns.Batch batch = turns.next(replica.loop().nowNanos());
+        if (batch.entry.getWritesCount() > 0 || !awaitingProof.isEmpty()) {
+            propose(batch);
+        }
         schedule();
     }
 

@@ -13,12 +13,14 @@ import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.site.SiteHost;
 import tv.tiercast.controller.wire.DeclareAnswers;
 import tv.tiercast.controller.wire.PeerMessage;
+import tv.tiercast.controller.wire.ShardQueryAnswer;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Replica;
 import tv.tiercast.runtime.SiteLogLines;
 
 /** Gives a shard's sites the time of the present turn, and sends what they say when it ends. */
 final class ShardPost implements SiteHost {
+    /** A replica that has lost its leader still counts on a quorum for so long, since an election takes less. */
     private static final long ELECTION_MS = 750;
 
     private final Replica replica;
@@ -123,6 +125,14 @@ final class ShardPost implements SiteHost {
     @Override
     public void afterProof(Runnable task) {
         awaitingProof.add(task);
+    }
+
+    void answerQuery(int caller, ShardQueryAnswer.Builder answer) {
+        node.peers()
+                .send(
+                        caller,
+                        Cluster.NO_SHARD,
+                        PeerMessage.newBuilder().setQueryAnswer(answer).build());
     }
 
     List<Runnable> takeAwaitingProof() {

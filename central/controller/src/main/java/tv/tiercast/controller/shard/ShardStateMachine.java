@@ -2,27 +2,32 @@ package tv.tiercast.controller.shard;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.BiFunction;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.controller.format.Formats;
+import tv.tiercast.controller.format.ImagePieces;
 import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.link.HostedShard;
 import tv.tiercast.controller.link.ShardInbox;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.operator.QueryHandler;
-import tv.tiercast.controller.site.HostedSite;
+import tv.tiercast.controller.sharing.LinkStewards;
 import tv.tiercast.controller.site.MessageOrigin;
-import tv.tiercast.controller.site.SiteHost;
+import tv.tiercast.controller.site.SiteLog;
+import tv.tiercast.controller.site.StoredSite;
 import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.controller.wire.PeerMessage;
+import tv.tiercast.controller.wire.ShardEntry;
+import tv.tiercast.controller.wire.ShardQuery;
+import tv.tiercast.controller.wire.SiteImage;
+import tv.tiercast.controller.wire.SiteStep;
+import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.protocol.site.ToSite;
@@ -30,63 +35,57 @@ import tv.tiercast.replication.Replica;
 import tv.tiercast.replication.ShardMachine;
 import tv.tiercast.runtime.Loop;
 
-/**
- * This controller's replica of one shard. It hands each event to the site that it concerns, on the shard's loop. What the log
- * holds depends on who plans, and is left to {@link KeepingShard} and {@link PlanningShard}.
- *
- * @param <S> a site
- * @param <L> a term of leading
- */
-public abstract class ShardStateMachine<S extends HostedSite, L extends ShardLeader<S, ?>>
-        implements ShardMachine, HostedShard {
+/** This controller's replica of one shard. It hands each event to the site that it concerns, on the shard's loop. */
+public final class ShardStateMachine implements ShardMachine, HostedShard {
     private static final Logger LOG = LoggerFactory.getLogger(ShardStateMachine.class);
     private static final long TICK_MS = 250;
+
+    /** Other threads tell the agents of a shard. They stop vouching for one that has not ticked for this long. */
+    private static final long STUCK_MS = 1_500;
+
+    /** A loop that takes this long over a turn is short of CPU. */
+    private static final long BUSY_TURN_MS = 15;
 
     /** The controller around the shard. It hears, on the shard's loop, of changes that agents must be told of. */
     public interface Watcher {
         void onPresenceChanged(int shard);
 
         void onRemoved(int shard);
-
-        boolean isWarmingUp();
     }
 
-    final Replica replica;
-    final NodeContext node;
-    final ShardPost post;
-    final ShardSites<S> sites;
-
-    @Nullable
-    L leadership;
-
+    private final Replica replica;
+    private final NodeContext node;
+    private final ShardPost post;
+    private final ShardSites sites;
     private final Watcher watcher;
     private final QueryDesk queries;
+    private final Supplier<LinkStewards> stewards;
     private final ShardInbox inbox;
     private final Loop.Timer ticker;
+    private final RecentLongest turnTimes = new RecentLongest();
     private volatile ShardPresence presence;
+    private volatile long tickedMs;
     private volatile ShardGauges gauges = ShardGauges.EMPTY;
+    private @Nullable ShardLeader leadership;
+    private @Nullable LinkDesk links;
     private boolean removed;
 
-    ShardStateMachine(
-            Replica replica,
-            NodeContext node,
-            QueryHandler handler,
-            Watcher watcher,
-            BiFunction<Integer, SiteHost, S> newSite) {
+    public ShardStateMachine(
+            Replica replica, NodeContext node, QueryHandler handler, Supplier<LinkStewards> stewards, Watcher watcher) {
+        this.stewards = stewards;
         this.replica = replica;
         this.node = node;
         this.watcher = watcher;
         this.post = new ShardPost(replica, node, this::endTurn);
-        this.sites = new ShardSites<>(replica.shard(), post, id -> newSite.apply(id, post));
+        this.sites = new ShardSites(replica.shard(), post);
         this.queries = new QueryDesk(handler, sites, post, () -> leadership);
         this.inbox = new ShardInbox(replica.loop(), this::onAgentMessages, node.counters());
 
         this.presence = ShardPresence.newBuilder().setShard(replica.shard()).build();
+        this.tickedMs = replica.loop().nowMs();
         // A tick visits every site. With unequal periods, those of shards that share a thread seldom fall together.
         this.ticker = replica.loop().every(TICK_MS - replica.shard() % 12, MILLISECONDS, this::tick);
     }
-
-    abstract L newLeadership();
 
     @Override
     public ShardInbox inbox() {
@@ -95,7 +94,13 @@ public abstract class ShardStateMachine<S extends HostedSite, L extends ShardLea
 
     @Override
     public ShardPresence presence() {
-        return presence;
+        boolean stuck = replica.loop().nowMs() - tickedMs > STUCK_MS;
+        return stuck ? presence.toBuilder().setServed(false).setBusy(true).build() : presence;
+    }
+
+    /** As of its loop's last turn, since a query should wait for a slow shard. Any thread may call it. */
+    public boolean hadQuorum() {
+        return presence.getServed();
     }
 
     /** Any thread may call it. */
@@ -108,28 +113,65 @@ public abstract class ShardStateMachine<S extends HostedSite, L extends ShardLea
         replica.loop().execute(() -> {
             if (!removed) {
                 post.beginTurn();
-                sites.all().forEach(HostedSite::push);
+                sites.all().forEach(StoredSite::push);
                 endTurn();
             }
         });
     }
 
-    /**
-     * Each step decodes a chunk, and the last puts all the sites in place.
-     *
-     * @param decoder gives a site's replicated part, or null for a chunk that completes none
-     */
-    <T> List<Runnable> restore(
-            List<ByteString> chunks, Function<ByteString, @Nullable T> decoder, BiFunction<T, SiteHost, S> toSite) {
+    @Override
+    public void apply(long index, ByteString bytes) {
+        post.beginTurn();
+        ShardLeader proposer = leadership != null && isCurrent(leadership) ? leadership : null;
+        ShardEntry entry = proposer != null ? proposer.nextToApply() : Formats.entry(bytes);
+        for (SiteStep step : entry.getStepsList()) {
+            sites.findOrCreate(step.getSite()).log().inherit(index, step);
+        }
+        for (SiteWrite write : entry.getWritesList()) {
+            sites.findOrCreate(write.getSite()).apply(index, write, entry.getWallMs());
+        }
+        for (SiteWrite write : entry.getWritesList()) {
+            StoredSite site = sites.findOrCreate(write.getSite());
+            site.afterEntry();
+            if (proposer != null) {
+                site.writes().onApplied(write);
+            }
+        }
+        if (proposer != null) {
+            proposer.onApplied();
+        }
+        if (links != null) {
+            links.onApplied(entry);
+        }
+        endTurn();
+    }
+
+    @Override
+    public List<Supplier<ByteString>> capture() {
+        return sites.known().stream()
+                .map(StoredSite::log)
+                .filter(log -> !log.isBlank())
+                .map(log -> ImagePieces.of(log::image))
+                .toList();
+    }
+
+    /** Each step decodes a chunk, and the last puts all the sites in place. */
+    @Override
+    public List<Runnable> restore(List<ByteString> chunks) {
         post.beginTurn();
         stopLeading();
-        List<T> logs = new ArrayList<>();
+        ImagePieces pieces = new ImagePieces();
+        List<SiteLog> logs = new ArrayList<>();
         List<Runnable> steps = new ArrayList<>();
-        chunks.forEach(chunk ->
-                steps.add(() -> Optional.ofNullable(decoder.apply(chunk)).ifPresent(logs::add)));
+        chunks.forEach(chunk -> steps.add(() -> {
+            SiteImage image = pieces.add(chunk);
+            if (image != null) {
+                logs.add(new SiteLog(image, node.wallMs().getAsLong()));
+            }
+        }));
         steps.add(() -> {
             post.beginTurn();
-            sites.replaceAll(Lists.transform(logs, log -> toSite.apply(log, post)));
+            sites.replaceAll(logs);
         });
         return steps;
     }
@@ -147,21 +189,13 @@ public abstract class ShardStateMachine<S extends HostedSite, L extends ShardLea
         }
 
         if (leadership == null && replica.ready()) {
-            leadership = newLeadership();
+            sites.known().forEach(site -> site.writes().clear());
+            leadership = new ShardLeader(replica, node, post, inbox);
+            links = new LinkDesk(sites, post, leadership, stewards);
             post.setLeading(true);
             node.counters().count(Counter.LEADERSHIPS_GAINED);
             tick();
         }
-    }
-
-    @Override
-    public boolean isWarmingUp() {
-        return watcher.isWarmingUp();
-    }
-
-    @Override
-    public long size() {
-        return gauges.viewers();
     }
 
     @Override
@@ -177,10 +211,10 @@ public abstract class ShardStateMachine<S extends HostedSite, L extends ShardLea
         post.beginTurn();
         switch (message.getKindCase()) {
             case DECLARE -> onDeclare(from, message.getDeclare());
-            case QUERY -> queries.onQuery(from, message.getQuery());
-            case PASSED_ON -> onSiteMessage(new MessageOrigin(null, from), message.getPassedOn(), true);
+            case QUERY -> onQuery(from, message.getQuery());
+            case PASSED_ON -> onSiteMessage(new MessageOrigin(null, from), message.getPassedOn());
             case PASS_BACK -> {
-                S site = sites.find(message.getPassBack().getSite());
+                StoredSite site = sites.find(message.getPassBack().getSite());
                 if (site != null) {
                     site.onPassBack(message.getPassBack());
                 }
@@ -190,14 +224,26 @@ public abstract class ShardStateMachine<S extends HostedSite, L extends ShardLea
         endTurn();
     }
 
-    private void onAgentMessages(AgentLink link, List<FromSite> messages, boolean withStates) {
+    private void onQuery(int caller, ShardQuery query) {
+        if (query.getForPorts()) {
+            if (leadership != null) {
+                PortsDesk.onCall(caller, query, sites, post, leadership);
+            }
+        } else if (!query.getForLink()) {
+            queries.onQuery(caller, query);
+        } else if (links != null) {
+            links.onCall(caller, query);
+        }
+    }
+
+    private void onAgentMessages(AgentLink link, List<FromSite> messages) {
         if (removed) {
             return;
         }
         post.beginTurn();
         MessageOrigin origin = new MessageOrigin(link, Replica.NOBODY);
         for (FromSite message : messages) {
-            if (!onSiteMessage(origin, message, withStates)) {
+            if (!onSiteMessage(origin, message)) {
                 String error = "site " + message.getSite() + " is not in the cluster's configuration";
                 post.outbox()
                         .add(
@@ -208,10 +254,10 @@ public abstract class ShardStateMachine<S extends HostedSite, L extends ShardLea
         endTurn();
     }
 
-    private boolean onSiteMessage(MessageOrigin origin, FromSite message, boolean withStates) {
-        S site = sites.find(message.getSite());
+    private boolean onSiteMessage(MessageOrigin origin, FromSite message) {
+        StoredSite site = sites.find(message.getSite());
         if (site != null) {
-            site.onMessage(origin, message, withStates);
+            site.onMessage(origin, message);
             consider(site);
         }
         return site != null;
@@ -226,7 +272,7 @@ public abstract class ShardStateMachine<S extends HostedSite, L extends ShardLea
         }
         for (Declare.Item item : declare.getItemsList()) {
             // The caller has checked the site, so if it is unknown here a repeat will find it.
-            S site = sites.find(item.getDeclaration().getSite());
+            StoredSite site = sites.find(item.getDeclaration().getSite());
             if (site != null) {
                 site.onDeclaration(caller, declare.getCall(), item);
                 consider(site);
@@ -241,8 +287,16 @@ public abstract class ShardStateMachine<S extends HostedSite, L extends ShardLea
         }
         presence = presence.toBuilder()
                 .setCommitMs(leadership == null ? 0 : leadership.commitMs())
+                .setBusy(turnTimes.longestMs(post.nowMs()) >= BUSY_TURN_MS)
                 .build();
-        for (S site : sites.all()) {
+        sites.setBusy(presence.getBusy());
+        long tickMs = post.nowMs();
+        tickedMs = tickMs;
+        post.after(0, () -> turnTimes.add(post.nowMs() - tickMs, post.nowMs()));
+        if (links != null) {
+            links.tick();
+        }
+        for (StoredSite site : sites.all()) {
             site.tick();
             consider(site);
         }
@@ -251,7 +305,7 @@ public abstract class ShardStateMachine<S extends HostedSite, L extends ShardLea
         endTurn();
     }
 
-    private void consider(S site) {
+    private void consider(StoredSite site) {
         if (leadership != null) {
             leadership.consider(site);
         } else if (site.awaitsCut()) {
@@ -259,7 +313,7 @@ public abstract class ShardStateMachine<S extends HostedSite, L extends ShardLea
         }
     }
 
-    void endTurn() {
+    private void endTurn() {
         post.endTurn();
         List<Runnable> unproven = post.takeAwaitingProof();
         if (leadership != null) {
@@ -274,13 +328,14 @@ public abstract class ShardStateMachine<S extends HostedSite, L extends ShardLea
         }
     }
 
-    boolean isCurrent(L held) {
+    private boolean isCurrent(ShardLeader held) {
         return replica.ready() && replica.term() == held.term();
     }
 
-    void stopLeading() {
+    private void stopLeading() {
         if (leadership != null) {
             leadership.end();
+            links = null;
             leadership = null;
             post.setLeading(false);
         }

@@ -1,2 +1,2 @@
-/** One shard: applies its log and, while it leads, chooses the site to plan next. Start at {@code ShardStateMachine}. */
+/** One shard: applies its log and, while it leads, fills the entries. Start at {@code ShardStateMachine}. */
 package tv.tiercast.controller.shard;

@@ -9,8 +9,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.PlannedStart.Stage;
 
 /**
  * The operators' declarations that took effect at a site, and their expiries. They are read off the committed records, so the audit trail
@@ -34,17 +36,22 @@ public final class DeclarationHistory {
 
     /** Whether it ended by itself: an operator's withdrawal has no expiry. */
     public static boolean isExpiry(Declaration declaration) {
-        return declaration.getWithdrawn() && declaration.getExpiresWallMs() != 0;
+        return PlannedBudgets.isOver(declaration) && declaration.getExpiresWallMs() != 0;
     }
 
-    public void add(Budget before, Budget after, long wallMs) {
+    /** Whether it marks the start of planned work, which is nobody's call. */
+    public static boolean isStart(Declaration declaration) {
+        return declaration.hasStart() && declaration.getWho().isEmpty();
+    }
+
+    void add(Budget before, Budget after, long wallMs) {
         for (Declaration declaration : after.getDeclarationsList()) {
             Declaration earlier = Budgets.find(before, declaration.getSource());
             boolean isNew = Budgets.isNewer(declaration, earlier);
             boolean lapsed = isExpiry(declaration);
-            if (declaration.getWithdrawn()) {
+            if (PlannedBudgets.isOver(declaration)) {
                 replaced.remove(declaration.getSource());
-            } else if (isNew && earlier != null && !earlier.getWithdrawn() && !earlier.getLinkReading()) {
+            } else if (isNew && earlier != null && !PlannedBudgets.isOver(earlier) && !earlier.getLinkReading()) {
                 replaced.put(declaration.getSource(), earlier);
             }
             if (declaration.getCall() == 0 || declaration.getFoundNothing()) {
@@ -52,7 +59,7 @@ public final class DeclarationHistory {
             }
             if (isNew && !lapsed) {
                 keep(declaration);
-            } else if (lapsed && earlier != null && !earlier.getWithdrawn()) {
+            } else if (lapsed && earlier != null && !PlannedBudgets.isOver(earlier)) {
                 keep(declaration.toBuilder()
                         .setCall(~declaration.getCall())
                         .setMadeWallMs(wallMs)
@@ -61,11 +68,28 @@ public final class DeclarationHistory {
         }
     }
 
+    /** Takes two budgets that the site has delivered. Controllers that have lost history may start a plan that was cancelled. */
+    void addStarts(Budget before, Budget after, long wallMs) {
+        for (Declaration plan : after.getDeclarationsList()) {
+            if (hasStarted(plan) && plan.getCall() != 0 && !hasStarted(Budgets.find(before, plan.getSource()))) {
+                keep(plan.toBuilder()
+                        .setCall(Long.reverse(plan.getCall()))
+                        .clearWho()
+                        .setMadeWallMs(wallMs)
+                        .build());
+            }
+        }
+    }
+
+    private static boolean hasStarted(@Nullable Declaration plan) {
+        return plan != null && plan.hasStart() && !plan.getWithdrawn() && PlannedBudgets.stageOf(plan) == Stage.STARTED;
+    }
+
     /**
      * A snapshot of 0.1.0 has no history, only each source's newest declaration. Those are recovered, and a marker says
      * that earlier ones may be missing.
      */
-    public void load(SiteImage image, long wallMs) {
+    void load(SiteImage image, long wallMs) {
         image.getDeclaredList().forEach(this::keep);
         Budget budget = image.getLedger().getBudget();
         if (!image.getListsDeclared() && !budget.getDeclarationsList().stream().allMatch(Declaration::getLinkReading)) {
@@ -78,7 +102,7 @@ public final class DeclarationHistory {
     }
 
     /** Nothing is forgotten for its age alone: only once the trail in the settings has it. */
-    public void forgetCopied(long copiedWallMs) {
+    void forgetCopied(long copiedWallMs) {
         while (declared.size() > ALWAYS_KEPT
                 && declared.getFirst().getMadeWallMs() < copiedWallMs - COMMITTED_WITHIN_MS) {
             declared.removeFirst();
@@ -94,12 +118,12 @@ public final class DeclarationHistory {
 
     /** What the source's live declaration took the place of. Snapshots leave it out. */
     @Nullable
-    public Declaration replacedBy(String source) {
+    Declaration replacedBy(String source) {
         return replaced.get(source);
     }
 
     /** Oldest first. */
-    public Collection<Declaration> all() {
+    Collection<Declaration> all() {
         return Collections.unmodifiableCollection(declared);
     }
 }

@@ -12,43 +12,23 @@ import tv.tiercast.controller.operator.DeclarationOutcome.State;
 import tv.tiercast.controller.wire.Declare;
 import tv.tiercast.controller.wire.DeclareAnswers;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.core.ledger.SourceQuota;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 
 /**
  * A site's declarations that await an answer. Every replica holds them, so a new leader has them from its
- * first turn. Answers rest on the committed ledger and the site's own word. Any replica may confirm the very copy that
- * it sees committed. So it may with a refusal, which is committed too. A repeat may rest on a ledger that is out of date, and takes a leader that has proved itself.
+ * first turn. Answers rest on the committed revision and the site's own word. Any replica may confirm the very copy that
+ * it sees committed. So it may with a refusal, which is committed too. A repeat may rest on a revision that is out of date, and takes a leader that has proved itself.
  */
-public final class HeldDeclarations {
+final class HeldDeclarations {
     /** How long a committed declaration waits for a connected site before it is called pending. */
-    public static final long CONFIRM_MS = 1000;
+    private static final long CONFIRM_MS = 1000;
 
     private static final long HOLD_MS = 3000;
     private static final long CLOCK_SLACK_MS = 1000;
     private static final int MAX_HELD = Budgets.MAX_REFUSALS;
-
-    /** What the answers rest on. A mark names a committed state of the site's declarations, and rises with each change. */
-    public interface Standing {
-        /** Only its declarations and refusals count. */
-        Budget committed();
-
-        long mark();
-
-        /** Whether the site has delivered and saved that state or a later one. */
-        boolean isInForce(long mark);
-
-        /** False if there is no use in waiting for the site. */
-        boolean canConfirm();
-
-        boolean isUnreported();
-
-        DeclarationHistory history();
-
-        /** Sets the site, the version and the figures. The mark is 0 for a declaration that never stood. */
-        void describe(DeclarationOutcome.Builder outcome, long mark);
-    }
 
     private static final class Held {
         final long call;
@@ -61,7 +41,7 @@ public final class HeldDeclarations {
         boolean proven;
         long heardAtMs;
         long committedAtMs;
-        long mark;
+        long revision;
 
         Held(long call, Declare.Item item, Declaration declaration) {
             this.call = call;
@@ -80,13 +60,15 @@ public final class HeldDeclarations {
     }
 
     private final List<Held> held = new ArrayList<>();
-    private final Runnable settleAgain;
+    private final SiteRevisions site;
+    private final SiteHost host;
 
-    public HeldDeclarations(Runnable settleAgain) {
-        this.settleAgain = settleAgain;
+    HeldDeclarations(SiteRevisions site, SiteHost host) {
+        this.site = site;
+        this.host = host;
     }
 
-    public void hold(int caller, long call, Declare.Item item, SiteHost host) {
+    void hold(int caller, long call, Declare.Item item) {
         long nowMs = host.nowMs();
         for (Held other : held) {
             if (other.call == call && other.position == item.getPosition()) {
@@ -95,15 +77,15 @@ public final class HeldDeclarations {
             }
         }
         if (held.size() < MAX_HELD) {
-            Held added = new Held(call, item, timed(item.getDeclaration().getDeclaration(), host));
+            Held added = new Held(call, item, timed(item.getDeclaration().getDeclaration()));
             added.onHeard(caller, item, nowMs);
             held.add(added);
         }
     }
 
     /** The controller that took the call may have had a slow clock. Of the replicas' figures, the leader's is committed. */
-    private static Declaration timed(Declaration asked, SiteHost host) {
-        if (asked.getLastsMs() == 0) {
+    private Declaration timed(Declaration asked) {
+        if (asked.getLastsMs() == 0 || asked.hasStart()) {
             return asked;
         }
         long endMs = host.node().clock().latestMs() + asked.getLastsMs();
@@ -114,12 +96,12 @@ public final class HeldDeclarations {
         return (asked.getOverdueWallMs() == 0 ? later.setExpiresWallMs(endMs) : later.setOverdueWallMs(endMs)).build();
     }
 
-    public List<Declaration> all() {
+    List<Declaration> all() {
         return held.isEmpty() ? List.of() : Lists.transform(held, one -> one.declaration);
     }
 
     /** The very same budget if it already has them all. */
-    public Budget addTo(Budget budget) {
+    Budget addTo(Budget budget) {
         Budget next = budget;
         for (int i = 0; i < held.size(); i++) {
             next = Budgets.takeOrRefuse(next, held.get(i).declaration);
@@ -127,37 +109,26 @@ public final class HeldDeclarations {
         return next;
     }
 
-    /** Whether this would be its source's word once the budget has taken all that are held. */
-    boolean wouldStand(Declaration declaration, Budget budget) {
-        Declaration standing = Budgets.find(addTo(budget), declaration.getSource());
-        return standing != null && isSame(standing, declaration);
-    }
-
-    /** The site's own ledger has replaced ours, so the versions that were noted belong to another history. */
-    void onAdopted() {
-        held.forEach(one -> one.mark = 0);
-    }
-
     /** Answers those whose outcome is now known, and forgets those that nobody waits for any more. */
-    public void settle(Standing site, SiteHost host) {
+    void settle() {
         if (held.isEmpty()) {
             return;
         }
         held.removeIf(one -> {
-            DeclarationOutcome.Builder outcome = judge(one, site, host);
+            DeclarationOutcome.Builder outcome = judge(one);
             if (outcome == null) {
                 return host.nowMs() - one.heardAtMs > HOLD_MS;
             }
             Declaration replaced = site.history().replacedBy(one.declaration.getSource());
-            if (replaced != null && one.mark != 0) {
+            if (replaced != null && one.revision != 0) {
                 outcome.setReplaced(replaced);
             }
 
             Declaration newest = Budgets.find(site.committed(), one.declaration.getSource());
             if (one.unnumbered && newest != null) {
-                outcome.setNewest(newest).setTookEffect(one.mark != 0 || isSameCall(newest, one.declaration));
+                outcome.setNewest(newest).setTookEffect(one.revision != 0 || isSameCall(newest, one.declaration));
             }
-            site.describe(outcome, one.mark);
+            site.describe(outcome, one.revision);
             DeclareAnswers.Item.Builder answer = DeclareAnswers.Item.newBuilder()
                     .setCall(one.call)
                     .setPosition(one.position)
@@ -168,7 +139,7 @@ public final class HeldDeclarations {
         });
     }
 
-    private DeclarationOutcome.@Nullable Builder judge(Held one, Standing site, SiteHost host) {
+    private DeclarationOutcome.@Nullable Builder judge(Held one) {
         Budget budget = site.committed();
         Declaration committed = Budgets.find(budget, one.declaration.getSource());
         if (Budgets.isFencedOff(budget, one.declaration)) {
@@ -188,30 +159,30 @@ public final class HeldDeclarations {
             // An overtaken withdrawal may still have an older reading to end.
             return Budgets.take(budget, one.declaration).equals(budget) ? outcome(State.SUPERSEDED) : null;
         }
-        if (one.mark == 0) {
-            one.mark = site.mark();
+        if (one.revision == 0) {
+            one.revision = site.revision();
             one.committedAtMs = host.nowMs();
         }
-        if (!isSameCall(committed, one.declaration) && !isProven(one, host)) {
+        if (!isSameCall(committed, one.declaration) && !isProven(one)) {
             return null;
         }
-        if (site.isInForce(one.mark)) {
+        if (site.isInForce(one.revision)) {
             return outcome(State.IN_FORCE).setNothingToWithdraw(committed.getFoundNothing());
         }
         // Only the leader gives up, since a follower may be the one that is cut off from the site.
         boolean hopeless = !site.canConfirm() || host.nowMs() - one.committedAtMs >= CONFIRM_MS;
-        // A site that has not reported may hold something to withdraw that our ledger lacks.
+        // A site that has not reported may hold something to withdraw that our log lacks.
         boolean foundNothing = committed.getFoundNothing() && !site.isUnreported();
         return host.isLeading() && hopeless ? outcome(State.PENDING).setNothingToWithdraw(foundNothing) : null;
     }
 
-    /** Whether this ledger has all that was committed before the call came. If not, a leader sets about showing it. */
-    private boolean isProven(Held one, SiteHost host) {
+    /** Whether this replica has all that was committed before the call came. If not, a leader sets about showing it. */
+    private boolean isProven(Held one) {
         if (!one.proven && !one.awaitsProof && host.isLeading()) {
             one.awaitsProof = true;
             host.afterProof(() -> {
                 one.proven = true;
-                settleAgain.run();
+                settle();
             });
         }
         return one.proven;
@@ -221,8 +192,11 @@ public final class HeldDeclarations {
     private static boolean isSame(Declaration committed, Declaration asked) {
         return committed.getSequence() == asked.getSequence()
                 && committed.getBorrowed() == asked.getBorrowed()
-                && committed.getWithdrawn() == asked.getWithdrawn()
+                && PlannedBudgets.isOver(committed) == PlannedBudgets.isOver(asked)
                 && committed.getLinkReading() == asked.getLinkReading()
+                && committed.getMaintenance() == asked.getMaintenance()
+                && committed.getNote().equals(asked.getNote())
+                && committed.getStart().getWallMs() == asked.getStart().getWallMs()
                 && committed.getKbps() == asked.getKbps()
                 && (committed.getExpiresWallMs() == 0) == (asked.getExpiresWallMs() == 0)
                 && (committed.getLastsMs() == asked.getLastsMs()

@@ -5,17 +5,18 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.Takeover;
 import tv.tiercast.core.ledger.CountLimit;
 import tv.tiercast.protocol.Concerns;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** Whether an agent may replace a site's owner, and what is then noted of the two. None of its state is replicated. */
-public final class OwnerPolicy {
+final class OwnerPolicy {
     /** A site that has been silent for longer counts as cut off. */
-    public static final long SILENCE_MS = 1500;
+    static final long SILENCE_MS = 3 * SiteProtocol.SUMMARY_MS;
 
-    private static final long STANDBY_SILENCE_MS = 3000;
+    private static final long STANDBY_SILENCE_MS = 2 * SILENCE_MS;
     private static final long WITNESSED_FOR_MS = 1000;
     private static final long LONGEST_BID_GAP_MS = 2_500;
     private static final int MAX_ADDRESS_CHARS = 300;
@@ -26,24 +27,21 @@ public final class OwnerPolicy {
     private long firstBidMs = Long.MIN_VALUE / 2;
     private long lastBidMs = Long.MIN_VALUE / 2;
 
-    public OwnerPolicy(SiteHost host) {
+    OwnerPolicy(SiteHost host) {
         this.host = host;
     }
 
     /** The owner may know of a standby that died before this controller started. */
-    public void onOwnersVitals(List<NodeVitals> vitals) {
+    void onOwnersVitals(List<NodeVitals> vitals) {
         for (NodeVitals node : vitals) {
             lostStandby |= node.getConcernsList().stream()
                     .anyMatch(concern -> concern.getName().equals(Concerns.NO_STANDBY) && !concern.getAdvice());
         }
     }
 
-    boolean hasLostStandby() {
-        return lostStandby;
-    }
-
     /** Why no such claim can ever be granted; null if it can. */
-    public @Nullable String objection(Attach attach, Owner present) {
+    @Nullable
+    String objection(Attach attach, Owner present) {
         boolean possible = attach.getViewerAddress().length() <= MAX_ADDRESS_CHARS
                 && CountLimit.allows(
                         attach.getForwarderEpoch(),
@@ -52,23 +50,23 @@ public final class OwnerPolicy {
         return possible ? null : "the viewer address or the forwarder's epoch is out of range";
     }
 
-    public void noteClaimant(Attach attach, Owner present) {
+    void noteClaimant(Attach attach, Owner present) {
         heardSecondAgent |= present.getEpoch() != 0 && isSecondAgent(attach, present);
     }
 
     /** Whether the claimant may have the site now. Each call also counts as a sign that a rival can reach us. */
-    public boolean allows(Attach attach, Owner present, long ownerSilentMs, boolean ownerHasForwarder) {
+    boolean allows(Attach attach, Owner present, long ownerSilentMs, boolean ownerHasForwarder) {
         return isVacantFor(attach, present, ownerSilentMs, ownerHasForwarder) || isWitnessed(ownerSilentMs);
     }
 
-    static boolean isVacantFor(Attach attach, Owner present, long ownerSilentMs, boolean ownerHasForwarder) {
+    private static boolean isVacantFor(Attach attach, Owner present, long ownerSilentMs, boolean ownerHasForwarder) {
         // Agents behind two forwarders would otherwise take the site from each other for ever.
         boolean isWellElsewhere = attach.getNeverMet() && ownerHasForwarder && ownerSilentMs <= SILENCE_MS;
         return !attach.getStandby() || (present.getEpoch() <= attach.getFailedEpoch() && !isWellElsewhere);
     }
 
     /** The owner that this claim would make, without its epoch. */
-    public Owner.Builder successor(Attach attach, long clockId, Owner present, Budget budget) {
+    Owner.Builder successor(Attach attach, long clockId, Owner present, Budget budget) {
         boolean sameAgent = present.getViewerAddress().equals(attach.getViewerAddress())
                 && (attach.getReopens()
                         || present.getCertificate().isEmpty()
@@ -91,7 +89,7 @@ public final class OwnerPolicy {
     }
 
     /** Logs a takeover. */
-    public void onGranted(int site, Owner owner) {
+    void onGranted(int site, Owner owner) {
         if (host.isLeading() && !owner.getReplaced().isEmpty()) {
             host.siteLog()
                     .warn(

@@ -1,184 +1,304 @@
 package tv.tiercast.controller.site;
 
-import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.controller.format.Formats;
 import tv.tiercast.controller.node.ClusterView;
-import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.controller.node.DeclarationSeals;
+import tv.tiercast.controller.operator.SiteOrigin;
+import tv.tiercast.controller.story.ViewerHistory;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.controller.wire.SiteStep;
+import tv.tiercast.controller.wire.SiteWrite;
+import tv.tiercast.core.chain.ChainKeeper;
+import tv.tiercast.core.chain.Declared;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.CallClock;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LedgerDifference;
+import tv.tiercast.core.ledger.LinkBudgets;
+import tv.tiercast.core.ledger.PlannedBudgets;
+import tv.tiercast.core.ledger.RejectedRecordException;
+import tv.tiercast.protocol.chain.SiteAppend;
+import tv.tiercast.protocol.chain.SiteClaim;
+import tv.tiercast.protocol.chain.SiteGrant;
+import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.ports.PortsWrite;
+import tv.tiercast.protocol.ports.SitePorts;
+import tv.tiercast.protocol.sharing.GrantTerms;
+import tv.tiercast.protocol.sharing.GrantWrite;
 
-/** The replicated part of a site: its ledger, and what follows from the records applied to it. */
+/** The replicated part of a site: its {@link ChainKeeper}, and the histories that follow from the writes. */
 public final class SiteLog {
-    private static final int FORMER_CLOCKS = 16;
+    private static final Logger LOG = LoggerFactory.getLogger(SiteLog.class);
 
-    private final RecordTail tail = new RecordTail();
-    private final ViewerHistory history = new ViewerHistory();
-    final DeclarationHistory declared = new DeclarationHistory();
-    final Lineage lineage = new Lineage();
-    private final LongArrayList formerClockIds = new LongArrayList();
-    private Ledger ledger;
+    final ViewerHistory history = new ViewerHistory();
+    final DeclarationHistory audit = new DeclarationHistory();
+    private ChainKeeper keeper;
+
+    /** The ledger while entries of 0.5.0 are applied to it. The keeper is made anew from it when next asked for. */
+    private @Nullable Ledger inherited;
+
+    private GrantTerms grantTerms = GrantTerms.getDefaultInstance();
+    private SitePorts ports = SitePorts.getDefaultInstance();
+    private long restoredIndex;
     private long logIndex;
     private long budgetVersion;
-    private long figureVersion;
-    private long mendId;
-    private long generation;
+    private long figureRevision;
+    private long grantedGeneration;
+    private long openedGeneration;
+    private @Nullable ClusterView viewed;
+    private SiteOrigin origin = SiteOrigin.getDefaultInstance();
 
     public SiteLog(int site) {
-        ledger = new Ledger(site);
+        keeper = new ChainKeeper(new Ledger(site));
     }
 
     public SiteLog(SiteImage image, long wallMs) {
-        ledger = Ledger.fromSnapshot(image.getLedger());
-        logIndex = image.getLogIndex();
+        keeper = image.hasKept()
+                ? new ChainKeeper(image.getKept())
+                : new ChainKeeper(Ledger.fromSnapshot(image.getLedger()));
+        restoredIndex = image.getLogIndex();
+        logIndex = restoredIndex;
         budgetVersion = image.getBudgetVersion();
-        figureVersion = image.getFigureVersion() == 0 ? budgetVersion : image.getFigureVersion();
-        mendId = image.getMendId();
-        generation = image.getGeneration();
-        lineage.load(image);
-        formerClockIds.addAll(image.getFormerClockIdsList());
-        image.getTailList().forEach(tail::add);
+        grantTerms = image.getGrantTerms();
+        ports = image.getPorts();
+        figureRevision = image.getFigureRevision();
+        openedGeneration = image.getGeneration();
+        grantedGeneration = Math.max(openedGeneration, image.getGrantedGeneration());
         history.load(image);
-        declared.load(image, wallMs);
+        audit.load(image, wallMs);
     }
 
-    /** Returns false if a snapshot already held the step. Throws what {@link Ledger#apply} throws. */
-    boolean apply(long index, LogStep decoded) {
-        // An entry may hold several of a site's steps.
-        if (index < logIndex || (index == logIndex && decoded.record().getVersion() <= ledger.version())) {
-            return false;
-        }
-        logIndex = index;
-        SiteStep step = decoded.encoded();
-        SiteRecord record = decoded.record();
-        Ledger target = step.hasAdopted() ? Ledger.fromSnapshot(step.getAdopted()) : ledger;
-        long clockIdBefore = target.owner().getClockId();
-        Budget budgetBefore = ledger.budget();
-        int[] notes = ViewerHistory.notesOn(record, target);
-        target.apply(record);
-        ledger = target;
-        if (step.hasAdopted()) {
-            tail.keepNewest(0);
-            history.adopt(step.getAdopted());
-            long from = step.hasLeaptFrom()
-                    ? step.getLeaptFrom()
-                    : step.getAdopted().getVersion();
-            lineage.goOnFrom(from, step.getAdopted().getStamp());
-            lineage.add(from + 1, record.getStamp());
-            mendId = 0;
-        }
-        lineage.add(record.getVersion(), record.getStamp());
-        generation = Math.max(generation, step.getGeneration());
-        if (record.hasOwner()) {
-            retire(clockIdBefore);
-        }
-        if (record.hasBudget() || step.hasAdopted()) {
-            budgetVersion = record.getVersion();
-            if (step.hasAdopted() || ledger.budgetKbps() != Budgets.effectiveKbps(budgetBefore)) {
-                figureVersion = budgetVersion;
-            }
-            declared.add(budgetBefore, ledger.budget(), record.getWallMs());
-        }
-        mendId = Math.max(mendId, record.getMendId());
-        tail.add(step.getRecord());
-        history.add(record, notes, ledger.size());
-        return true;
-    }
-
-    void forgetRecordsThrough(long version) {
-        tail.keepNewest(ledger.version() - version);
-    }
-
-    public ByteString encode() {
+    public SiteImage image() {
         SiteImage.Builder image = SiteImage.newBuilder()
-                .setFormat(Formats.VERSION)
+                .setFormat(Formats.IMAGE)
                 .setLogIndex(logIndex)
-                .setLedger(ledger.snapshot())
+                .setKept(keeper().toMessage())
                 .setBudgetVersion(budgetVersion)
-                .setFigureVersion(figureVersion)
-                .setMendId(mendId)
-                .setGeneration(generation)
-                .addAllDeclared(declared.all())
-                .setListsDeclared(true)
-                .addAllFormerClockIds(formerClockIds)
-                .addAllTail(tail.toSave());
+                .setFigureRevision(figureRevision)
+                .setGeneration(openedGeneration)
+                .setGrantedGeneration(grantedGeneration)
+                .addAllDeclared(audit.all())
+                .setListsDeclared(true);
+        if (grantTerms.getId() != 0) {
+            image.setGrantTerms(grantTerms);
+        }
+        if (ports.getVersion() != 0) {
+            image.setPorts(ports);
+        }
         history.save(image);
-        lineage.save(image);
-        return image.build().toByteString();
+        return image.build();
     }
 
-    public Ledger ledger() {
-        return ledger;
+    /** Whether a snapshot may leave it out. */
+    public boolean isBlank() {
+        return logIndex == 0 && base().version() == 0;
     }
 
-    /** The version from which the ledger has had its present budget. */
+    /** Applies a step that release 0.5.0 or an earlier one has logged. */
+    public void inherit(long index, SiteStep step) {
+        if (!enter(index)) {
+            return;
+        }
+        SiteRecord record = Formats.recordOf(step);
+        Ledger before = inherited != null ? inherited : base();
+        Budget budgetBefore = before.budget();
+        boolean adopts = step.hasAdopted();
+        Ledger ledger = adopts ? Ledger.fromSnapshot(step.getAdopted()) : before;
+        int[] notes = ViewerHistory.notesOn(record, ledger);
+        try {
+            ledger.apply(record);
+        } catch (RejectedRecordException e) {
+            LOG.warn("An earlier release's record is rejected, as it was then: {}", e.getMessage());
+            return;
+        }
+        inherited = ledger;
+        if (adopts) {
+            history.adopt(step.getAdopted());
+        }
+        history.add(record, notes, ledger.size());
+        if (adopts || record.hasBudget()) {
+            budgetVersion = record.getVersion();
+            audit.add(budgetBefore, ledger.budget(), record.getWallMs());
+        }
+        openedGeneration = Math.max(openedGeneration, step.getGeneration());
+        grantedGeneration = openedGeneration;
+    }
+
+    /** Comes before each write. Returns false if a snapshot already held that entry. */
+    boolean enter(long index) {
+        logIndex = Math.max(logIndex, index);
+        return index > restoredIndex;
+    }
+
+    SiteGrant claim(SiteClaim claim, long generation, long wallMs) {
+        long epoch = keeper().granted().getEpoch();
+        if (generation > grantedGeneration) {
+            // The site may hold a later grant of its shared link than the one that has survived here.
+            keeper().revise(declared -> declared.granting(null));
+            grantTerms = GrantTerms.getDefaultInstance();
+        }
+        SiteGrant grant = keeper().claim(claim, wallMs);
+        if (grant.getOwner().getEpoch() != epoch) {
+            grantedGeneration = Math.max(grantedGeneration, generation);
+        }
+        return grant;
+    }
+
+    SiteReceipt append(SiteAppend append, long wallMs, ChainKeeper.Delivery watcher) {
+        return keeper().append(append, (step, inRows, before) -> {
+            if (step.hasOpening()) {
+                onOpened(step.getOpening(), before, wallMs);
+            } else {
+                history.add(inRows, ViewerHistory.notesOn(inRows, before), before.size());
+                if (inRows.hasBudget()) {
+                    onBudget(inRows.getBudget(), inRows.getVersion(), before, wallMs);
+                }
+            }
+            watcher.accept(step, inRows, before);
+        });
+    }
+
+    void grant(GrantWrite write) {
+        if (write.getReplacesId() == grantTerms.getId()) {
+            long before = declared().revision();
+            long after = keeper().revise(declared -> declared.granting(write.getGrant())
+                            .revised(LinkBudgets.onlyFor(write.getGrant().getLink(), declared.asBudget())))
+                    .revision();
+            grantTerms = write.getTerms().toBuilder()
+                    .setRevision(after > before ? after : grantTerms.getRevision())
+                    .build();
+        }
+    }
+
+    GrantTerms grantTerms() {
+        return grantTerms;
+    }
+
+    void store(PortsWrite write) {
+        if (write.getReplacesVersion() == ports.getVersion()) {
+            ports = write.getTable();
+        }
+    }
+
+    SitePorts ports() {
+        return ports;
+    }
+
+    /** Whether a ports table of this version is one that the controllers have lost. A site may write no other. */
+    boolean hasLostPorts(long version, ClusterView fleet) {
+        return version > ports.getVersion() && version < fleet.settings().getGeneration();
+    }
+
+    /** Takes any other write. */
+    void revise(SiteWrite write, long wallMs) {
+        Budget before = declared().asBudget();
+        Budget after = switch (write.getCallCase()) {
+            case DECLARATION -> CallClock.take(before, write.getDeclaration(), write.getGeneration());
+            case HANDED_BACK ->
+                AdoptedBudget.of(before, write.getHandedBack().getDeclarationsList(), write.getGeneration());
+            case RESEALED ->
+                DeclarationSeals.replaceIn(before, write.getResealed().getDeclarationsList());
+            default -> PlannedBudgets.at(write.getExpireWallMs(), before);
+        };
+        keeper().revise(declared -> declared.revised(after));
+        audit.add(before, after, wallMs);
+    }
+
+    /** The generation in which the site has yet to be granted; 0 if it has been. */
+    long awaitedIn(ClusterView fleet) {
+        return awaitsClaim(fleet) ? originIn(fleet).getAwaitedIn() : 0;
+    }
+
+    /** Whether release 0.5.0 has named the site's last owner. That release sealed no declaration. */
+    boolean hasInheritedOwner() {
+        Owner owner = keeper().granted();
+        return owner.getEpoch() != 0 && !keeper().isGranted(owner.getClockId());
+    }
+
+    ChainKeeper keeper() {
+        if (inherited != null) {
+            keeper = new ChainKeeper(inherited);
+            inherited = null;
+        }
+        return keeper;
+    }
+
+    Ledger base() {
+        return keeper().chain().base();
+    }
+
+    Ledger end() {
+        return keeper().chain().end();
+    }
+
+    Declared declared() {
+        return keeper().declared();
+    }
+
+    int site() {
+        return keeper.chain().base().site();
+    }
+
+    /** The version from which the base has had its budget. */
     long budgetVersion() {
         return budgetVersion;
     }
 
-    /** The last record that changed the budget's figure, which a renewal or a refusal does not. */
-    long figureVersion() {
-        return figureVersion;
+    /** Whether the base's figure would outlast a restart of the forwarder. */
+    boolean isFigureSaved() {
+        return keeper().isInForce(figureRevision);
     }
 
-    /** The link monitor's reading, as committed. */
-    OptionalLong capacityKbps() {
-        return Budgets.link(ledger.budget());
-    }
-
-    /** The owner's newest mend that has been answered. */
-    long mendId() {
-        return mendId;
-    }
-
-    /** Whether the controllers may have lost history since the site last said what it holds. */
+    /** Whether the controllers may have lost history since the site was last opened. */
     boolean isUnreported(ClusterView fleet) {
-        return generation < fleet.originOf(ledger.site()).getAwaitedIn();
+        return openedGeneration < originIn(fleet).getAwaitedIn();
     }
 
-    /** Whether it has all that a site with this record has. The records of a ledger without an owner reach no site. */
-    boolean includes(long version, long stamp) {
-        return version <= (isOwned() ? ledger.version() : 0) && lineage.agreesWith(version, stamp);
+    /** The same since it was last granted, so that the grant and the settings here may be older than the site's. */
+    boolean awaitsClaim(ClusterView fleet) {
+        return grantedGeneration < originIn(fleet).getAwaitedIn()
+                || originIn(fleet).hasUnheard();
     }
 
-    boolean isOwned() {
-        return ledger.owner().getEpoch() != 0;
+    @SuppressWarnings("ReferenceEquality") // a view is replaced when anything changes
+    private SiteOrigin originIn(ClusterView fleet) {
+        if (fleet != viewed) {
+            viewed = fleet;
+            origin = fleet.originOf(site());
+        }
+        return origin;
     }
 
-    boolean isOwner(long clockId) {
-        return isOwned() && ledger.owner().getClockId() == clockId;
+    /** A standby's cut, and requests that an earlier owner left stored, show in no record. */
+    private void onOpened(SiteSnapshot opening, Ledger before, long wallMs) {
+        if (before.owner().getEpoch() != 0) { // otherwise nobody knows when its viewers came
+            SiteRecord moves = SiteRecord.newBuilder()
+                    .setVersion(opening.getVersion())
+                    .setWallMs(wallMs)
+                    .addAllChanges(LedgerDifference.moves(before, base()))
+                    .addAllRefusals(LedgerDifference.refusals(before, base()))
+                    .build();
+            history.add(moves, ViewerHistory.notesOn(moves, before), opening.getViewerCount());
+        }
+        history.adopt(opening);
+        onBudget(opening.getBudget(), opening.getVersion(), before, wallMs);
+        if (opening.getOwner().equals(keeper.granted())) {
+            openedGeneration = grantedGeneration;
+        }
     }
 
-    /** A clock never owns a site twice: its requests would be numbered, and carried out, again. */
-    boolean wasOwner(long clockId) {
-        return formerClockIds.contains(clockId);
-    }
-
-    /** Null if they are no longer kept. */
-    @Nullable
-    List<ByteString> recordsAfter(long version) {
-        return tail.newest(ledger.version() - version);
-    }
-
-    ViewerHistory history() {
-        return history;
-    }
-
-    List<ViewerEvent> story(long viewer) {
-        return history.story(viewer);
-    }
-
-    private void retire(long clockId) {
-        mendId = 0;
-        formerClockIds.add(clockId);
-        if (formerClockIds.size() > FORMER_CLOCKS) {
-            formerClockIds.removeLong(0);
+    private void onBudget(Budget budget, long version, Ledger before, long wallMs) {
+        audit.addStarts(before.budget(), budget, wallMs);
+        budgetVersion = version;
+        if (Budgets.effectiveKbps(budget) != before.budgetKbps()) {
+            figureRevision = budget.getRevision();
         }
     }
 }

@@ -1,2 +1,2 @@
-/** One site on one replica. {@code SiteLog} is its replicated part, and {@code SiteLead} makes its records. */
+/** One site on one replica. Start at {@code StoredSite}, whose replicated part is {@code SiteLog}. */
 package tv.tiercast.controller.site;

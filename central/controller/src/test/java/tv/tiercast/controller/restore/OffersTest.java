@@ -399,16 +399,7 @@ class OffersTest {
     static ClusterView view(Settings settings) {
         Placement alone = new Placement(List.of(0), -1);
         return new ClusterView(
-                new Directory(
-                        1,
-                        List.of(),
-                        List.of(),
-                        List.of(),
-                        Map.of(),
-                        alone,
-                        List.of(alone),
-                        1,
-                        settings.toByteString()),
+                new Directory(1, List.of(), List.of(), List.of(), alone, List.of(alone), 1, settings.toByteString()),
                 null);
     }
 }

@@ -1,6 +1,7 @@
 package tv.tiercast.history.follow;
 
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 
@@ -21,7 +22,9 @@ record BudgetSource(String cause, String words) {
             if (!declared.getWithdrawn() && declared.getKbps() == kbps) {
                 return declared.getLinkReading()
                         ? new BudgetSource("link_cut", "the link, by " + declared.getSource())
-                        : new BudgetSource("declared_cut", "declared by " + declared.getSource());
+                        : new BudgetSource(
+                                "declared_cut",
+                                "declared by " + declared.getSource() + PlannedBudgets.remark(declared));
             }
         }
         return new BudgetSource("link_cut", "the link, by the site's monitor");

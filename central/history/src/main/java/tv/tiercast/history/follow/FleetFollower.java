@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +24,6 @@ public final class FleetFollower {
     /** By then every shard has ended its minute, so that they share files. */
     private static final long WRITE_AFTER_MS = 2000;
 
-    private static final long TURN_MS = 30;
     private static final long WARN_EVERY_MS = 600_000;
 
     private final ShardTap tap = new ShardTap();
@@ -59,10 +57,14 @@ public final class FleetFollower {
         readWhile(() -> true);
     }
 
-    /** A burst is when the controller needs its cores, so the rest waits for later turns, unless the queue is filling up. */
+    /** A burst is when the controller needs its cores, so its history is written afterwards. */
     public void takeTurn() {
-        long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TURN_MS);
-        readWhile(() -> System.nanoTime() - endNanos < 0 || tap.isFillingUp());
+        readWhile(() -> !tap.isPutOff(wallMs));
+    }
+
+    /** Any thread may call it. */
+    public boolean areShardsBusy() {
+        return tap.areShardsBusy();
     }
 
     private void readWhile(BooleanSupplier goesOn) {

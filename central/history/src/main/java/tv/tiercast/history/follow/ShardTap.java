@@ -1,5 +1,7 @@
 package tv.tiercast.history.follow;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +26,13 @@ import tv.tiercast.runtime.SiteSet;
  * the queue is full it drops notes. A site whose records have been missed, for that or any other cause, is copied anew.
  */
 final class ShardTap implements Chronicler {
-    /** In changes, refusals and sites. A storm at a fifth of 5 million viewers fits. */
-    private static final long MAX_QUEUED = 1_000_000;
+    /** In changes, refusals and sites. A shortage at all sites of 2 million viewers fits, with a burst of requests. */
+    private static final long MAX_QUEUED = 6_000_000;
+
+    /** A burst is over sooner. A controller that dies loses what it has put off, and the other two have that. */
+    private static final long LONGEST_PUT_OFF_MS = 30_000;
+
+    private static final long BUSY_FOR_MS = 500;
 
     private static final int COPIED_VIEWERS_PER_TICK = 50_000;
     private static final long NOT_FOLLOWED = -1;
@@ -40,14 +47,14 @@ final class ShardTap implements Chronicler {
     /** By site, the version that its follower will have once it has read the queue. */
     private final AtomicLongArray versions = new AtomicLongArray(SiteSet.MAX_SITE + 1);
 
+    private volatile long newestTickMs;
+    private volatile long busyMs = Long.MIN_VALUE / 2;
+
     @Override
-    public void onRecord(SiteRecord record, long loggedWallMs, boolean pending) {
+    public void onRecord(SiteRecord record, long loggedWallMs) {
         int site = record.getSite();
         long parent = record.getParent() == 0 ? record.getVersion() - 1 : record.getParent();
-        boolean followed = versions.get(site) == parent
-                && offer(
-                        1 + record.getChangesCount() + record.getRefusalsCount(),
-                        at(site, follower -> follower.onRecord(record, loggedWallMs, pending)));
+        boolean followed = versions.get(site) == parent && offerRecord(record, loggedWallMs);
         if (!followed || !versions.compareAndSet(site, parent, record.getVersion())) {
             versions.set(site, NOT_FOLLOWED);
         }
@@ -68,6 +75,10 @@ final class ShardTap implements Chronicler {
 
     @Override
     public void onTick(ShardView view, long wallMs, boolean hasQuorum, boolean leading) {
+        newestTickMs = wallMs;
+        if (view.isBusy()) {
+            busyMs = wallMs;
+        }
         int shard = view.shard();
         Long second = wallMs / 1000;
         if (second.equals(lastSecondByShard.put(shard, second))) {
@@ -89,8 +100,14 @@ final class ShardTap implements Chronicler {
         offer(1 + seconds.size(), fleet -> fleet.onSecond(shard, look));
     }
 
-    boolean isFillingUp() {
-        return queued.get() > MAX_QUEUED / 4;
+    /** Whether the shards need the cores. */
+    boolean areShardsBusy() {
+        return Math.abs(newestTickMs - busyMs) <= BUSY_FOR_MS;
+    }
+
+    /** Whether a follower that has read up to this time of day should leave the rest for later. */
+    boolean isPutOff(long readMs) {
+        return areShardsBusy() && Math.abs(newestTickMs - readMs) < LONGEST_PUT_OFF_MS && queued.get() < MAX_QUEUED / 2;
     }
 
     /** Hands the oldest note on, if there is one. */
@@ -113,6 +130,21 @@ final class ShardTap implements Chronicler {
                 throw e;
             }
         };
+    }
+
+    private boolean offerRecord(SiteRecord record, long loggedWallMs) {
+        byte[] encoded = record.toByteArray(); // a backlog of these is far less work for the collector
+        return offer(
+                1 + record.getChangesCount() + record.getRefusalsCount(),
+                at(record.getSite(), follower -> follower.onRecord(decoded(encoded), loggedWallMs)));
+    }
+
+    private static SiteRecord decoded(byte[] record) {
+        try {
+            return SiteRecord.parseFrom(record);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void copy(Ledger ledger) {

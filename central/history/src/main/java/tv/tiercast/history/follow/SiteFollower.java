@@ -1,8 +1,6 @@
 package tv.tiercast.history.follow;
 
 import com.google.common.collect.Sets;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -23,15 +21,9 @@ final class SiteFollower {
     /** A site dates its own records, so a wrong clock must not spread them over the history. */
     private static final long MAX_DELAY_MS = 86_400_000;
 
-    private static final long USUAL_DELAY_MS = 1000;
-    private static final int MAX_UNDELIVERED = 4096;
-
-    private record Undelivered(SiteRecord record, long loggedMs, boolean mayBeVoid) {}
-
     final SiteTally tally;
     private final Predicate<PastEvent.Builder> rows;
     private final SiteNeed need = new SiteNeed();
-    private final List<Undelivered> undelivered = new ArrayList<>();
     private Ledger ledger;
     private Set<String> alarms = Set.of();
     private boolean heard;
@@ -53,25 +45,24 @@ final class SiteFollower {
     /** How the site came to this is not known. */
     void startFrom(Ledger copy) {
         ledger = copy;
-        undelivered.clear();
         rollCallVersion = Long.MAX_VALUE;
     }
 
     void onOpening(SiteSnapshot opening, long loggedMs) {
-        undelivered.clear();
-        leapTo(Ledger.fromSnapshot(opening), dated(loggedMs, loggedMs));
+        Ledger opened = Ledger.fromSnapshot(opening);
+        lastRecordMs = loggedMs;
+        LedgerEvents.between(ledger, opened, dated(loggedMs, loggedMs));
+        ledger = opened;
         rollCallVersion = Long.MAX_VALUE; // everyone has a new number, moved or not
     }
 
-    void onRecord(SiteRecord record, long loggedMs, boolean pending) {
-        if (!pending && undelivered.isEmpty()) {
-            apply(record, loggedMs);
-            return;
-        }
-        undelivered.add(new Undelivered(record, loggedMs, pending || record.getMendId() != 0));
-        if (undelivered.size() == MAX_UNDELIVERED) {
-            deliver(loggedMs);
-        }
+    void onRecord(SiteRecord record, long loggedMs) {
+
+        lastRecordMs = Math.min(loggedMs, Math.max(lastRecordMs, record.getWallMs()));
+        Consumer<PastEvent.Builder> events = dated(lastRecordMs, loggedMs);
+        LedgerEvents.refusalsOf(record, ledger, events);
+        LedgerEvents.changesOf(record, ledger, events);
+        ledger = Chain.follow(ledger, Steps.of(record));
     }
 
     void onLocalRefusal(Refusal refusal, long refusedMs, long wallMs) {
@@ -80,11 +71,6 @@ final class SiteFollower {
 
     void onSecond(SiteSecond second, ShardSecond look, int seconds) {
         long wallMs = look.wallMs();
-        if (!undelivered.isEmpty()
-                && second.contact().installedVersion()
-                        >= undelivered.get(0).record.getVersion()) {
-            deliver(wallMs);
-        }
         need.update(look.lineup(), ledger, second, wallMs);
         tally.addSeconds(second, seconds, ledger, look, need);
         noteAlarms(second, wallMs);
@@ -95,38 +81,6 @@ final class SiteFollower {
             rollCallVersion = ledger.version();
         }
         rollCall = turn;
-    }
-
-    private void apply(SiteRecord record, long loggedMs) {
-        // Only an early cut is known to have been delivered when it was planned.
-        long deliveredMs =
-                record.getEarly() ? record.getWallMs() : Math.max(record.getWallMs(), loggedMs - USUAL_DELAY_MS);
-        lastRecordMs = Math.min(loggedMs, Math.max(lastRecordMs, deliveredMs));
-        Consumer<PastEvent.Builder> events = dated(lastRecordMs, loggedMs);
-        LedgerEvents.refusalsOf(record, ledger, events);
-        LedgerEvents.changesOf(record, ledger, events);
-        ledger = Chain.follow(ledger, Steps.of(record));
-    }
-
-    /** A site that returns installs only the outcome of what it has missed, so a cut that has ended moves nobody. */
-    private void deliver(long wallMs) {
-        int missed = undelivered.size();
-        while (!undelivered.get(missed - 1).mayBeVoid) {
-            missed--;
-        }
-        Ledger outcome = new Ledger(ledger);
-        for (Undelivered each : undelivered.subList(0, missed)) {
-            LedgerEvents.refusalsOf(each.record, outcome, dated(each.loggedMs, wallMs));
-            outcome.apply(each.record);
-        }
-        leapTo(outcome, dated(wallMs, wallMs));
-        undelivered.subList(missed, undelivered.size()).forEach(each -> apply(each.record, wallMs));
-        undelivered.clear();
-    }
-
-    private void leapTo(Ledger next, Consumer<PastEvent.Builder> events) {
-        LedgerEvents.between(ledger, next, events);
-        ledger = next;
     }
 
     private void noteAlarms(SiteSecond second, long wallMs) {

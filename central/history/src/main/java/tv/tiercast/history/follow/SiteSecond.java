@@ -20,7 +20,7 @@ record SiteSecond(
         List<NodeVitals> vitals) {
 
     static SiteSecond of(SiteView site) {
-        Ledger ledger = site.appliedLedger();
+        Ledger ledger = site.ledger();
         StandingFallback fallback = site.fallback();
         int parked = fallback == null ? ledger.parked() : fallback.getParked();
         int belowGoal = Math.max(ledger.rationed() + ledger.parked(), fallback == null ? 0 : fallback.getMoved());

@@ -163,7 +163,7 @@ final class SiteTally {
                 add(new Key(Harm.DARK, dark == null ? "forwarder_down" : dark.alarm(), ledger.priority(slot)), seconds);
             } else if (ledger.kbps(slot) > 0) {
                 lowered[ledger.rank(slot)] += ledger.isRationed(slot) ? 1 : 0;
-            } else if (own.hasTierFor(ledger.channel(slot), ledger.device(slot))) {
+            } else if (own.unshared().hasTierFor(ledger.channel(slot), ledger.device(slot))) {
                 parked[ledger.rank(slot)]++;
             } else {
                 add(new Key(Harm.PARKED, "catalog", ledger.priority(slot)), seconds);

@@ -35,11 +35,6 @@ public enum HistoryTable {
         return name().toLowerCase(Locale.ROOT);
     }
 
-    /** SQL for when a row's matter happened. */
-    public String happenedMs() {
-        return hasEvents() ? "at_ms" : "minute_ms";
-    }
-
     /** SQL for when it was recorded. Coverage goes by this. */
     public String learntMs() {
         return hasEvents() ? "(at_ms + delay_ms)" : "minute_ms";

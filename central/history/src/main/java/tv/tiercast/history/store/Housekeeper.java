@@ -24,12 +24,14 @@ public final class Housekeeper {
     private static final long MERGED_BYTES = 16 << 20;
 
     private static final int MEMORY_MIB = 320;
+    private static final int MOST_PUT_OFF = 15;
 
     private final HistoryFolder folder;
     private final long keptMs;
     private final long maxBytes;
     private final Runnable onEmptied;
     private long warnedHour;
+    private int putOff;
 
     /** @param onEmptied is told when even the newest hour had to go */
     public Housekeeper(HistoryFolder folder, long keptMs, long maxBytes, Runnable onEmptied) {
@@ -39,10 +41,15 @@ public final class Housekeeper {
         this.onEmptied = onEmptied;
     }
 
-    public void tidy(long wallMs) {
+    /** While the controller is busy, merging waits, though not for ever. */
+    public void tidy(long wallMs, boolean busy) {
         try {
             folder.deleteLeftovers();
             deleteOldest(wallMs);
+            if (busy && ++putOff <= MOST_PUT_OFF) {
+                return;
+            }
+            putOff = 0;
             for (HistoryTable table : HistoryTable.values()) {
                 mergeSmall(table, TimeUnit.MILLISECONDS.toHours(wallMs - 2 * HistoryTable.MINUTE_MS));
             }

@@ -20,8 +20,8 @@ import tv.tiercast.replication.Placement;
 import tv.tiercast.replication.Replica;
 
 /**
- * Picks the next step towards three replicas of every shard, spread with their leaders over the active
- * members, in proportion to their shares. One shard moves at a time, and the directory records it, so any keeper can carry on.
+ * Picks the next step towards three replicas of every shard, spread evenly with their leaders over the active
+ * members. One shard moves at a time, and the directory records it, so any keeper can carry on.
  * A move that has stalled goes on, but no longer holds up the others.
  */
 public final class Balancer {
@@ -87,7 +87,7 @@ public final class Balancer {
         }
         return active.stream()
                 .filter(id -> isUp(id) && !replicas.contains(id))
-                .min(Comparator.comparingDouble(id -> level(id, replicaCount(id) + 1)))
+                .min(Comparator.comparingLong(this::replicaCount))
                 .map(to -> move(shard, leaving, to));
     }
 
@@ -96,9 +96,9 @@ public final class Balancer {
         if (up.isEmpty()) {
             return Optional.empty();
         }
-        int to = Collections.min(up, Comparator.comparingDouble(id -> level(id, replicaCount(id) + 1)));
-        int from = Collections.max(up, Comparator.comparingDouble(id -> level(id, replicaCount(id))));
-        if (level(to, replicaCount(to) + 1) >= level(from, replicaCount(from))) {
+        int to = Collections.min(up, Comparator.comparingLong(this::replicaCount));
+        int from = Collections.max(up, Comparator.comparingLong(this::replicaCount));
+        if (replicaCount(to) + 1 >= replicaCount(from)) {
             return Optional.empty();
         }
         boolean passLead = shouldPassLead(from, to);
@@ -110,7 +110,7 @@ public final class Balancer {
 
     private Optional<Edit> evenLeaders() {
         return active.stream()
-                .sorted(Comparator.comparingDouble(id -> -level(id, leaderCount(id))))
+                .sorted(Comparator.comparingLong(id -> -leaderCount(id)))
                 .flatMap(from -> shedLead(from).stream())
                 .findFirst();
     }
@@ -142,12 +142,7 @@ public final class Balancer {
     }
 
     private boolean shouldPassLead(int from, int to) {
-        return level(to, leaderCount(to) + 1) < level(from, leaderCount(from));
-    }
-
-    /** How loaded the member would be with so many replicas, or leads. */
-    private double level(int id, long count) {
-        return (double) count / directory.sharePercent(id);
+        return leaderCount(to) + 1 < leaderCount(from);
     }
 
     private Edit move(int shard, int from, int to) {

@@ -20,7 +20,6 @@ public final class Directories {
                 state.getMembersList().stream().map(Directories::view).toList(),
                 state.getDrainingList(),
                 state.getGoneList(),
-                state.getSharePercentMap(),
                 view(state.getKeepers()),
                 state.getShardsList().stream().map(Directories::view).toList(),
                 state.getSettingsVersion(),

@@ -127,18 +127,6 @@ public interface Edit {
             next.removeMembers(now.members().indexOf(now.member(id).orElseThrow()));
             next.clearDraining().addAllDraining(without(now.draining(), id));
             next.clearGone().addAllGone(without(now.gone(), id));
-            next.removeSharePercent(id);
-        };
-    }
-
-    static Edit share(int id, int percent) {
-        return (now, next) -> {
-            requireMember(now, id);
-            if (percent < Directory.FULL_SHARE) {
-                next.putSharePercent(id, percent);
-            } else {
-                next.removeSharePercent(id);
-            }
         };
     }
 

@@ -13,21 +13,17 @@ import java.util.concurrent.ConcurrentSkipListMap;
  *
  * <p>The thread that sends a peer's pulse may be alone in waiting for a core, so the peer's other frames count too.
  *
- * <p>While viewers wait for a leader, a false alarm costs less than a late one. A peer is then given only as much
- * silence as it has lately been seen to come back from.
+ * <p>A peer is always given the patience that its {@link RecentSilences} have earned. While an operator's cut waits for a
+ * leader it is given no more, since a false alarm then costs less than a late one.
  */
 final class FailureDetector {
     static final int TICK_MS = 5;
-    private static final int SILENT_TICKS = 5;
-    private static final int URGENT_SILENT_TICKS = 2;
-    private static final int URGENCY_TICKS = 100 / TICK_MS;
+    static final int SILENT_TICKS = 100 / TICK_MS;
 
-    // A peer that keeps coming back from short silences is overloaded, not dead, and earns patience.
-    private static final int FREE_FALSE_ALARMS = 2;
-    private static final int MAX_FALSE_ALARMS = 12;
-    private static final int TICKS_PER_FALSE_ALARM = 2;
-    private static final int LONGEST_FALSE_ALARM_TICKS = 250 / TICK_MS;
-    private static final int FORGET_ONE_EVERY_TICKS = 2_000 / TICK_MS;
+    private static final int URGENT_SILENT_TICKS = RecentSilences.UNREMARKABLE_TICKS;
+    private static final int MUTUAL_SILENCE_TICKS = 5;
+    private static final int URGENCY_TICKS = 100 / TICK_MS;
+    private static final int FRAMES_COUNT_TICKS = 250 / TICK_MS;
 
     private final Map<Integer, Peer> peers = new ConcurrentSkipListMap<>();
     private final Runnable onChange;
@@ -38,10 +34,16 @@ final class FailureDetector {
         boolean up = true;
         volatile long heardAtTick;
         volatile long spokeAtTick;
-        long inTouchAtTick;
+        volatile long inTouchAtTick;
         boolean deaf;
-        int falseAlarms;
-        long usualSilentTicks = URGENT_SILENT_TICKS;
+        final RecentSilences silences = new RecentSilences();
+
+        void wasInTouchAt(long tick) {
+            if (tick > inTouchAtTick) {
+                silences.add(tick - inTouchAtTick, tick);
+                inTouchAtTick = tick;
+            }
+        }
     }
 
     FailureDetector(Runnable onChange) {
@@ -82,6 +84,14 @@ final class FailureDetector {
         return silentTicks > URGENT_SILENT_TICKS ? (int) silentTicks : 0;
     }
 
+    /** Any thread may call it. */
+    PeerPulse pulseOf(int id) {
+        Peer peer = peers.get(id);
+        return peer == null
+                ? PeerPulse.UNLINKED
+                : new PeerPulse(TICK_MS * (ticks - peer.inTouchAtTick), TICK_MS * peer.silences.earnedTicks());
+    }
+
     /** A frame on another of the peer's links. Any thread may call it. */
     void onSpoke(int id) {
         Peer peer = peers.get(id);
@@ -94,7 +104,7 @@ final class FailureDetector {
     /** A pulse from a peer that has not heard this node. After a silence both ways, ours is given time to arrive. */
     void onHeardUnheeded(int id, int unheardTicks) {
         Peer peer = peers.get(id);
-        if (peer != null && ticks - peer.heardAtTick > SILENT_TICKS) {
+        if (peer != null && ticks - peer.heardAtTick > MUTUAL_SILENCE_TICKS) {
             onHeard(id);
         } else if (peer != null) {
             peer.deaf = true;
@@ -109,18 +119,11 @@ final class FailureDetector {
             return;
         }
         creditFrames(peer);
-        long silentTicks = ticks - peer.inTouchAtTick;
         peer.deaf = false;
         peer.heardAtTick = ticks;
-        peer.inTouchAtTick = ticks;
-        if (silentTicks <= LONGEST_FALSE_ALARM_TICKS) {
-            peer.usualSilentTicks = Math.max(peer.usualSilentTicks, Math.min(SILENT_TICKS, silentTicks));
-        }
+        peer.wasInTouchAt(ticks);
         if (!peer.up) {
             peer.up = true;
-            if (silentTicks <= LONGEST_FALSE_ALARM_TICKS) {
-                peer.falseAlarms = Math.min(MAX_FALSE_ALARMS, peer.falseAlarms + 1);
-            }
             onChange.run();
         }
     }
@@ -134,20 +137,13 @@ final class FailureDetector {
     @SuppressWarnings("NonAtomicVolatileUpdate") // only this thread writes it
     void tick() {
         ticks++;
-        if (ticks % FORGET_ONE_EVERY_TICKS == 0) {
-            for (Peer peer : peers.values()) {
-                peer.falseAlarms = Math.max(0, peer.falseAlarms - 1);
-                peer.usualSilentTicks = Math.max(URGENT_SILENT_TICKS, peer.usualSilentTicks - 1);
-            }
-        }
         judge();
     }
 
     /** They do not show that the peer hears this node, so they count only for a while after a pulse that did. */
     private static void creditFrames(Peer peer) {
         if (peer.up && !peer.deaf) {
-            peer.inTouchAtTick = Math.max(
-                    peer.inTouchAtTick, Math.min(peer.spokeAtTick, peer.heardAtTick + LONGEST_FALSE_ALARM_TICKS));
+            peer.wasInTouchAt(Math.min(peer.spokeAtTick, peer.heardAtTick + FRAMES_COUNT_TICKS));
         }
     }
 
@@ -155,8 +151,9 @@ final class FailureDetector {
         boolean changed = false;
         for (Peer peer : peers.values()) {
             creditFrames(peer);
-            long patience = (ticks < urgentUntilTick ? peer.usualSilentTicks : SILENT_TICKS)
-                    + (long) TICKS_PER_FALSE_ALARM * Math.max(0, peer.falseAlarms - FREE_FALSE_ALARMS);
+            peer.silences.forgetOld(ticks);
+            long patience =
+                    Math.max(ticks < urgentUntilTick ? URGENT_SILENT_TICKS : SILENT_TICKS, peer.silences.earnedTicks());
             if (peer.up && ticks - peer.inTouchAtTick > patience) {
                 peer.up = false;
                 changed = true;

@@ -21,13 +21,11 @@ import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
-import tv.tiercast.runtime.Release;
 
 /** The links that other controllers have dialled. One loop greets them all, and reads the pulses. */
 final class InboundLinks implements LinkHandler {
     private static final Logger LOG = LoggerFactory.getLogger(InboundLinks.class);
     private static final long NOTICE_MS = 250;
-    private static final long TIMER_SLACK_NANOS = 1_500_000;
 
     private final Loop loop;
     private final IntFunction<Loop> lanes;
@@ -39,8 +37,6 @@ final class InboundLinks implements LinkHandler {
     private final FailureDetector detector = new FailureDetector(this::publishPeers);
     private final Map<Link, Hello> callers = new LinkedHashMap<>();
     private final AtomicBoolean urgencyDue = new AtomicBoolean();
-    private long tickedNanos;
-    private long stalledNanos;
 
     InboundLinks(
             Loop loop, IntFunction<Loop> lanes, Hello self, MeshHandler handler, Prober prober, IntConsumer onStarted) {
@@ -51,8 +47,7 @@ final class InboundLinks implements LinkHandler {
         this.handler = handler;
         this.prober = prober;
         loop.every(Prober.PERIOD_MS, MILLISECONDS, this::probe);
-        loop.every(FailureDetector.TICK_MS, MILLISECONDS, this::tick);
-        tickedNanos = loop.nowNanos();
+        loop.every(FailureDetector.TICK_MS, MILLISECONDS, detector::tick);
         loop.every(NOTICE_MS, MILLISECONDS, this::announce);
     }
 
@@ -69,6 +64,11 @@ final class InboundLinks implements LinkHandler {
     /** Any thread may call it. */
     int unheardTicks(int peer) {
         return detector.unheardTicks(peer);
+    }
+
+    /** Any thread may call it. */
+    PeerPulse pulseOf(int peer) {
+        return detector.pulseOf(peer);
     }
 
     void announce() {
@@ -176,10 +176,8 @@ final class InboundLinks implements LinkHandler {
 
     private String refusal(Hello caller) {
         if (caller.getProtocol() != self.getProtocol()) {
-            return "it speaks peer protocol " + self.getProtocol() + ", not " + caller.getProtocol();
-        }
-        if (caller.getRelease().isEmpty() || Release.isTooOld(caller.getRelease())) {
-            return Release.TOO_OLD;
+            return "it speaks peer protocol " + self.getProtocol() + ", not " + caller.getProtocol() + ". Its release "
+                    + self.getRelease() + " cannot work beside this one, so upgrade all controllers together";
         }
         if (caller.getCluster() == 0) {
             return caller.getLane() == Mesh.PULSE_LANE ? "a pulse must name its cluster" : "";
@@ -232,20 +230,8 @@ final class InboundLinks implements LinkHandler {
         }
     }
 
-    /** This loop has next to no work, so a late tick is time in which the process was given no core. */
-    private void tick() {
-        long lateNanos = loop.nowNanos() - tickedNanos - MILLISECONDS.toNanos(FailureDetector.TICK_MS);
-        stalledNanos += lateNanos > TIMER_SLACK_NANOS ? lateNanos : 0;
-        tickedNanos = loop.nowNanos();
-        detector.tick();
-    }
-
     private void probe() {
-        prober.tick(
-                detector.linked(),
-                detector.up(),
-                handler.measureLoad(loop.nowNanos(), stalledNanos),
-                loop.nowNanos() / 1_000);
+        prober.tick(detector.linked(), detector.up(), loop.nowNanos() / 1_000);
     }
 
     private void publishPeers() {

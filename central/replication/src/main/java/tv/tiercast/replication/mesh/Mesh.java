@@ -32,7 +32,9 @@ public final class Mesh {
     /** Of 3, 6 or 12 founders each leads every 3rd, 6th or 12th shard, so all its shards are of one family. */
     private static final int FAMILIES = 3;
 
-    private static final int PROTOCOL = 1;
+    /** Raise it with any release that writes entries which the last one cannot read, since each such entry stops that one. */
+    private static final int PROTOCOL = 2;
+
     private static final byte[] PULSE = {};
 
     private final Platform platform;
@@ -71,7 +73,13 @@ public final class Mesh {
                 shardLoops.add(new MovingLoop(shared, home, crowding));
             }
         }
-        lanes.get(PULSE_LANE).every(FailureDetector.TICK_MS, MILLISECONDS, this::pulse);
+        Loop pulses = lanes.get(PULSE_LANE);
+        PulsePace pace = new PulsePace(pulses.nowMs());
+        pulses.every(FailureDetector.TICK_MS, MILLISECONDS, () -> {
+            if (pace.isDueAtTick(pulses.nowMs())) {
+                pulse();
+            }
+        });
     }
 
     /** Whether two controllers whose clusters were created alike belong to different ones all the same. */
@@ -147,6 +155,12 @@ public final class Mesh {
     /** Any thread may call it. */
     public PeerMeasurements measurements() {
         return prober.measurements();
+    }
+
+    /** Any thread may call it. */
+    public PeerPulse pulseOf(int peer) {
+        InboundLinks listening = inbox;
+        return listening == null ? PeerPulse.UNLINKED : listening.pulseOf(peer);
     }
 
     public long queuedBytes(int to, int shard) {

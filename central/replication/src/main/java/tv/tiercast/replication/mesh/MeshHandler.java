@@ -1,9 +1,7 @@
 package tv.tiercast.replication.mesh;
 
 import java.util.List;
-import java.util.Optional;
 import tv.tiercast.replication.wire.Hello;
-import tv.tiercast.replication.wire.Load;
 import tv.tiercast.replication.wire.Notice;
 import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.runtime.Address;
@@ -32,9 +30,6 @@ public interface MeshHandler {
 
     /** When the cluster first changed its directory; 0 if that is not known here. */
     long bornWallMs();
-
-    /** Asked for every 100 ms, on one loop, with the time so far that the process has stood still. Empty if it would mislead. */
-    Optional<Load> measureLoad(long nowNanos, long stalledNanos);
 
     /** What to tell those who dial this node. */
     Notice notice(boolean withDirectory);

@@ -47,12 +47,6 @@ final class MovingLoop implements Loop {
         return shared.nowNanos();
     }
 
-    /** That of its home thread. Each thread is home to as many loops, so the mean over loops is that over threads. */
-    @Override
-    public long busyNanos() {
-        return home.busyNanos();
-    }
-
     @Override
     public void execute(Runnable task) {
         Stay at = enter(threadAt(nowNanos()));

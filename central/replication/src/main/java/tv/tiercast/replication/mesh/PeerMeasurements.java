@@ -1,9 +1,7 @@
 package tv.tiercast.replication.mesh;
 
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
-import tv.tiercast.replication.wire.Load;
 import tv.tiercast.replication.wire.Probe;
 
 /** What each controller that is up, this one included, has lately measured. */
@@ -15,10 +13,6 @@ public record PeerMeasurements(Map<Integer, Probe> byMember) {
         Long there = probeOf(one).getRoundTripUsMap().get(other);
         Long back = probeOf(other).getRoundTripUsMap().get(one);
         return there == null || back == null ? OptionalLong.empty() : OptionalLong.of(Math.max(there, back));
-    }
-
-    public Optional<Load> load(int member) {
-        return Optional.of(probeOf(member)).filter(Probe::hasLoad).map(Probe::getLoad);
     }
 
     private Probe probeOf(int member) {

@@ -1,22 +1,21 @@
 package tv.tiercast.replication.mesh;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import tv.tiercast.replication.wire.Load;
 import tv.tiercast.replication.wire.Probe;
 
 /**
  * Times the round trip to every peer, and swaps the results. It runs on the threads of the pulse, which do no other work,
- * so it measures machines and links, and not the shards that they happen to lead.
+ * and takes the quickest of the last few. So it measures the path, and not the load at its ends.
  */
 final class Prober {
     static final int PERIOD_MS = 100;
-    private static final int SAMPLES = 9;
+    private static final int SAMPLES = 5;
 
     private final int self;
     private final BiConsumer<Integer, Probe> send;
@@ -52,15 +51,13 @@ final class Prober {
         peer.lastAtUs = nowUs;
     }
 
-    void tick(List<Integer> linked, List<Integer> up, Optional<Load> load, long nowUs) {
+    void tick(List<Integer> linked, List<Integer> up, long nowUs) {
         peers.keySet().retainAll(linked);
         Probe.Builder own = Probe.newBuilder().setSentUs(nowUs);
-        load.ifPresent(own::setLoad);
         Map<Integer, Probe> all = new TreeMap<>();
         peers.forEach((id, peer) -> {
-            List<Long> sorted = peer.roundTripsUs.stream().sorted().toList();
-            if (sorted.size() > SAMPLES / 2) {
-                own.putRoundTripUs(id, sorted.get(sorted.size() / 2));
+            if (peer.roundTripsUs.size() == SAMPLES) {
+                own.putRoundTripUs(id, Collections.min(peer.roundTripsUs));
             }
             if (up.contains(id)) {
                 all.put(id, peer.last);

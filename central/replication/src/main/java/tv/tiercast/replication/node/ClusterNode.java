@@ -8,7 +8,6 @@ import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -31,7 +30,6 @@ import tv.tiercast.replication.directory.Directories;
 import tv.tiercast.replication.directory.DirectoryMachine;
 import tv.tiercast.replication.directory.Edit;
 import tv.tiercast.replication.directory.Editor;
-import tv.tiercast.replication.directory.ShareTuner;
 import tv.tiercast.replication.mesh.Mesh;
 import tv.tiercast.replication.mesh.MeshHandler;
 import tv.tiercast.replication.shard.ShardReplica;
@@ -40,7 +38,6 @@ import tv.tiercast.replication.wire.ConfirmAnswer;
 import tv.tiercast.replication.wire.DirectoryFile;
 import tv.tiercast.replication.wire.DirectoryState;
 import tv.tiercast.replication.wire.Hello;
-import tv.tiercast.replication.wire.Load;
 import tv.tiercast.replication.wire.Notice;
 import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.runtime.Address;
@@ -69,7 +66,6 @@ public final class ClusterNode implements Cluster {
     private final Confirmations confirmations;
     private final HostedReplicas shards;
     private final ShardReports reports = new ShardReports();
-    private final ShareTuner tuner = new ShareTuner();
     private volatile @Nullable ClusterHandler handler;
     private @Nullable DirectoryMachine keeper;
     private long unlistedInVersion;
@@ -438,7 +434,6 @@ public final class ClusterNode implements Cluster {
             }
             new Balancer(roster.directory(), status(), id -> roster.downMs(id, nowMs))
                     .next()
-                    .or(() -> tuner.next(roster.directory(), mesh.measurements()::load, nowMs))
                     .ifPresent(editor::suggest);
         }
     }
@@ -584,11 +579,6 @@ public final class ClusterNode implements Cluster {
         @Override
         public long bornWallMs() {
             return roster.state().getBornWallMs();
-        }
-
-        @Override
-        public Optional<Load> measureLoad(long nowNanos, long stalledNanos) {
-            return shards.measureLoad(nowNanos, stalledNanos);
         }
 
         @Override

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,11 +19,11 @@ import tv.tiercast.replication.directory.Edit;
 import tv.tiercast.replication.directory.Editor;
 import tv.tiercast.replication.mesh.Mesh;
 import tv.tiercast.replication.mesh.PeerMeasurements;
+import tv.tiercast.replication.mesh.PeerPulse;
 import tv.tiercast.replication.shard.ReplicaHost;
 import tv.tiercast.replication.shard.ShardReplica;
 import tv.tiercast.replication.store.NodeStore;
 import tv.tiercast.replication.store.StoredShard;
-import tv.tiercast.replication.wire.Load;
 import tv.tiercast.replication.wire.PeerMessage;
 import tv.tiercast.runtime.Loop;
 
@@ -35,7 +34,6 @@ final class HostedReplicas implements ReplicaHost {
     private final DirectoryCheck check;
     private final Mesh mesh;
     private final Editor editor;
-    private final LoadMeter meter = new LoadMeter();
     private volatile Map<Loop, ShardLoop> loops = Map.of();
 
     HostedReplicas(int self, Roster roster, DirectoryCheck check, Mesh mesh, Editor editor) {
@@ -88,16 +86,14 @@ final class HostedReplicas implements ReplicaHost {
                 .toList();
     }
 
-    /** Only one loop may call it. The directory's loop does other work, and is left out. */
-    Optional<Load> measureLoad(long nowNanos, long stalledNanos) {
-        Map<Loop, ShardLoop> ofShards = new LinkedHashMap<>(loops);
-        ofShards.remove(mesh.loopOf(Cluster.NO_SHARD));
-        return meter.measure(List.copyOf(ofShards.values()), nowNanos, stalledNanos);
-    }
-
     @Override
     public PeerMeasurements measurements() {
         return mesh.measurements();
+    }
+
+    @Override
+    public PeerPulse pulseOf(int peer) {
+        return mesh.pulseOf(peer);
     }
 
     @Override

@@ -39,8 +39,6 @@ final class ShardLoop {
     private Directory directory;
     private boolean ticking;
     private volatile List<ClusterStatus.Shard> status = List.of();
-    private volatile long work;
-    private volatile boolean warmingUp;
 
     ShardLoop(
             Loop loop,
@@ -66,18 +64,6 @@ final class ShardLoop {
 
     CompletableFuture<Void> loaded() {
         return loaded;
-    }
-
-    long work() {
-        return work;
-    }
-
-    boolean isWarmingUp() {
-        return warmingUp;
-    }
-
-    long busyNanos() {
-        return loop.busyNanos();
     }
 
     void onDirectory(Directory newer) {
@@ -118,8 +104,6 @@ final class ShardLoop {
             }
         }
         status = replicas.values().stream().map(ShardReplica::status).toList();
-        work = replicas.values().stream().mapToLong(ShardReplica::work).sum();
-        warmingUp = replicas.values().stream().anyMatch(ShardReplica::isWarmingUp);
         noteLoaded();
         ticking = false;
         tickWhileNeeded();

@@ -10,12 +10,17 @@ import tv.tiercast.replication.store.StoredShard;
 import tv.tiercast.replication.wire.Checkpoint;
 
 /**
- * Saves a shard's snapshot once its log has outgrown the last one, which bounds both the bytes written
+ * Saves a shard's snapshot once its log has outgrown the last one or a part of it, which bounds both the bytes written
  * and the time to restart; and when a quiet shard keeps the shared log from being cut.
  */
 final class Checkpointer {
     private static final long LEAST_BYTES = 64 << 10;
     private static final long LEAST_GAP_MS = 2_000;
+
+    // A byte of log takes longer to load than one of a snapshot, so after this long a part of that size is enough.
+    private static final long UNHURRIED_MS = 20_000;
+    private static final int UNHURRIED_PARTS = 4;
+
     private static final long MAX_ENTRIES = 20_000;
     private static final long LEAST_SHARED_LOG_BYTES = 4 << 20;
     private static final long SHARED_LOG_SNAPSHOTS = 32;
@@ -79,7 +84,9 @@ final class Checkpointer {
         if (applied == 0 || shard.nowMs() - savedMs < LEAST_GAP_MS * stagger) {
             return false;
         }
-        return (applied > appliedIndex && loggedBytes > Math.max(LEAST_BYTES, snapshotBytes) * stagger)
+        long mostBytes =
+                shard.nowMs() - savedMs < UNHURRIED_MS * stagger ? snapshotBytes : snapshotBytes / UNHURRIED_PARTS;
+        return (applied > appliedIndex && loggedBytes > Math.max(LEAST_BYTES, mostBytes) * stagger)
                 || applied - appliedIndex > MAX_ENTRIES * stagger
                 || store.log().end() - logPosition
                         > Math.max(LEAST_SHARED_LOG_BYTES, snapshotBytes * SHARED_LOG_SNAPSHOTS) * stagger;

@@ -19,9 +19,10 @@ final class FollowerProgress {
     private long healthySinceMs = NEVER;
     private long durableIndex;
     private long writeMs;
-    private long warmingUpAtMs = -NEVER / 2;
+    private long loadingAtMs = -NEVER / 2;
     private boolean served;
-    private int coldness = Coldness.LOADING;
+    private boolean cold;
+    private boolean loading = true;
     private boolean probeDue;
     private boolean snapshotDue;
     private @Nullable ChunkPump snapshot;
@@ -53,17 +54,34 @@ final class FollowerProgress {
         return served && isInTouch();
     }
 
-    /** As it last said; the worst until it has. */
-    int coldness() {
-        return isInTouch() ? coldness : Coldness.LOADING;
+    /** As it last said; true until it has. */
+    boolean isLoading() {
+        return loading || !isInTouch();
     }
 
-    long silentMs() {
+    boolean isCold() {
+        return cold;
+    }
+
+    /** A leader resigns once no majority may. */
+    boolean mayStillAnswer() {
+        return silentMs() < answerMs();
+    }
+
+    private long answerMs() {
+        return ANSWER_MS + shard.host.pulseOf(id).earnedMs();
+    }
+
+    private long silentMs() {
         return shard.nowMs() - heardMs;
     }
 
     boolean isInTouch() {
-        return silentMs() < IN_TOUCH_MS && shard.host.isUp(id);
+        return silentMs() < IN_TOUCH_MS + shard.host.pulseOf(id).earnedMs() && shard.host.isUp(id);
+    }
+
+    boolean isSurelyInTouch() {
+        return isInTouch() && !shard.host.pulseOf(id).isInDoubt();
     }
 
     /** How long it has been in touch and caught up without a break; negative if it is not. */
@@ -71,16 +89,16 @@ final class FollowerProgress {
         return healthySinceMs == NEVER ? -1 : shard.nowMs() - healthySinceMs;
     }
 
-    /** How long ago it last said that it was warming up. */
-    long warmMs() {
-        return shard.nowMs() - warmingUpAtMs;
+    /** How long ago it last said that it was loading. */
+    long loadedMs() {
+        return shard.nowMs() - loadingAtMs;
     }
 
     /** It has restarted, and its disk may hold less than it once acknowledged. */
     void onRestarted() {
         shard.raft.followers().forget(id); // the probe may have to wait its turn
         served = false;
-        coldness = Coldness.LOADING;
+        loading = true;
         durableIndex = 0;
         healthySinceMs = NEVER;
         onMessagesLost();
@@ -108,9 +126,10 @@ final class FollowerProgress {
         heardMs = shard.nowMs();
         long latestMs = shard.loop.nowMs() - ack.getBeatSentMs() + ack.getSyncUs() / 1_000;
         writeMs = Math.max(latestMs, writeMs * 3 / 4);
-        warmingUpAtMs = ack.getWarmingUp() ? heardMs : warmingUpAtMs;
+        loadingAtMs = ack.getLoading() ? heardMs : loadingAtMs;
         served = ack.getServed();
-        coldness = ack.getColdness();
+        loading = ack.getLoading();
+        cold = ack.getCold();
         boolean healthy = served && ack.getCommit() >= expectedCommit;
         healthySinceMs = healthy ? Math.min(healthySinceMs, heardMs) : NEVER;
         if (ack.getCommit() < expectedCommit) {
@@ -139,7 +158,7 @@ final class FollowerProgress {
             answeredMs = shard.nowMs();
         }
         // An answer waits for up to two syncs, and until a probe has its own nothing is sent ahead.
-        probeDue |= shard.nowMs() - answeredMs > ANSWER_MS + 2 * Math.min(writeMs, ANSWER_MS);
+        probeDue |= shard.nowMs() - answeredMs > answerMs() + 2 * Math.min(writeMs, ANSWER_MS);
         probeIfDue();
     }
 

@@ -29,7 +29,9 @@ final class LeaderTracker {
     /** An election takes several syncs. Where those are slow, a leader that stumbles is given a part of one to recover. */
     int livingLeader() {
         int leader = shard.raft.leader();
-        if (leader == Replica.NOBODY || shard.nowMs() - heardMs >= SILENCE_MS) {
+        if (leader == Replica.NOBODY
+                || shard.listenedMs() - heardMs
+                        >= SILENCE_MS + shard.host.pulseOf(leader).earnedMs()) {
             return Replica.NOBODY;
         }
         if (shard.host.isUp(leader)) {
@@ -45,6 +47,7 @@ final class LeaderTracker {
                 && !shard.loader.isBehind()
                 && !shard.disk.isHung()
                 && livingLeader() != Replica.NOBODY
+                && !shard.host.pulseOf(shard.raft.leader()).isInDoubt()
                 && shard.raft.commitIndex() >= catchUpTo
                 && !Positions.isBehind(shard.raft.last(), startup.floor());
     }
@@ -55,7 +58,7 @@ final class LeaderTracker {
 
     void onHeard(int from) {
         if (from == shard.raft.leader()) {
-            heardMs = shard.nowMs();
+            heardMs = shard.listenedMs();
         }
     }
 
@@ -64,7 +67,7 @@ final class LeaderTracker {
         if (term >= shard.raft.term()) {
             shard.raft.follow(term, from);
             beat = newest;
-            heardMs = shard.nowMs();
+            heardMs = shard.listenedMs();
             if (newest.getServed() && catchUpTo == Long.MAX_VALUE) {
                 catchUpTo = newest.getCommit();
             }
@@ -72,8 +75,8 @@ final class LeaderTracker {
         BeatAck.Builder ack = BeatAck.newBuilder()
                 .setCommit(shard.raft.commitIndex())
                 .setServed(served())
-                .setWarmingUp(shard.coldness() > 0)
-                .setColdness(shard.coldness())
+                .setLoading(shard.loader.isLoading())
+                .setCold(shard.isCold())
                 .setBeatSentMs(newest.getSentMs())
                 .setSyncUs(log.lastSyncNanos() / 1_000);
         shard.send(from, PeerMessage.newBuilder().setBeatAck(ack));

@@ -12,7 +12,6 @@ import tv.tiercast.replication.wire.PeerMessage;
 /** A replica's duties for one term in which it leads. */
 final class Leadership {
     private static final long BEAT_MS = 100;
-    private static final long RESIGN_MS = 1_000;
     private static final long STALLED_MS = 2_000;
 
     private final ReplicaContext shard;
@@ -37,7 +36,7 @@ final class Leadership {
         beatMs = shard.nowMs();
         progressMs = beatMs;
         followMembers();
-        if (shard.coldness() >= Coldness.FRESH) {
+        if (shard.loader.isLoading()) {
             beat(); // the answers tell who could take over
         }
     }
@@ -54,7 +53,7 @@ final class Leadership {
         return shard.raft.commitIndex() >= firstIndex
                 && !shard.loader.isBehind()
                 && shard.nowMs() - progressMs < STALLED_MS
-                && isMajority(FollowerProgress::isInTouch);
+                && isMajority(FollowerProgress::isSurelyInTouch);
     }
 
     long heldByAll() {
@@ -87,7 +86,7 @@ final class Leadership {
     void tick(ShardMachine machine) {
         // Without its disk a leader can neither count four voters nor end a pledge, yet its beats keep the others
         // waiting.
-        if (shard.disk.isHung() || !isMajority(follower -> follower.silentMs() < RESIGN_MS)) {
+        if (shard.disk.isHung() || !isMajority(FollowerProgress::mayStillAnswer)) {
             shard.raft.dropLeader();
             return;
         }

@@ -91,18 +91,15 @@ final class LeadershipTransfer {
                 .min(Comparator.comparing(shard.slowness::isSlow).thenComparing(shard::rank));
     }
 
-    /** A cold replica wins if it alone has the last entry, and should not plan for the storm that follows. */
-    private Optional<Integer> warmer() {
+    /** A replica that is loading wins if it alone has the last entry, but another can serve sooner. */
+    private Optional<Integer> loadedFollower() {
         boolean behind = shard.loader.isBehind();
-        if (!behind && shard.coldness() < Coldness.FRESH) {
+        if (!shard.loader.isLoading()) {
             return Optional.empty();
         }
         return candidates(0)
-                .filter(id -> behind
-                        ? follower(id).coldness() < Coldness.LOADING
-                        : follower(id).coldness() < Coldness.FRESH - 1 && mayLead(id) && isQuick(id))
-                .min(Comparator.<Integer, Integer>comparing(id -> follower(id).coldness())
-                        .thenComparing(shard::rank));
+                .filter(id -> !follower(id).isLoading() && (behind || (mayLead(id) && isQuick(id))))
+                .min(Comparator.comparing(shard::rank));
     }
 
     private boolean mayLead(int id) {
@@ -132,7 +129,7 @@ final class LeadershipTransfer {
     /** Called after every step. */
     void proceed() {
         if (!isUnderWay() && (shard.loader.isBehind() || shard.nowMs() - electedMs <= JUST_ELECTED_MS)) {
-            warmer().ifPresent(this::begin);
+            loadedFollower().ifPresent(this::begin);
         }
         FollowerProgress follower = followers.get(heir);
         if (follower == null || told) {
@@ -147,12 +144,15 @@ final class LeadershipTransfer {
 
     /** Among controllers that started together, none is better than the heir. */
     private boolean isWarm(FollowerProgress candidate, long forMs) {
-        return candidate.warmMs() >= forMs || (shard.coldness() > 0 && candidate.coldness() <= shard.coldness());
+        return (candidate.loadedMs() >= forMs && (!candidate.isCold() || shard.isCold())) || shard.loader.isLoading();
     }
 
     /** A node with a slow disk or link is better left a follower, where the other one hides it. */
     private boolean isQuick(int id) {
-        return follower(id).writeMs() < TOO_SLOW_MS && hasQuickDisk(id) && shard.slowness.isProven(id);
+        return follower(id).writeMs() < TOO_SLOW_MS
+                && hasQuickDisk(id)
+                && !shard.host.pulseOf(id).isOverloaded()
+                && shard.slowness.isProven(id);
     }
 
     private boolean hasQuickDisk(int id) {

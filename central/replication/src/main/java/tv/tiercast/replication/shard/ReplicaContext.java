@@ -1,7 +1,6 @@
 package tv.tiercast.replication.shard;
 
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import tv.tiercast.replication.Placement;
 import tv.tiercast.replication.Replica;
@@ -13,6 +12,8 @@ import tv.tiercast.storage.DiskWatch;
 /** What the parts of one replica share. */
 final class ReplicaContext {
     static final int TICK_MS = 20;
+    private static final long COLD_MS = 20_000;
+    private static final long LONGEST_LISTEN_MS = 250;
 
     final int number;
     final Loop loop;
@@ -20,25 +21,22 @@ final class ReplicaContext {
     final RaftCore raft;
     final Loader loader;
     final DiskWatch disk;
+    final boolean hadState;
     final Slowness slowness = new Slowness(this);
-    private final BooleanSupplier warmingUp;
     private long nowMs;
+    private long listenedMs;
+    private long tickedAtMs;
 
     ReplicaContext(
-            int number,
-            Loop loop,
-            ReplicaHost host,
-            RaftCore raft,
-            Loader loader,
-            DiskWatch disk,
-            BooleanSupplier warmingUp) {
+            int number, Loop loop, ReplicaHost host, RaftCore raft, Loader loader, DiskWatch disk, boolean hadState) {
         this.number = number;
         this.loop = loop;
         this.host = host;
         this.raft = raft;
         this.loader = loader;
         this.disk = disk;
-        this.warmingUp = warmingUp;
+        this.hadState = hadState;
+        this.tickedAtMs = loop.nowMs();
     }
 
     /** Counts ticks, so that nothing times out merely because this loop stood still. */
@@ -46,17 +44,36 @@ final class ReplicaContext {
         return nowMs;
     }
 
+    /**
+     * Follows the clock, but one stall of this loop adds little, since messages may have waited through it. Unlike
+     * {@link #nowMs} it keeps going on a loop that is always late.
+     */
+    long listenedMs() {
+        return listenedMs;
+    }
+
     void tick() {
+        long clockMs = loop.nowMs();
+        listenedMs += Math.min(LONGEST_LISTEN_MS, clockMs - tickedAtMs);
+        tickedAtMs = clockMs;
         nowMs += TICK_MS;
         slowness.tick();
     }
 
-    int coldness() {
-        return Coldness.of(loader.isLoading(), warmingUp.getAsBoolean(), nowMs);
-    }
-
     int self() {
         return host.self();
+    }
+
+    /** Whether it has restarted so lately that it would be a slow leader, with its code still being compiled. */
+    boolean isCold() {
+        return hadState && nowMs < COLD_MS;
+    }
+
+    /** Whether a member has just failed, so that every vote and commit waits for this follower. */
+    boolean isAwaitedFollower() {
+        return !raft.leads()
+                && otherMembers().stream().anyMatch(id -> !host.isUp(id) && !host.isAbsent(id))
+                && otherMembers().stream().anyMatch(host::isUp);
     }
 
     Placement placement() {

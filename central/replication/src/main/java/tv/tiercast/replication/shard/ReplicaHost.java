@@ -3,6 +3,7 @@ package tv.tiercast.replication.shard;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Placement;
 import tv.tiercast.replication.mesh.PeerMeasurements;
+import tv.tiercast.replication.mesh.PeerPulse;
 import tv.tiercast.replication.wire.PeerMessage;
 
 /** What a replica needs from the controller that it runs in. Any loop may call it. */
@@ -24,6 +25,8 @@ public interface ReplicaHost {
     boolean isAbsent(int member);
 
     PeerMeasurements measurements();
+
+    PeerPulse pulseOf(int peer);
 
     /** For the next moments, a shorter silence counts as being down. */
     void watchPeersClosely();

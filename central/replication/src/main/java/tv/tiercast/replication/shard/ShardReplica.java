@@ -1,5 +1,7 @@
 package tv.tiercast.replication.shard;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -28,14 +30,12 @@ public final class ShardReplica implements Replica {
     /** How often {@link #tick} is to be called. */
     public static final int TICK_MS = ReplicaContext.TICK_MS;
 
-    /** A leader plans; a follower only reads reports and applies records. */
-    private static final int LEADER_WORK = 2;
-
     /** A replica that starts leaves the cores to its links and its first answers, unless those take longer than this. */
     private static final long ANSWERS_FIRST_MS = 400;
     /** One that has not served by then may be waiting for a quorum. */
     private static final long SERVING_MS = 1_000;
 
+    private static final long LOADING_PAUSE_MS = 100;
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
 
     private final ReplicaContext shard;
@@ -51,7 +51,6 @@ public final class ShardReplica implements Replica {
     private final SnapshotTransfer incoming = new SnapshotTransfer();
     private final Map<Integer, PeerMessage> earlyVotes = new TreeMap<>();
     private final ShardMachine machine;
-    private final boolean hadState;
     private @Nullable Leadership leadership;
     private Role role = new Role(0, NOBODY, false, false);
     private int durableCandidacy;
@@ -70,10 +69,11 @@ public final class ShardReplica implements Replica {
             RandomGenerator random,
             Function<Replica, ShardMachine> machines) {
         log = store.log();
-        loader = new Loader(loop, this::settle);
+        loader = new Loader(this::queueLoadingTurn, this::settle);
         effects = new RaftEffectRunner(host, loop, log, loader);
         raft = new RaftCore(number, host.self(), stored.checkpoint(), effects);
-        shard = new ReplicaContext(number, loop, host, raft, loader, store.watch(), this::isWarmingUp);
+        boolean hadState = !stored.chunks().isEmpty() || stored.checkpoint().getLaterCount() > 0;
+        shard = new ReplicaContext(number, loop, host, raft, loader, store.watch(), hadState);
         absencePledges =
                 new AbsencePledges(shard, log, stored.checkpoint().getPledges(), random, this::store, this::floor);
         startup = new StartupRule(shard, absencePledges, random.nextLong());
@@ -84,7 +84,6 @@ public final class ShardReplica implements Replica {
         if (!stored.chunks().isEmpty()) {
             loader.restore(machine.restore(stored.chunks()));
         }
-        hadState = !stored.chunks().isEmpty() || stored.checkpoint().getLaterCount() > 0;
     }
 
     @Override
@@ -164,11 +163,6 @@ public final class ShardReplica implements Replica {
                 isStuckEmpty());
     }
 
-    /** What it should cost this controller, in the machine's unit of size. */
-    public long work() {
-        return (machine.size() + 1) * (leadership == null ? 1 : LEADER_WORK);
-    }
-
     /** Whether its log has shown that it was once removed from the group. Its state is then of no use. */
     public boolean isRemoved() {
         return raft.isRemoved();
@@ -230,13 +224,18 @@ public final class ShardReplica implements Replica {
         settle();
     }
 
-    public boolean isWarmingUp() {
-        return loader.isLoading() || machine.isWarmingUp();
-    }
-
     /** Whether it has built the state that it found on disk, as far as that is known to be committed. */
     public boolean hasLoaded() {
-        return !hadState || !loader.isLoading() || (!loader.isBehind() && shard.nowMs() >= SERVING_MS);
+        return !shard.hadState || !loader.isLoading() || (!loader.isBehind() && shard.nowMs() >= SERVING_MS);
+    }
+
+    /** An answer passes through the loop three times, each behind a turn of every shard that is loading there. */
+    private void queueLoadingTurn(Runnable turn) {
+        if (shard.isAwaitedFollower()) {
+            shard.loop.schedule(LOADING_PAUSE_MS, MILLISECONDS, turn);
+        } else {
+            shard.loop.execute(turn);
+        }
     }
 
     private boolean isStuckEmpty() {
@@ -314,6 +313,9 @@ public final class ShardReplica implements Replica {
         withFollower(from, FollowerProgress::onConfused);
         if (from == raft.leader() && message.getTerm() >= raft.term()) {
             raft.dropLeader();
+        } else if (leader() != NOBODY && !raft.leads()) {
+            watchLeaderClosely(); // the other follower may know of a cut that waits, or have seen the leader's link
+            // close
         }
     }
 

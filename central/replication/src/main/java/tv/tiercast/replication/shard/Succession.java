@@ -15,7 +15,7 @@ import tv.tiercast.storage.AppendLog;
 /**
  * Elections without a random wait. A replica that knows no living leader reports a vacancy, with its
  * last entry. Once a majority has, all of them see the same winner: the longest log, among equals one
- * that is not new, slow or warming up, or else is less cold, and then the first in the placement. Only that one stands, so votes seldom
+ * that is not new or slow, or at least not loading, and then the first in the placement. Only that one stands, so votes seldom
  * split, and a replica that is alone in its doubt never raises the term.
  */
 final class Succession {
@@ -145,9 +145,11 @@ final class Succession {
                 .setLast(last)
                 .setDemanded(demanded)
                 .setCanStand(canStand() && isMajorityUp(voter -> true))
-                .setWarmingUp(
-                        shard.coldness() > 0 || lastLeader == Replica.NOBODY || shard.slowness.isSlow(shard.self()))
-                .setColdness(shard.coldness())
+                .setReluctant(shard.loader.isLoading()
+                        || shard.isCold()
+                        || lastLeader == Replica.NOBODY
+                        || shard.slowness.isSlow(shard.self()))
+                .setLoading(shard.loader.isLoading())
                 .build();
         Report report = new Report(shard.raft.term(), vacancy, shard.nowMs());
         if (!report.equals(sent)) {
@@ -182,13 +184,13 @@ final class Succession {
             return isAhead && voter != lastLeader && shard.host.isUp(voter);
         }
         int logs = Positions.ORDER.compare(report.vacancy().getLast(), shard.raft.last());
-        int cold = compareCold(report.vacancy(), sent.vacancy());
-        boolean winsTie = cold == 0 ? isAhead : cold < 0;
+        int reluctance = compareReluctance(report.vacancy(), sent.vacancy());
+        boolean winsTie = reluctance == 0 ? isAhead : reluctance < 0;
         return report.vacancy().getCanStand() && (logs > 0 || (logs == 0 && winsTie));
     }
 
-    private static int compareCold(Vacancy other, Vacancy own) {
-        int warmingUp = Boolean.compare(other.getWarmingUp(), own.getWarmingUp());
-        return warmingUp != 0 ? warmingUp : Integer.compare(other.getColdness(), own.getColdness());
+    private static int compareReluctance(Vacancy other, Vacancy own) {
+        int reluctant = Boolean.compare(other.getReluctant(), own.getReluctant());
+        return reluctant != 0 ? reluctant : Boolean.compare(other.getLoading(), own.getLoading());
     }
 }

@@ -18,17 +18,24 @@ class FailureDetectorTest {
     }
 
     @Test
-    void repeatedFalseAlarmsEarnBoundedPatienceThatWearsOff() {
+    void repeatedSilencesEarnBoundedPatienceThatWearsOff() {
         detector.onPulseOpened(1);
-        assertThat(msUntilDown()).isEqualTo(30);
-        assertThat(msUntilDown()).isEqualTo(30);
-        for (int alarm = 0; alarm < 20; alarm++) {
-            msUntilDown();
-        }
-        assertThat(msUntilDown()).isBetween(120, 130);
+        comeBackAfter(1_000, 1_000);
+        assertThat(msUntilDown()).as("two may have been faults").isEqualTo(105);
+        assertThat(msUntilDown()).isBetween(350, 450);
+        comeBackAfter(5_000, 5_000);
+        assertThat(msUntilDown()).isEqualTo(2_005);
 
-        hearPulses(20_000);
-        assertThat(msUntilDown()).isEqualTo(30);
+        hearPulses(15_000);
+        assertThat(msUntilDown()).isEqualTo(105);
+    }
+
+    @Test
+    void urgentWorkTakesNoPatienceFromAPeerThatKeepsStalling() {
+        detector.onPulseOpened(1);
+        comeBackAfter(60, 60, 60);
+        detector.onUrgentWork();
+        assertThat(msUntilDown()).isEqualTo(205);
     }
 
     @Test
@@ -37,14 +44,14 @@ class FailureDetectorTest {
         speak(200);
         assertThat(detector.up()).containsExactly(1);
         assertThat(detector.unheardTicks(1)).isZero();
-        speak(100);
+        speak(155);
         assertThat(detector.up()).isEmpty();
     }
 
     @Test
     void otherFramesDoNotHelpAPeerThatCannotHear() {
         detector.onPulseOpened(1);
-        for (int unheard = 1; unheard <= 6; unheard++) {
+        for (int unheard = 1; unheard <= FailureDetector.SILENT_TICKS + 1; unheard++) {
             detector.onHeardUnheeded(1, unheard);
             speak(FailureDetector.TICK_MS);
         }
@@ -57,7 +64,7 @@ class FailureDetectorTest {
         detector.onUrgentWork();
         assertThat(msUntilDown()).isEqualTo(15);
         hearPulses(100);
-        assertThat(msUntilDown()).isEqualTo(30);
+        assertThat(msUntilDown()).isEqualTo(105);
     }
 
     @Test
@@ -77,9 +84,16 @@ class FailureDetectorTest {
         detector.onUrgentWork();
         assertThat(msUntilDown()).isEqualTo(25);
 
-        hearPulses(8_000);
+        hearPulses(15_000);
         detector.onUrgentWork();
         assertThat(msUntilDown()).isEqualTo(15);
+    }
+
+    private void comeBackAfter(int... silencesMs) {
+        for (int ms : silencesMs) {
+            tick(ms / FailureDetector.TICK_MS);
+            detector.onHeard(1);
+        }
     }
 
     private void speak(int ms) {

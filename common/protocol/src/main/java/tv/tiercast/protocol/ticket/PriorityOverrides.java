@@ -11,10 +11,21 @@ public record PriorityOverrides(ViewerOverrides columns) {
     /** In place of a priority: the viewer's tickets are revoked. */
     public static final Priority REVOKED = Priority.PRIORITY_UNSPECIFIED;
 
+    /** Likewise, and its session is ended too. */
+    public static final Priority STOPPED = Priority.UNRECOGNIZED;
+
+    /** What the columns have for {@link #STOPPED}. No priority has this number. */
+    private static final int STOPPED_VALUE = 100;
+
     /** They travel with the site's keys, in a forwarder's note of at most 64 KiB. */
     public static final int MAX_PER_SITE = 5000;
 
     public static final PriorityOverrides NONE = new PriorityOverrides(ViewerOverrides.getDefaultInstance());
+
+    /** Whether a viewer with this ruling may ask for nothing, and gets no ticket. */
+    public static boolean revokes(@Nullable Priority ruling) {
+        return ruling == REVOKED || ruling == STOPPED;
+    }
 
     public List<Long> viewers() {
         return columns.getViewerList();
@@ -33,7 +44,7 @@ public record PriorityOverrides(ViewerOverrides columns) {
         ViewerOverrides.Builder next = ViewerOverrides.newBuilder();
         copy(0, before, next);
         if (priority != null) {
-            next.addViewer(viewer).addPriority(priority);
+            next.addViewer(viewer).addPriorityValue(priority == STOPPED ? STOPPED_VALUE : priority.getNumber());
         }
         copy(found < 0 ? before : before + 1, viewers().size(), next);
         return new PriorityOverrides(next.build());

@@ -66,6 +66,14 @@ public final class SiteKey {
 
     /** Makes a ticket. The port names the line that its viewer shares with other screens, and is empty for a line of its own. */
     public Ticket issue(long viewer, Priority priority, TicketTerm term, String port) {
+        return issue(viewer, priority, term, port, List.of());
+    }
+
+    /** The same for a viewer that may ask only for the channels of these packages, if there are any. */
+    public Ticket issue(long viewer, Priority priority, TicketTerm term, String port, List<String> packages) {
+        if (packages.size() > PackageNames.MAX_PER_TICKET) {
+            throw new BadInputException("a ticket names at most " + PackageNames.MAX_PER_TICKET + " packages");
+        }
         if (!PORT.matcher(port).matches()) {
             throw new BadInputException("a port's name has at most 32 printable ASCII characters, and no spaces");
         }
@@ -77,6 +85,7 @@ public final class SiteKey {
                 .setExpiresS(term.getExpiresS())
                 .setKeyId(id())
                 .setPort(port)
+                .addAllPackages(packages)
                 .build();
         if (!Ticket.wellFormed(claims)) {
             throw new BadInputException("a ticket needs a priority and a viewer from 1 to " + Ticket.MAX_VIEWER);

@@ -86,6 +86,31 @@ public final class TsPackets {
         return bits >>> 7;
     }
 
+    /** When the frame that starts in it is shown, or {@link #NO_TIME}. */
+    public static long pts(byte[] data, int at) {
+        if (!startsUnit(data, at)) {
+            return NO_TIME;
+        }
+        int payload = payloadAt(data, at);
+        return startsFrame(data, at) && payload + 14 <= at + BYTES && (data[payload + 7] & 0x80) != 0
+                ? timestamp(data, payload + 9)
+                : NO_TIME;
+    }
+
+    /** Reads the five bytes of a timestamp in a frame's header. */
+    public static long timestamp(byte[] header, int at) {
+        return (header[at] & 0x0EL) << 29
+                | (header[at + 1] & 0xFFL) << 22
+                | (header[at + 2] & 0xFEL) << 14
+                | (header[at + 3] & 0xFFL) << 7
+                | (header[at + 4] & 0xFFL) >> 1;
+    }
+
+    /** How far one timestamp is after another, across their wrap at 33 bits too. */
+    public static long ticksSince(long earlier, long later) {
+        return (later - earlier) << 31 >> 31;
+    }
+
     private static int adaptationBytes(byte[] data, int at) {
         return (data[at + 3] & 0x20) == 0 ? 0 : 1 + (data[at + 4] & 0xFF);
     }

@@ -1,11 +1,11 @@
 package tv.tiercast.runtime.keys;
 
+import com.google.common.collect.ImmutableMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
-import java.security.Signature;
 import java.security.cert.CertPathValidator;
 import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXParameters;
@@ -19,6 +19,7 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
@@ -33,8 +34,28 @@ public final class Credentials {
     static final String CERTIFICATE = "cert.pem";
     public static final String KEY = "key.pem";
 
-    /** The files' contents at one moment. */
-    public record Material(PrivateKey key, X509Certificate certificate, List<X509Certificate> authorities) {}
+    /**
+     * The files' contents at one moment.
+     *
+     * @param chain the node's certificate, and then that of the {@link SiteIssuer} if one signed it
+     */
+    public record Material(PrivateKey key, List<X509Certificate> chain, List<X509Certificate> authorities) {
+        public X509Certificate certificate() {
+            return chain.get(0);
+        }
+
+        /** The chain with its authority at the end, for a client that knows only the authority's fingerprint. */
+        public List<X509Certificate> wholeChain() {
+            X500Principal signer = chain.get(chain.size() - 1).getIssuerX500Principal();
+            return Stream.concat(
+                            chain.stream(),
+                            authorities.stream()
+                                    .filter(authority ->
+                                            authority.getSubjectX500Principal().equals(signer))
+                                    .limit(1))
+                    .toList();
+        }
+    }
 
     private final LiveFiles<Material> files;
 
@@ -53,6 +74,19 @@ public final class Credentials {
     /** A folder's certificate, whether or not its key is there. */
     public static X509Certificate certificateIn(Path folder) {
         return Certificates.read(folder.resolve(CERTIFICATE)).get(0);
+    }
+
+    /** Writes a folder for a key that was made on this machine. The texts are PEM. */
+    public static void save(Path folder, PrivateKey key, String chain, String authority) {
+        requireUsable(folder, matched(folder, key, Certificates.parse(chain), Certificates.parse(authority)));
+        SecretFiles.writeAll(
+                folder, ImmutableMap.of(AUTHORITY, authority, KEY, Certificates.pem(key), CERTIFICATE, chain));
+    }
+
+    /** Replaces one file, so no crash can part a key from its certificate. The node can read it whoever has written it. */
+    public static void saveRenewal(Path folder, Material old, String chain) {
+        requireUsable(folder, matched(folder, old.key(), Certificates.parse(chain), old.authorities()));
+        SecretFiles.write(folder.resolve(CERTIFICATE), chain, true);
     }
 
     /** For a client with no certificate of its own. */
@@ -87,14 +121,7 @@ public final class Credentials {
     /** Open links are made anew under new keys, so keys that could open none must not replace those that work. */
     private static Material requireUsable(Path folder, Material keys) {
         try {
-            PKIXParameters anchors = new PKIXParameters(keys.authorities().stream()
-                    .map(authority -> new TrustAnchor(authority, null))
-                    .collect(Collectors.toSet()));
-            anchors.setRevocationEnabled(false);
-            CertPathValidator.getInstance("PKIX")
-                    .validate(
-                            CertificateFactory.getInstance("X.509").generateCertPath(List.of(keys.certificate())),
-                            anchors);
+            validate(keys.chain(), keys.authorities());
         } catch (GeneralSecurityException e) {
             throw new BadInputException(folder.resolve(CERTIFICATE) + " is not valid: " + e.getMessage(), e);
         }
@@ -102,27 +129,31 @@ public final class Credentials {
         return keys;
     }
 
-    private static Material read(Path folder) {
-        Material keys = new Material(
-                Certificates.readKey(folder.resolve(KEY)),
-                certificateIn(folder),
-                Certificates.read(folder.resolve(AUTHORITY)));
-        if (!keyMatches(keys)) {
-            throw new BadInputException(folder + ": " + KEY + " is not the key of " + CERTIFICATE);
-        }
-        return keys;
+    static void validate(List<X509Certificate> chain, List<X509Certificate> authorities)
+            throws GeneralSecurityException {
+        PKIXParameters anchors = new PKIXParameters(authorities.stream()
+                .map(authority -> new TrustAnchor(authority, null))
+                .collect(Collectors.toSet()));
+        anchors.setRevocationEnabled(false);
+        CertPathValidator.getInstance("PKIX")
+                .validate(CertificateFactory.getInstance("X.509").generateCertPath(chain), anchors);
     }
 
-    private static boolean keyMatches(Material keys) {
-        try {
-            Signature signature = Signature.getInstance(Pki.SIGNATURE);
-            signature.initSign(keys.key());
-            byte[] signed = signature.sign();
-            signature.initVerify(keys.certificate().getPublicKey());
-            return signature.verify(signed);
-        } catch (GeneralSecurityException e) {
-            return false;
+    private static Material read(Path folder) {
+        return matched(
+                folder,
+                Certificates.readKey(folder.resolve(KEY)),
+                Certificates.read(folder.resolve(CERTIFICATE)),
+                Certificates.read(folder.resolve(AUTHORITY)));
+    }
+
+    private static Material matched(
+            Path folder, PrivateKey key, List<X509Certificate> certificates, List<X509Certificate> authorities) {
+        X509Certificate own = certificates.get(0);
+        if (!KeyPairs.match(key, own.getPublicKey())) {
+            throw new BadInputException(folder + ": " + KEY + " is not the key of " + CERTIFICATE);
         }
+        return new Material(key, Certificates.issuerOf(own) == null ? List.of(own) : certificates, authorities);
     }
 
     private static SSLContext context(@Nullable Material own, List<X509Certificate> authorities) {
@@ -136,7 +167,8 @@ public final class Credentials {
             trust.init(store);
             KeyManager[] keyManagers = new KeyManager[0];
             if (own != null) {
-                store.setKeyEntry("node", own.key(), new char[0], new X509Certificate[] {own.certificate()});
+                store.setKeyEntry(
+                        "node", own.key(), new char[0], own.wholeChain().toArray(X509Certificate[]::new));
                 KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
                 keys.init(store, new char[0]);
                 keyManagers = keys.getKeyManagers();

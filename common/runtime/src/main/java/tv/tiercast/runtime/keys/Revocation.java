@@ -2,9 +2,8 @@ package tv.tiercast.runtime.keys;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.security.GeneralSecurityException;
-import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
@@ -20,6 +19,9 @@ import tv.tiercast.runtime.Identity;
 public record Revocation(String name, Instant issuedBefore, String signature) {
     /** The most names that a cluster can revoke. */
     public static final int MAX_NAMES = 5000;
+
+    /** What a revoked controller signed for sites holds this much longer, in which they get other certificates. */
+    public static final Duration SITES_GRACE = Duration.ofMinutes(15);
 
     private static final String PREFIX = "tiercast-revocation-1";
     private static final Pattern TEXT = Pattern.compile(PREFIX + " ([\\w.-]{1,64}) (\\d{1,12}) ([\\w+/=]{1,128})");
@@ -45,17 +47,21 @@ public record Revocation(String name, Instant issuedBefore, String signature) {
         return name.equals(certificate.name()) && certificate.issued().isBefore(issuedBefore);
     }
 
+    public boolean covers(Identity.Issuer issuer) {
+        return name.equals(issuer.controller()) && issuer.since().isBefore(issuedBefore);
+    }
+
     public boolean isSignedByOneOf(List<X509Certificate> authorities) {
         return authorities.stream().anyMatch(this::isSignedBy);
     }
 
     private boolean isSignedBy(X509Certificate authority) {
         try {
-            Signature check = Signature.getInstance(Pki.SIGNATURE);
-            check.initVerify(authority.getPublicKey());
-            check.update(statement(name, issuedBefore));
-            return check.verify(Base64.getDecoder().decode(signature));
-        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            return KeyPairs.hasSigned(
+                    authority.getPublicKey(),
+                    statement(name, issuedBefore),
+                    Base64.getDecoder().decode(signature));
+        } catch (IllegalArgumentException e) {
             return false;
         }
     }

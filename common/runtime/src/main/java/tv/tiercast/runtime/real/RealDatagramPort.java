@@ -13,6 +13,8 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.DatagramPacket;
 import io.netty.channel.unix.UnixChannel;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,16 +32,24 @@ final class RealDatagramPort implements DatagramPort {
     private static final Logger LOG = LoggerFactory.getLogger(RealDatagramPort.class);
     private static final int BATCH = 64;
     private static final int BATCHES_PER_READ = 4;
+    /** Those that only go into a backlog take a microsecond or two each. */
+    private static final int BATCHES_PER_READ_AHEAD = 32;
+
     private static final int BUFFER_BYTES = 16 << 20; // the kernel lowers this to its own limit
+
+    private record Arrival(InetSocketAddress from, @Nullable InetSocketAddress recipient, ByteBuffer bytes) {}
 
     private final RealLoop loop;
     private final DatagramHandler handler;
     private final Channel channel;
     private final Address address;
+    private final byte[] data = new byte[Network.MAX_DATAGRAM_BYTES];
     private final Runnable flush = this::flush;
     private final Bundles bundles;
     private final SharedSocket shared;
     private final @Nullable AddressPorts companions;
+    private @Nullable DatagramBacklog<Arrival> backlog;
+    private int mostPerRead = BATCH * BATCHES_PER_READ;
     private int unflushed;
     private boolean flushDue;
     private @Nullable BatchReader quiet;
@@ -150,16 +160,54 @@ final class RealDatagramPort implements DatagramPort {
     @Override
     public void letWait(DatagramSieve sieve, BatchReader.Handler batches) {
         isCongested(); // the first call loads native code, which a cut must not wait for
-        sorting = socket -> socket.quiet = QuietSocket.beside(socket.channel, sieve, loop, (batch, backlog) -> {
-            receiver = socket;
-            recipient = null;
-            batches.onBatch(batch, backlog);
-        });
+        sorting = socket -> {
+            readAhead(socket);
+            socket.quiet = QuietSocket.beside(socket.channel, sieve, loop, (batch, unusual) -> {
+                receiver = socket;
+                recipient = null;
+                batches.onBatch(batch, unusual);
+            });
+        };
         // A socket for every address needs none, as each address that is written to gets a companion.
         if (companions == null) {
             sorting.accept(this);
         } else {
             companions.forEachActive(sorting);
+        }
+    }
+
+    private void readAhead(RealDatagramPort socket) {
+        socket.backlog = new DatagramBacklog<>(loop, arrival -> {
+            int length = arrival.bytes.remaining();
+            arrival.bytes.get(data, 0, length);
+            handle(socket, arrival.from, arrival.recipient, length);
+        });
+        socket.mostPerRead = BATCH * BATCHES_PER_READ_AHEAD;
+        socket.channel
+                .config()
+                .<FixedRecvByteBufAllocator>getRecvByteBufAllocator()
+                .maxMessagesPerRead(socket.mostPerRead);
+    }
+
+    /** Takes the datagram in {@link #data}, which has come to this socket or to a companion. */
+    private void onRead(RealDatagramPort socket, InetSocketAddress from, @Nullable InetSocketAddress to, int length) {
+        if (socket.backlog == null || (socket.readInARow < BATCH && socket.backlog.isEmpty())) {
+            handle(socket, from, to, length);
+        } else {
+            socket.backlog.add(new Arrival(from, to, ByteBuffer.wrap(Arrays.copyOf(data, length))));
+        }
+    }
+
+    private void handle(RealDatagramPort socket, InetSocketAddress from, @Nullable InetSocketAddress to, int length) {
+        receiver = socket;
+        recipient = to;
+        socket.readInARow = Math.min(socket.readInARow + 1, 1 << 30);
+        try {
+            if (!loop.stopped() && socket.isOpen()) {
+                handler.onDatagram(from, data, length);
+            }
+        } catch (Throwable error) {
+            loop.failed(error);
         }
     }
 
@@ -249,8 +297,8 @@ final class RealDatagramPort implements DatagramPort {
     private static final class Reader extends ChannelInboundHandlerAdapter {
         private final RealDatagramPort port;
         private final RealDatagramPort socket;
-        private final byte[] data = new byte[Network.MAX_DATAGRAM_BYTES];
         private int readInTurn;
+        private boolean wasEmpty;
 
         Reader(RealDatagramPort port, RealDatagramPort socket) {
             this.port = port;
@@ -260,7 +308,7 @@ final class RealDatagramPort implements DatagramPort {
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
             // A turn ends early only when the socket is empty.
-            socket.readInARow = readInTurn < BATCH * BATCHES_PER_READ ? 0 : Math.min(socket.readInARow, 1 << 30);
+            wasEmpty = readInTurn < socket.mostPerRead;
             readInTurn = 0;
         }
 
@@ -268,20 +316,14 @@ final class RealDatagramPort implements DatagramPort {
         public void channelRead(ChannelHandlerContext context, Object message) {
             DatagramPacket packet = (DatagramPacket) message;
             InetSocketAddress from = packet.sender();
-            int length = Math.min(data.length, packet.content().readableBytes());
-            packet.content().readBytes(data, 0, length);
-            port.receiver = socket;
-            port.recipient = socket.companions == null ? null : packet.recipient();
+            InetSocketAddress to = socket.companions == null ? null : packet.recipient();
+            int length = Math.min(port.data.length, packet.content().readableBytes());
+            packet.content().readBytes(port.data, 0, length);
             packet.release();
-            socket.readInARow++;
-            readInTurn++;
-            try {
-                if (!port.loop.stopped()) {
-                    port.handler.onDatagram(from, data, length);
-                }
-            } catch (Throwable error) {
-                port.loop.failed(error);
+            if (readInTurn++ == 0 && wasEmpty && (socket.backlog == null || socket.backlog.isEmpty())) {
+                socket.readInARow = 0;
             }
+            port.onRead(socket, from, to, length);
         }
 
         @Override

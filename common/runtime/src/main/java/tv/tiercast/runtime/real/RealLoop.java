@@ -35,7 +35,6 @@ public final class RealLoop implements Loop {
     private final Runnable turn = this::runTurn;
     private SkewedClock clock = new SkewedClock();
     private volatile boolean stopped;
-    private volatile long busyNanos;
 
     RealLoop(String name, BiConsumer<String, Throwable> onFailure) {
         this.name = name;
@@ -67,11 +66,6 @@ public final class RealLoop implements Loop {
     /** For fault tests. Call it before the loop is given work. */
     public void setClock(SkewedClock clock) {
         this.clock = clock;
-    }
-
-    @Override
-    public long busyNanos() {
-        return busyNanos;
     }
 
     @Override
@@ -124,15 +118,11 @@ public final class RealLoop implements Loop {
         if (stopped) {
             return;
         }
-        // Read first, so that a call inside another is not counted twice.
-        long busyBefore = busyNanos;
-        long startNanos = System.nanoTime();
         try {
             task.run();
         } catch (Throwable error) {
             failed(error);
         }
-        busyNanos = busyBefore + System.nanoTime() - startNanos;
     }
 
     void failed(Throwable error) {

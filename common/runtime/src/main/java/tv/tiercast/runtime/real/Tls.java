@@ -76,10 +76,10 @@ final class Tls {
     private static Contexts build(Credentials.Material keys) {
         try {
             SslContextBuilder server =
-                    SslContextBuilder.forServer(keys.key(), keys.certificate()).clientAuth(ClientAuth.REQUIRE);
+                    SslContextBuilder.forServer(keys.key(), keys.chain()).clientAuth(ClientAuth.REQUIRE);
             // A node is known by the role in its certificate, which each handler checks, not by its host.
             SslContextBuilder client = SslContextBuilder.forClient()
-                    .keyManager(keys.key(), keys.certificate())
+                    .keyManager(keys.key(), keys.chain())
                     .endpointIdentificationAlgorithm(null);
             return new Contexts(keys, finish(server, keys), finish(client, keys));
         } catch (SSLException e) {

@@ -22,7 +22,10 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import java.io.IOException;
 import java.net.InetAddress;
+import tv.tiercast.runtime.DatagramSieve;
 import tv.tiercast.runtime.Network;
 
 /** Netty's classes for this machine: epoll on Linux, which batches datagrams, and NIO elsewhere. */
@@ -78,6 +81,12 @@ public final class Transport {
         }
         EpollTcpInfo info = socket.tcpInfo();
         return MILLISECONDS.toNanos(info.lastDataSent()) + MICROSECONDS.toNanos(info.rtt());
+    }
+
+    /** Has a listener get all new connections, if it shares its port with one that was there before it. Linux only. */
+    public static void takeOverSharedPort(Channel listener) throws IOException {
+        SieveProgram.attach(
+                DatagramSieve.MAY_WAIT, new Socket(((UnixChannel) listener).fd().intValue()));
     }
 
     public static IoHandlerFactory ioHandlers() {

@@ -9,11 +9,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.security.KeyPair;
 import java.security.cert.CertificateException;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import javax.net.ssl.SSLException;
+import javax.security.auth.x500.X500Principal;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +40,37 @@ class CredentialsTest {
         pki.issue(EDGE, List.of(), 1, own);
         running = Credentials.load(own);
         first = running.identity();
+    }
+
+    /** Up to 0.5.0 it allowed no authority below it, which binds nobody who trusts it directly. */
+    @Test
+    void anEarlierReleasesAuthorityCanHaveIssuers() {
+        KeyPair root = KeyPairs.generate();
+        X500Principal name = new X500Principal("CN=Tiercast authority");
+        Instant now = Instant.now();
+        Instant end = now.plusSeconds(3600);
+        String authority = new CertificateDraft(name, name, root.getPublic(), now, end)
+                .ofAuthority(0)
+                .signedWith(root.getPrivate());
+        SecretFiles.write(pki.authorityFile(), authority);
+        SecretFiles.write(folder.resolve("ca/ca-key.pem"), Certificates.pem(root.getPrivate()));
+        Path controller = folder.resolve("controller-0");
+        Pki.open(folder.resolve("ca"))
+                .issue(
+                        new Identity(Identity.Role.CONTROLLER, "controller-0", SiteSet.ALL),
+                        List.of(),
+                        1,
+                        true,
+                        controller);
+
+        KeyPair node = KeyPairs.generate();
+        Credentials.save(
+                own,
+                node.getPrivate(),
+                SiteIssuer.open(controller).sign(EDGE, node.getPublic(), now, end, end),
+                authority);
+
+        assertThat(running.identity().issuer().controller()).isEqualTo("controller-0");
     }
 
     @Test

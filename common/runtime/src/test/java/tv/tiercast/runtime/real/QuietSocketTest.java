@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,50 @@ class QuietSocketTest {
             assertThat(backlogOf(client, 200)).isEqualTo(200);
             assertThat(backlogOf(client, 200)).isZero();
             assertThat(backlogOf(client, 330)).isEqualTo(130);
+        }
+    }
+
+    @Test
+    void aCrowdIsHandledInOrderWithoutTheRepeatsOfThoseThatStillWait() throws Exception {
+        open("127.0.0.1");
+        CompletableFuture<Void> stalled = new CompletableFuture<>();
+        CompletableFuture<Void> sent = new CompletableFuture<>();
+        loop.execute(() -> {
+            stalled.complete(null);
+            sent.join();
+        });
+        stalled.join();
+        try (DatagramSocket client = client("127.0.0.1")) {
+            for (int i = 0; i < 150; i++) {
+                send(client, new byte[] {0, (byte) (i < 120 ? i : i - 30)});
+            }
+            send(client, URGENT);
+            sent.complete(null);
+
+            for (int i = 0; i < 120; i++) {
+                assertThat(heard.poll(10, SECONDS)).startsWith("now [0, " + i + "]");
+            }
+            assertThat(heard.poll(10, SECONDS)).startsWith("now [0]");
+            send(client, new byte[] {0, 119});
+            assertThat(heard.poll(10, SECONDS)).startsWith("now [0, 119]");
+        }
+    }
+
+    @Test
+    void aFullBacklogHandlesItsOldestAndLosesNone() throws Exception {
+        BlockingQueue<Integer> handled = new LinkedBlockingQueue<>();
+        DatagramBacklog<Integer> full = new DatagramBacklog<>(loop, handled::add);
+        int count = DatagramBacklog.MOST_WAITING + 2;
+        CompletableFuture.runAsync(
+                        () -> {
+                            IntStream.range(0, count).forEach(full::add);
+                            assertThat(handled).containsExactly(0, 1);
+                        },
+                        loop)
+                .join();
+
+        for (int i = 0; i < count; i++) {
+            assertThat(handled.poll(10, SECONDS)).isEqualTo(i);
         }
     }
 

@@ -5,7 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,8 +31,10 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Redialer;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
+import tv.tiercast.runtime.keys.KeyPairs;
 import tv.tiercast.runtime.keys.Pki;
 import tv.tiercast.runtime.keys.Revocation;
+import tv.tiercast.runtime.keys.SiteIssuer;
 
 class RealPlatformTest {
     @TempDir
@@ -110,6 +116,31 @@ class RealPlatformTest {
 
         assertThat(client.next()).isEqualTo("failed");
         assertThat(server.queue).isEmpty();
+    }
+
+    @Test
+    void whatARevokedControllerSignedLastsOnlyUntilSitesCanHaveRenewed() throws Exception {
+        Pki pki = Pki.create(folder);
+        RealPlatform hub = node(pki, "hub", "all");
+        connect(hub, enrolled(pki, Identity.Role.AGENT));
+        LinkGuard guard = hub.network().guard();
+        Identity own = client.link.peer();
+        Instant revoked = server.link.peer().issuer().since().plusSeconds(1);
+        guard.revoke(List.of(pki.revoke("controller-0", revoked).toText()));
+
+        guard.sweep(own, revoked.plus(Revocation.SITES_GRACE));
+        server.link.send("still".getBytes(UTF_8));
+        assertThat(client.next()).isEqualTo("still");
+        assertThat(guard.expiring()).as("its renewal is not overdue").doesNotContain(server.link.peer());
+
+        guard.sweep(own, revoked.plus(Revocation.SITES_GRACE).plusSeconds(1));
+        assertThat(client.next()).isEqualTo("closed");
+    }
+
+    @Test
+    void anIssuerForSitesCannotMakeAController() {
+        assertThatThrownBy(() -> enrolled(Pki.create(folder), Identity.Role.CONTROLLER))
+                .hasMessageContaining("may sign only for sites");
     }
 
     @Test
@@ -196,6 +227,21 @@ class RealPlatformTest {
     }
 
     @Test
+    void aLinkIsReplacedBeforeAnEnrolledPeersCertificateExpires() throws Exception {
+        Pki pki = Pki.create(folder);
+        Address address = listen(enrolled(pki, Identity.Role.FORWARDER));
+        RealPlatform dialer = node(pki, "standby", "1");
+        new Redialer(dialer.network(), address, dialer.newLoop("dial"), 600_000, client);
+        assertThat(List.of(server.next(), client.next())).containsExactly("open standby 1", "open edge 1");
+
+        dialer.network()
+                .guard()
+                .sweep(server.link.peer(), client.link.peer().overdue().plusSeconds(600));
+
+        assertThat(List.of(server.next(), server.next())).containsExactly("open standby 1", "closed");
+    }
+
+    @Test
     void aLoopThatDialsDoesNotWaitForTheKeys() throws Exception {
         Pki pki = Pki.create(folder);
         Address address = listen(node(pki, "hub", "all"));
@@ -263,6 +309,22 @@ class RealPlatformTest {
     private RealPlatform node(Pki pki, String name, String sites) {
         pki.issue(new Identity(Identity.Role.AGENT, name, SiteSet.parse(sites)), List.of(), 1, folder.resolve(name));
         return keep(RealPlatform.start(Credentials.load(folder.resolve(name))));
+    }
+
+    private RealPlatform enrolled(Pki pki, Identity.Role role) throws IOException {
+        Path controller = folder.resolve("controller-0");
+        pki.issue(new Identity(Identity.Role.CONTROLLER, "controller-0", SiteSet.ALL), List.of(), 1, true, controller);
+        KeyPair pair = KeyPairs.generate();
+        Instant now = Instant.now();
+        String chain = SiteIssuer.open(controller)
+                .sign(
+                        new Identity(role, "edge", SiteSet.parse("1")),
+                        pair.getPublic(),
+                        now,
+                        now.plus(Duration.ofHours(1)),
+                        now.plus(Duration.ofHours(2)));
+        Credentials.save(folder.resolve("edge"), pair.getPrivate(), chain, Files.readString(pki.authorityFile()));
+        return keep(RealPlatform.start(Credentials.load(folder.resolve("edge"))));
     }
 
     private RealPlatform keep(RealPlatform platform) {

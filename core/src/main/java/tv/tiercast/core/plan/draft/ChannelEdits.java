@@ -19,6 +19,7 @@ final class ChannelEdits {
 
     private int[] kbpsThenMembers = new int[4];
     private int length;
+    private boolean moved;
     private IntList vacated = IntList.of();
 
     ChannelEdits(Groups groups, int channel, Charges charges) {
@@ -52,6 +53,17 @@ final class ChannelEdits {
         IntList taken = vacated;
         vacated = IntList.of();
         taken.forEach(action);
+    }
+
+    /** Whether the draft has done more here than take viewers away. */
+    boolean placesAnyone() {
+        return moved || !singles.isEmpty();
+    }
+
+    /** Moves viewers between two groups, and returns what that does to the load. */
+    int move(int fromKbps, int toKbps, int viewers) {
+        moved = true;
+        return add(fromKbps, -viewers) + add(toKbps, viewers);
     }
 
     /** Changes a group's size, and returns what that does to the load. */

@@ -29,7 +29,7 @@ final class Cohort extends Seat {
         Ledger ledger = draft.ledger;
         int heldKbps = ledger.kbps(slot);
         int device = draft.deviceAt(slot);
-        long key = (long) heldKbps << 2 | ledger.rank(slot);
+        long key = (long) heldKbps << 2 | ladder.rankOf(ledger.rank(slot));
         key = key << 5 | optionCount(ladder, device, LinkState.isFresh(link) ? LinkState.ceilingKbps(link) : heldKbps);
         key = key << 5 | LinkState.lossLevel(link);
         key = key << 8 | (device + 1);

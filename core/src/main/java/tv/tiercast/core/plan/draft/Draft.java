@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,7 @@ public final class Draft {
     private boolean prefetched;
     private boolean caughtUp;
     private boolean overfillsLine;
-    private boolean reseatedParked;
+
     private long loadKbps;
     private int size;
 
@@ -90,6 +91,18 @@ public final class Draft {
         return overfillsLine;
     }
 
+    /** Keeps a seat's viewers below its tier until the next survey. If that is news, the draft must be made again. */
+    public boolean capBelow(Seat seat) {
+        if (!seat.isCohort()) {
+            return links.lines().capBelow(seat.viewer, seat);
+        }
+        boolean any = false;
+        for (int slot = firstSlotOf(seat); slot != Ledger.NONE; slot = nextSlotOf(seat, slot)) {
+            any |= links.lines().capBelow(ledger.viewer(slot), seat);
+        }
+        return any;
+    }
+
     void forEachRaised(LongConsumer action) {
         for (Seat seat : edited.values()) {
             if (seat.request == null && seat.kbps > seat.heldKbps) {
@@ -126,13 +139,22 @@ public final class Draft {
         return editsByChannel.keySet();
     }
 
+    /** Gives those of them in which it has done more than take viewers away. */
+    public void forEachRearrangedChannel(IntConsumer action) {
+        editsByChannel.int2ObjectEntrySet().fastForEach(edits -> {
+            if (edits.getValue().placesAnyone()) {
+                action.accept(edits.getIntKey());
+            }
+        });
+    }
+
     public boolean hasNewLineup() {
         return newLineup;
     }
 
-    /** Whether anyone began on the slate, by the ledger or by a mend. */
+    /** Whether anyone began on the slate. */
     public boolean beganWithParked() {
-        return ledger.parked() > 0 || reseatedParked;
+        return ledger.parked() > 0;
     }
 
     /** Whether anyone is somewhere else than it was. */
@@ -216,7 +238,7 @@ public final class Draft {
     /** A new seat for a viewer of the ledger that holds {@code heldKbps}. */
     Seat seatAt(int slot, int heldKbps, int link) {
         long viewer = ledger.viewer(slot);
-        Seat seat = new Seat(viewer, ledger.channel(slot), ledger.rank(slot), deviceAt(slot), link, heldKbps);
+        Seat seat = new Seat(viewer, ledger.channel(slot), lineup.rankAt(ledger, slot), deviceAt(slot), link, heldKbps);
         seat.slot = slot;
         return seat;
     }
@@ -235,6 +257,18 @@ public final class Draft {
         return keepsPlace(request)
                 && ledger.priority(slot) == request.getPriority()
                 && !ledger.ticket(slot).equals(request.getTicket());
+    }
+
+    /** Whether a viewer with a picture asks for just what it has, as a player does under a new ticket. */
+    public boolean asksAgain(SiteRequest request) {
+        int slot = ledger.slotOf(request.getViewer());
+        return slot != Ledger.NONE
+                && ledger.channel(slot) == request.getChannel()
+                && !keepsPlace(request)
+                && ledger.kbps(slot) > 0
+                && ledger.priority(slot) == request.getPriority()
+                && ledger.device(slot).equals(request.getDevice())
+                && ledger.ticket(slot).getPort().equals(request.getTicket().getPort());
     }
 
     /** The seat that a request asks for. One on a new channel is on the slate until it is moved. */
@@ -261,6 +295,7 @@ public final class Draft {
         int link = links.isUsable(request.getOldestMeasurementMs()) ? request.getLink() : LinkState.NONE;
         Seat seat = newSeat(request, link, Seat.ARRIVING);
         int ceilingKbps = Math.min(seat.ceilingKbps, mostForAskerKbps(seat));
+        ceilingKbps = Math.min(ceilingKbps, links.lines().mostKbps(this, request));
         int slot = slotOnChannel(seat);
         Ladder ladder = slot == Ledger.NONE || seat.device < 0 ? null : lineup.ladder(seat.channel);
         if (ladder != null && (ladder.options(seat.device, ceilingKbps) & ladder.bitOf(ledger.kbps(slot))) != 0) {
@@ -272,7 +307,7 @@ public final class Draft {
     }
 
     private Seat newSeat(SiteRequest request, int link, int heldKbps) {
-        int rank = Priorities.rank(request.getPriority());
+        int rank = lineup.rankOn(request.getChannel(), Priorities.rank(request.getPriority()));
         return new Seat(
                 request.getViewer(), request.getChannel(), rank, lineup.device(request.getDevice()), link, heldKbps);
     }
@@ -322,14 +357,6 @@ public final class Draft {
         edit(next);
     }
 
-    /** The same for a seat that starts a viewer of the ledger afresh. */
-    void reseat(Seat seat) {
-        reseatedParked |= seat.kbps == 0;
-        Seat earlier = edit(seat);
-        ChannelEdits edits = editsOf(seat.channel);
-        loadKbps += edits.add(earlier == null ? ledger.kbps(seat.slot) : earlier.kbps, -1) + edits.add(seat.kbps, 1);
-    }
-
     public void move(Seat seat, int kbps) {
         move(editsOf(seat.channel), seat, kbps);
     }
@@ -345,10 +372,10 @@ public final class Draft {
         classify(seat, ladder);
     }
 
-    /** Gives a classified seat the right to a tier, and puts it there or in an open group that is as good. */
+    /** Gives a classified seat the right to a tier, and puts it there or in an open or reserved group that is as good. */
     public void grant(Seat seat, Ladder ladder, int tier) {
         Preference wish = seat.wish();
-        int open = wish.bestOf(openTiers(ladder), Preference.PARKED);
+        int open = wish.bestOf(openTiers(ladder) | ladder.reserved(), Preference.PARKED);
         move(seat, ladder.kbps(wish.penalty(open) == wish.penalty(tier) ? open : tier));
         // A viewer whose tier is no longer an option is entitled to its best one already.
         int entitled = ladder.tierOf(seat.entitledKbps);
@@ -390,7 +417,7 @@ public final class Draft {
     }
 
     void move(ChannelEdits edits, Seat seat, int kbps) {
-        loadKbps += edits.add(seat.kbps, -seat.viewers) + edits.add(kbps, seat.viewers);
+        loadKbps += edits.move(seat.kbps, kbps, seat.viewers);
         seat.kbps = kbps;
         if (seat instanceof Cohort cohort) {
             roster.noteEdit(cohort);

@@ -2,9 +2,11 @@ package tv.tiercast.core.plan.draft;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.site.LineLimit;
+import tv.tiercast.protocol.site.SiteRequest;
 
 /**
  * The planner's second constraint: no raise may overfill a shared line. Lines cut across channels, and few bind at a time, so a
@@ -22,11 +25,14 @@ import tv.tiercast.protocol.site.LineLimit;
 public final class LineLimits {
 
     private final LongConsumer onChange;
+    private final AskedPorts asked = new AskedPorts();
     private Long2IntOpenHashMap capKbps = new Long2IntOpenHashMap(0);
     private List<LineLimit> lines = List.of();
     private @Nullable Long2ObjectOpenHashMap<List<LineLimit>> linesByViewer;
     private boolean newCaps;
     private long cappedVersion;
+    /** Of the record being planned. Any other request brings a link state of its own. */
+    private long cappedAsker = -1;
 
     /** {@code onChange} is told of each viewer whose cap begins or ends. */
     public LineLimits(LongConsumer onChange) {
@@ -37,6 +43,7 @@ public final class LineLimits {
     public void onSurvey(List<LineLimit> surveyed, long surveyedVersion) {
         lines = surveyed;
         linesByViewer = null;
+        asked.onSurvey(surveyedVersion);
         if (!capKbps.isEmpty() && surveyedVersion >= cappedVersion) {
             capKbps.keySet().forEach(onChange);
             capKbps = new Long2IntOpenHashMap(0);
@@ -47,6 +54,7 @@ public final class LineLimits {
     public void onPlanned(long version) {
         cappedVersion = newCaps ? version : cappedVersion;
         newCaps = false;
+        cappedAsker = -1;
     }
 
     /** A viewer's link state, under its cap. */
@@ -54,13 +62,47 @@ public final class LineLimits {
         return capKbps.isEmpty() ? link : LinkState.atMost(link, capOf(viewer));
     }
 
+    /**
+     * The most that an asker's ports with a rate have room for, or carry already on its channel. The agent has reckoned that
+     * too, but without the records that are on their way. Raises are held to these ports until a survey has seen the request.
+     */
+    int mostKbps(Draft draft, SiteRequest request) {
+        long mostKbps = request.getViewer() == cappedAsker ? capOf(cappedAsker) : LinkState.NO_CEILING;
+        for (LineLimit port : request.getRatedPortsList()) {
+            List<Seat> seats = port.getViewerList().stream().map(draft::seatOf).toList();
+            long roomKbps =
+                    port.getKbps() - loadKbps(seats, seat -> seat.viewer == request.getViewer() ? 0 : seat.kbps);
+            for (Seat seat : seats) {
+                roomKbps = Math.max(roomKbps, seat.channel == request.getChannel() ? seat.kbps : 0);
+            }
+            mostKbps = Math.min(mostKbps, roomKbps);
+        }
+        asked.add(request, draft.ledger.version() + 1);
+        return (int) mostKbps;
+    }
+
+    /** Caps a viewer for another cause than its line, and returns whether that is news. */
+    boolean capBelow(long viewer, Seat seat) {
+        cappedAsker = seat.request == null ? cappedAsker : viewer;
+        boolean lowers = cap(viewer, seat.kbps - 1);
+        newCaps |= lowers;
+        return lowers;
+    }
+
     /** Caps screens on each line that a draft overfills. Returns whether it did, which it can do only so often. */
     boolean tighten(Draft draft) {
-        if (lines.isEmpty()) {
+        if (lines.isEmpty() && asked.isEmpty()) {
             return false;
         }
         Set<LineLimit> fuller = new LinkedHashSet<>();
-        draft.forEachRaised(viewer -> fuller.addAll(linesOf(viewer)));
+        LongSet raised = new LongLinkedOpenHashSet(0);
+        draft.forEachRaised(raised::add);
+        raised.forEach((long viewer) -> fuller.addAll(linesOf(viewer)));
+        // The survey's come first, since only they can make room for a raise.
+        return tighten(draft, fuller) || tighten(draft, asked.of(raised));
+    }
+
+    private boolean tighten(Draft draft, Collection<LineLimit> fuller) {
         boolean any = false;
         for (LineLimit line : fuller) {
             any |= tighten(draft, line);
@@ -106,10 +148,14 @@ public final class LineLimits {
 
     private boolean cap(Seat seat, int kbps) {
         int ceilingKbps = Math.max(1, kbps);
-        boolean lowers = seat.isMeasured() && ceilingKbps < Math.min(seat.kbps, capOf(seat.viewer));
+        return seat.isMeasured() && ceilingKbps < seat.kbps && cap(seat.viewer, ceilingKbps);
+    }
+
+    private boolean cap(long viewer, int ceilingKbps) {
+        boolean lowers = ceilingKbps < capOf(viewer);
         if (lowers) {
-            capKbps.put(seat.viewer, ceilingKbps);
-            onChange.accept(seat.viewer);
+            capKbps.put(viewer, ceilingKbps);
+            onChange.accept(viewer);
         }
         return lowers;
     }

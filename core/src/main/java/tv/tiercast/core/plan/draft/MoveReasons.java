@@ -14,22 +14,20 @@ import tv.tiercast.protocol.ledger.Reason;
  */
 public record MoveReasons(int favouredRank, boolean recovering) {
     Reason of(Seat seat, Ladder ladder, Draft draft) {
-        Ledger ledger = draft.ledger;
         Preference wish = seat.wish();
         int held = seat.heldTier();
+        if (isClosedOut(seat, ladder, draft)) {
+            return seat.kbps > seat.heldKbps ? Reason.CONSOLIDATION : Reason.BUDGET;
+        }
         if (wish.options() == 0
                 || (seat.heldKbps > 0 && (held < 0 || (ladder.playable(seat.device) >> held & 1) == 0))) {
             return Reason.CATALOG;
         }
-        if (seat.kbps == seat.heldKbps && seat.kbps != ledger.kbps(seat.slot)) {
-            return seat.fallen ? Reason.BUDGET : seat.cause == Seat.Cause.GRANT ? Reason.RECOVERY : Reason.HOLD_DOWN;
-        }
+
         if (isForBudget(seat, ladder, draft) && (seat.kbps == 0 || wish.accepts(seat.heldTier()))) {
             return favouredRank < seat.rank ? Reason.PRIORITY : Reason.BUDGET;
         }
-        if (seat.kbps == ledger.kbps(seat.slot) && seat.kbps != seat.heldKbps) {
-            return ledger.reason(seat.slot); // a mend makes the move again
-        }
+
         if (seat.heldKbps <= 0 || seat.kbps == 0 || seat.kbps == seat.heldKbps) {
             return seat.heldKbps == Seat.ARRIVING
                     ? Reason.REQUESTED
@@ -42,6 +40,19 @@ public record MoveReasons(int favouredRank, boolean recovering) {
         }
         boolean gains = wish.penalty(ladder.tierOf(seat.kbps)) < wish.penalty(seat.heldTier());
         return gains && seat.cause == Seat.Cause.GRANT ? ofGrant(seat, draft) : Reason.CONSOLIDATION;
+    }
+
+    /** Whether it has lost its tier to a shared link alone. */
+    private static boolean isClosedOut(Seat seat, Ladder ladder, Draft draft) {
+        Ladder whole = ladder.closed() == 0 ? null : draft.lineup.unshared().ladder(seat.channel);
+        return whole != null
+                && (whole.playable(seat.device) & ~ladder.playable(seat.device) & ladder.bitOf(seat.heldKbps)) != 0;
+    }
+
+    private static boolean hasNewGrantAlone(Draft draft) {
+        return draft.ledger.configVersion() == draft.lineup.version()
+                && draft.ledger.budget().getTiers().hasLink()
+                && draft.lineup.under(draft.ledger.budget()).unshared().equals(draft.lineup.unshared());
     }
 
     /** A viewer that max_groups would have lowered anyway is lowered for budget if that leaves a group to spare. */
@@ -63,7 +74,7 @@ public record MoveReasons(int favouredRank, boolean recovering) {
             return Reason.TRIAL;
         }
         if (draft.hasNewLineup()) {
-            return Reason.CATALOG;
+            return hasNewGrantAlone(draft) ? Reason.RECOVERY : Reason.CATALOG;
         }
         if (ledger.isRationed(seat.slot)) {
             boolean rides = ledger.groups().find(seat.channel, seat.kbps) != Ledger.NONE;

@@ -66,18 +66,19 @@ public final class RecordWriter {
                     .setViewer(seat.viewer)
                     .setGone(true)
                     .setRequestKey(request.getRequestKey())
-                    .setReason(request.getExpired() ? Reason.EXPIRED : Reason.LEFT));
-        } else if (request.getChannel() == 0 && !request.getExpired()) {
+                    .setReason(endOf(request)));
+        } else if (request.getChannel() == 0 && endOf(request) == Reason.LEFT) {
             record.addIdleLeavesBuilder().setViewer(seat.viewer).setRequestKey(request.getRequestKey());
         }
     }
 
-    /** A move that a mend makes again is written too, so that nobody moves on the strength of an expired record. */
+    private static Reason endOf(SiteRequest leave) {
+        return leave.getStopped() ? Reason.STOPPED : leave.getExpired() ? Reason.EXPIRED : Reason.LEFT;
+    }
+
     private void addMove(Seat seat) {
         Ladder ladder = draft.lineup.ladder(seat.channel);
-        if (seat.fallen
-                || seat.kbps != seat.heldKbps
-                || seat.kbps != ledger.kbps(seat.slot)
+        if (seat.kbps != seat.heldKbps
                 || (ladder != null && seat.kbps > 0 && !ladder.hasAddressOf(seat.heldTier(), ledger, seat.slot))) {
             Reason reason = ladder == null ? Reason.CATALOG : reasons.of(seat, ladder, draft);
             move = move == null ? Change.newBuilder() : move;

@@ -63,9 +63,6 @@ public sealed class Seat permits Cohort {
 
     Cause cause = Cause.OWN;
 
-    /** The site has lowered it by itself, under a number that the record must outdo. */
-    boolean fallen;
-
     private final boolean knowsGoal;
     private @Nullable Preference wish;
     private @Nullable Preference preference;
@@ -134,6 +131,11 @@ public sealed class Seat permits Cohort {
     /** The same, were it allowed to be moved up from its lowest tier. */
     public Preference ridingPreference() {
         return Objects.requireNonNull(riding);
+    }
+
+    /** Whether the draft has it above both the tier that it holds and any that it has been granted. */
+    public boolean ridesUp() {
+        return entitledKbps > 0 && kbps > Math.max(heldKbps, entitledKbps);
     }
 
     /** Whether the draft has it at its goal. */

@@ -1,7 +1,6 @@
 package tv.tiercast.core.plan.hold;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 
 /**
  * When each channel's passed-over viewers of one rank are due to be raised, at a site whose audience is restless. Room that
@@ -18,27 +17,45 @@ final class RaiseTimers {
     private static final long RETRY_MS = 500;
 
     private final long holdMs;
-    private Int2LongOpenHashMap dueMs = new Int2LongOpenHashMap(0);
+    private int[] channels = {};
+    private long[] dueMs = {};
     private long nextDueMs = Long.MAX_VALUE;
 
     RaiseTimers(int rank) {
         holdMs = rank < UplinkDamper.FIRST_LATE_RANK ? EARLY_HOLD_MS : LATE_HOLD_MS;
     }
 
-    /** Runs the timers of these channels and stops all others. {@code fired} says that those due have had their turn. */
-    void run(IntList passedOver, boolean fired, long nowMs) {
-        Int2LongOpenHashMap running = new Int2LongOpenHashMap(passedOver.size());
+    /**
+     * Runs the timers of these channels and stops all others.
+     *
+     * @param passedOver by rising number; the array is kept
+     * @param fired those that were due have had their turn
+     */
+    void run(int[] passedOver, boolean fired, long nowMs) {
+        long[] runningMs = new long[passedOver.length];
         nextDueMs = Long.MAX_VALUE;
-        for (int channel : passedOver) {
-            long atMs = fired && isDue(channel, nowMs) ? nowMs + RETRY_MS : dueMs.getOrDefault(channel, nowMs + holdMs);
-            running.put(channel, atMs);
-            nextDueMs = Math.min(nextDueMs, atMs);
+        for (int i = 0, before = 0; i < passedOver.length; i++) {
+            while (before < channels.length && channels[before] < passedOver[i]) {
+                before++;
+            }
+            if (before == channels.length || channels[before] != passedOver[i]) {
+                runningMs[i] = nowMs + holdMs;
+            } else {
+                runningMs[i] = fired && isDueAt(before, nowMs) ? nowMs + RETRY_MS : dueMs[before];
+            }
+            nextDueMs = Math.min(nextDueMs, runningMs[i]);
         }
-        dueMs = running;
+        channels = passedOver;
+        dueMs = runningMs;
     }
 
     boolean isDue(int channel, long nowMs) {
-        return dueMs.getOrDefault(channel, Long.MAX_VALUE) <= nowMs + TOGETHER_MS;
+        int index = Arrays.binarySearch(channels, channel);
+        return index >= 0 && isDueAt(index, nowMs);
+    }
+
+    private boolean isDueAt(int index, long nowMs) {
+        return dueMs[index] <= nowMs + TOGETHER_MS;
     }
 
     long nextDueMs() {

@@ -10,6 +10,9 @@ final class ReviewClock {
     /** A record is no longer recent once it is this many reviews old. */
     private static final int REVIEWS_TO_SETTLE = 2;
 
+    /** With the spread, it stays within the 2 s for which a viewer may be passed over. */
+    private static final long AFTER_CUT_MS = 1_000;
+
     private static final long NOT_STARTED = Long.MAX_VALUE - 1;
 
     private final double phase;
@@ -17,6 +20,7 @@ final class ReviewClock {
     private long settledAtLastReview;
     private long dueMs = NOT_STARTED;
     private boolean linksChanged = true;
+    private long afterCutMs;
 
     /** {@code phase}, from 0 to 1, spreads the reviews of sites that start together. */
     ReviewClock(double phase) {
@@ -34,6 +38,17 @@ final class ReviewClock {
 
     void hurry() {
         dueMs = 0;
+        linksChanged = true;
+    }
+
+    /** Its viewers are switching groups, and all the sites of a storm should not be reviewed together. */
+    void noteCut(long nowMs) {
+        afterCutMs = nowMs + (long) (AFTER_CUT_MS * (1 + phase / 2));
+    }
+
+    /** As {@link #hurry}, but a cut is left to settle first. */
+    void hurryUnlessCut() {
+        dueMs = Math.min(dueMs, afterCutMs);
         linksChanged = true;
     }
 

@@ -59,7 +59,7 @@ public final class SilentViewerClaims {
         }
         for (int i = 0; i < (changed == null ? ledger.size() : changed.size()); i++) {
             int slot = changed == null ? i : ledger.slotOf(changed.getLong(i));
-            if (slot != Ledger.NONE && ledger.rank(slot) < LOWEST_RANK) {
+            if (slot != Ledger.NONE && draft.lineup.rankAt(ledger, slot) < LOWEST_RANK) {
                 follow(draft, ledger.viewer(slot), slot, scarce);
             }
         }

@@ -1,9 +1,7 @@
 package tv.tiercast.core.plan.hold;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collection;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
@@ -19,8 +17,6 @@ import tv.tiercast.protocol.site.UnheardCut;
  * in the site's records: the uplink's hold, who has a claim, and when requests were refused.
  */
 public final class SiteHolds {
-    /** A smaller correction of the clock is not worth a record. */
-    private static final long TIE_SLACK_MS = 20;
 
     private final long clockId;
 
@@ -29,13 +25,6 @@ public final class SiteHolds {
 
     /** The holds' clock, less site time; null until both are known. */
     private @Nullable Long offsetMs;
-
-    /** Whether this planner chose that offset, and so must correct it. */
-    private boolean tiedHere;
-
-    private long leaptMs;
-    private long setBackMs;
-    private long unsavedLeapMs;
 
     private final ReviewClock reviews;
     private final SilentViewerClaims silent = new SilentViewerClaims();
@@ -72,15 +61,8 @@ public final class SiteHolds {
         scarce |= ledger.rationed() > 0;
     }
 
-    /** Has the uplink's hold go on as if the budget had changed straight from what it was before a cut to what it is now. */
-    public void forget(UnheardCut cut) {
-        long budgetKbps = damper.budgetKbps();
-        restoreDamper(cut.getHolds(), cut.getBudgetKbps());
-        wave |= damper.observe(budgetKbps, cut.getLoadKbps(), scarce, nowMs);
-    }
-
-    /** The same, but the budget went by way of the one that the site fell back to. */
-    public void forgetAllButFallback(UnheardCut before) {
+    /** Has the uplink's hold go on from before a standby's cut, by way of that cut's budget. */
+    public void followFallback(UnheardCut before) {
         long budgetKbps = damper.budgetKbps();
         restoreDamper(before.getHolds(), before.getBudgetKbps());
         damper.observe(before.getCutKbps(), before.getLoadKbps(), scarce, nowMs);
@@ -95,18 +77,17 @@ public final class SiteHolds {
     }
 
     /**
-     * Takes the budget and the site time of each planning. While that time is not known, the holds' clock stands still.
+     * Takes the budget and the site time of each planning.
      *
      * @param nowFresh whether the site's measurements may be used
      */
-    public void observe(Ledger ledger, long budgetKbps, OptionalLong siteNowMs, boolean nowFresh) {
+    public void observe(Ledger ledger, long budgetKbps, long siteNowMs, boolean nowFresh) {
         followClock(ledger);
-        if (siteNowMs.isPresent()) {
-            tiedHere |= offsetMs == null;
-            offsetMs = offsetMs == null ? nowMs - siteNowMs.getAsLong() : offsetMs;
-            nowMs = Math.max(nowMs, siteNowMs.getAsLong() + offsetMs);
-            reviews.startAt(nowMs);
-        }
+
+        offsetMs = offsetMs == null ? nowMs - siteNowMs : offsetMs;
+        nowMs = Math.max(nowMs, siteNowMs + offsetMs);
+        reviews.startAt(nowMs);
+
         fresh = nowFresh;
         scarce |= ledger.holds().nextLapseMs(nowMs) != Long.MAX_VALUE;
         if (damper.observe(budgetKbps, ledger.loadKbps(), scarce, nowMs)) {
@@ -115,27 +96,9 @@ public final class SiteHolds {
         }
     }
 
-    /**
-     * A new agent's clock is tied to the holds' by its claim, which may have been on its way for seconds. And the holds' clock
-     * goes on when site time is set back.
-     */
-    public void discountSteps(long totalLeaptMs, long totalSetBackMs) {
-        if (offsetMs != null) {
-            long stepMs = (tiedHere ? totalLeaptMs - leaptMs : 0) - (totalSetBackMs - setBackMs);
-            offsetMs = offsetMs - stepMs;
-            unsavedLeapMs += stepMs;
-        }
-        leaptMs = totalLeaptMs;
-        setBackMs = totalSetBackMs;
-    }
-
-    public boolean knowsOfSetBack(long totalMs) {
-        return setBackMs == totalMs;
-    }
-
-    /** Whether the ledger has the holds' clock tied to site time, and rightly. */
-    private boolean isTiedIn(Ledger ledger) {
-        return ledger.holds().saved().hasSiteMs() && Math.abs(unsavedLeapMs) <= TIE_SLACK_MS;
+    /** Whether the ledger has the holds' clock tied to site time. */
+    private static boolean isTiedIn(Ledger ledger) {
+        return ledger.holds().saved().hasSiteMs();
     }
 
     /** The ledger carries the clock over a change of agent, until a record ties it to the new one's site time. */
@@ -143,7 +106,7 @@ public final class SiteHolds {
         Holds saved = ledger.holds().saved();
         nowMs = Math.max(nowMs, saved.getNowMs());
         if (saved.hasSiteMs()) {
-            offsetMs = saved.getNowMs() - saved.getSiteMs() - unsavedLeapMs;
+            offsetMs = saved.getNowMs() - saved.getSiteMs();
         }
     }
 
@@ -164,7 +127,7 @@ public final class SiteHolds {
     public void followWaiting(Draft draft, @Nullable LongList changed) {
         silent.follow(draft, changed, true);
         if (changed == null) {
-            reviews.hurry();
+            reviews.hurryUnlessCut();
         }
     }
 
@@ -186,6 +149,12 @@ public final class SiteHolds {
     /** Someone was denied uplink. */
     public void noteShortage() {
         scarce = true;
+    }
+
+    /** Viewers have been lowered without measurements. */
+    public void noteCut() {
+        noteShortage();
+        reviews.noteCut(nowMs);
     }
 
     /** A review waits for fresh measurements. */
@@ -222,11 +191,11 @@ public final class SiteHolds {
     }
 
     /**
-     * Takes the channels in which a rank is passed over after a record at a restless site.
+     * Takes the channels in which a rank is passed over after a record at a restless site, by rising number.
      *
      * @param offered whether the record offered uplink to those that were due
      */
-    public void notePassedOver(int rank, IntList channels, boolean offered) {
+    public void notePassedOver(int rank, int[] channels, boolean offered) {
         timers[rank].run(channels, offered, nowMs);
     }
 
@@ -319,6 +288,5 @@ public final class SiteHolds {
     public void saveUplink(SiteRecord.Builder record) {
         Holds.Builder holds = Holds.newBuilder().setNowMs(nowMs).setUplink(damper.save());
         record.setHolds(offsetMs == null ? holds : holds.setSiteMs(nowMs - offsetMs));
-        unsavedLeapMs = 0;
     }
 }

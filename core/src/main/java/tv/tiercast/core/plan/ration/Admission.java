@@ -2,6 +2,7 @@ package tv.tiercast.core.plan.ration;
 
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.draft.ChannelAudience;
 import tv.tiercast.core.plan.draft.Draft;
@@ -47,7 +48,10 @@ final class Admission {
         boolean binds = holds.wasScarce()
                 && draft.loadKbps() + draft.cache.topKbps > holds.budgetKbps() - holds.budgetKbps() / 100;
         swap(present, seat);
-
+        if (!present.isAbsent() && present.rank < seat.rank) {
+            // It leaves a channel's priority behind, and with it room in which a refused request may now fit.
+            reservedKbps = Math.max(reservedKbps, claims.reservedKbps(seat.rank, seat.viewer));
+        }
         long budgetKbps = holds.budgetKbps();
         long lackedKbps = site.survey.keptKbps(level) - budgetKbps;
         long floorAfterKbps = site.survey.keptKbps(Levels.LAST_PARKING);
@@ -67,19 +71,20 @@ final class Admission {
         }
 
         ChannelSurvey entered = site.surveyOf(seat.channel);
+        boolean parks = lackedKbps > 0 && reservedKbps == 0 && mayParkFor(seat.rank);
         Obstacle obstacle;
         if (!entered.menu.parksNobody(entered.menu.last())) {
             // Its device shares no tier with the others', and the channel may have no more groups.
             obstacle = new Obstacle(
                     RequestScreening.refusal(request, Reason.CONSOLIDATION).build(), 0);
-        } else if (lackedKbps > 0) {
+        } else if (lackedKbps > 0 && !parks) {
             obstacle = new Obstacle(refusal(request, seat, Reason.BUDGET, lackedKbps), 0);
-        } else if (ofReservedKbps > 0 || (binds && regroupingLoses(entered, level))) {
+        } else if ((ofReservedKbps > 0 && !parks) || (binds && regroupingLoses(entered, level))) {
             obstacle = new Obstacle(refusal(request, seat, Reason.PRIORITY, ofReservedKbps), 0);
         } else if (ofClaimedKbps > 0) {
             obstacle = new Obstacle(refusal(request, seat, Reason.PRIORITY, ofClaimedKbps), takenKbps + reservedKbps);
         } else {
-            site.refresh(site.audience(entered.ladder));
+            site.useOpenGroups(site.audience(entered.ladder));
             return null;
         }
         swap(seat, present);
@@ -128,6 +133,30 @@ final class Admission {
         return new MenuPosition(channel.menu, vector).beats(channel.menu.last(), level);
     }
 
+    /**
+     * Whether the policy lets the next fit park lower priorities for a request that has been seated, and that is enough. A fit
+     * lowers everyone before it parks anyone, so no higher priority may have a tier to lose.
+     */
+    private boolean mayParkFor(int rank) {
+        return draft.lineup.mayPark(rank)
+                && site.survey.keptKbps(Levels.parking(rank)) <= holds.budgetKbps()
+                && (rank == 0
+                        || site.survey.channels.stream().noneMatch(channel -> hasHigherAboveLowest(channel, rank)));
+    }
+
+    private boolean hasHigherAboveLowest(ChannelSurvey channel, int rank) {
+        ChannelAudience audience = site.audience(channel.ladder);
+        for (int i = 0; i < audience.size(); i++) {
+            Seat seat = audience.seat(i);
+            if (seat.rank < rank
+                    && audience.tierOf(seat)
+                            > Integer.numberOfTrailingZeros(seat.wish().options())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** How far a cost that has grown is past its limit. */
     private static long excess(long beforeKbps, long afterKbps, long limitKbps) {
         return afterKbps > beforeKbps ? Math.max(0, afterKbps - limitKbps) : 0;
@@ -139,7 +168,7 @@ final class Admission {
         int neededKbps =
                 ladder.costKbps(Integer.numberOfTrailingZeros(seat.wish().options()));
         return RequestScreening.refusal(request, reason)
-                .setPriority(request.getPriority())
+                .setPriority(Priorities.ofRank(seat.rank))
                 .setDevice(request.getDevice())
                 .setNeededKbps(neededKbps)
                 .setFreeKbps(lackedKbps == 0 ? 0 : (int) Math.max(0, neededKbps - lackedKbps))

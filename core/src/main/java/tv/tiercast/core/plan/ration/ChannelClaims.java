@@ -39,16 +39,18 @@ final class ChannelClaims {
     private long[] steps = LongArrays.EMPTY_ARRAY;
 
     private int stepCount;
+    private int parkedRanks;
 
     ChannelClaims(int wantingRanks, boolean carried) {
         this.wantingRanks = wantingRanks;
         this.carried = carried;
     }
 
-    void startRank(int rank, int heldTiers, int stayKbps, int resumeKbps) {
+    void startRank(int rank, int heldTiers, int stayKbps, boolean anyParked, int resumeKbps) {
         rows[rank * WIDTH + HELD_TIERS] = heldTiers;
         rows[rank * WIDTH + STAY_KBPS] = stayKbps;
         rows[rank * WIDTH + RESUME_KBPS] = resumeKbps;
+        parkedRanks |= anyParked ? 1 << rank : 0;
         rows[rank * WIDTH + FIRST_STEP] = stepCount;
     }
 
@@ -77,7 +79,7 @@ final class ChannelClaims {
 
     /** No parked viewer can resume in less room. Where groups are open, one may need none. */
     int leastResumingKbps(int rank) {
-        return resumeKbps(rank) == 0 ? ChannelsByRate.UNLISTED : carried ? 0 : resumeKbps(rank);
+        return (parkedRanks >> rank & 1) == 0 ? ChannelsByRate.UNLISTED : carried ? 0 : resumeKbps(rank);
     }
 
     /** The least room in which {@link #claimKbps} finds a claim, or {@link ChannelsByRate#UNLISTED}. */

@@ -55,6 +55,11 @@ public final class ChannelSurvey {
         return position.keptKbps(level);
     }
 
+    /** The cheapest set that leaves no priority worse off. */
+    int cheapestTiers() {
+        return menu.tiers(position.kept(Levels.LAST));
+    }
+
     /** Whether its groups as they are serve as well as this item. */
     boolean isAsGoodAs(int item) {
         return !crowded && position.matches(item);

@@ -19,7 +19,8 @@ final class ClaimIndex {
     private final ChannelsByRate[] resumable = new ChannelsByRate[Priorities.COUNT];
     private final long[] stayKbps = new long[Priorities.COUNT];
 
-    ClaimIndex() {
+    ClaimIndex(long reservedKbps) {
+        Arrays.fill(stayKbps, reservedKbps);
         Arrays.setAll(raisable, rank -> new ChannelsByRate());
         Arrays.setAll(resumable, rank -> new ChannelsByRate());
     }

@@ -51,6 +51,7 @@ final class ClaimSearch {
                     rank,
                     staying,
                     ChannelSurvey.costKbps(ladder, fallen == NO_SET ? openTiers : fallen),
+                    resumable[rank] != 0,
                     ChannelSurvey.costKbps(ladder, Integer.lowestOneBit(resumable[rank])));
             for (int i = 0; i < wishCount; i++) {
                 int tierAndRank = (int) (wishes[i] >> Integer.SIZE);
@@ -80,7 +81,12 @@ final class ClaimSearch {
                 shared[seat.rank] |= (seat.viewers() > 1 ? ALL_TIERS : held[seat.rank]) & (1 << tier);
                 held[seat.rank] |= 1 << tier;
                 addFall(wish.usable() & ((2 << tier) - 1), seat.rank);
-                addWish(seat.knowsGoal() ? wish : silentClaim.apply(seat), seat.rank, tier, openTiers);
+                int freeTiers = openTiers | audience.ladder.reserved();
+                if (seat.knowsGoal()) {
+                    addWish(wish, seat.rank, tier, freeTiers, notOutdone(wish, audience.ladder.reserved()));
+                } else {
+                    addWish(silentClaim.apply(seat), seat.rank, tier, freeTiers, ALL_TIERS);
+                }
             }
         }
     }
@@ -101,9 +107,15 @@ final class ClaimSearch {
         falls[fallCount++] = tiers << RANK_BITS | rank;
     }
 
-    /** A better tier that is no better than a cheaper one counts only if it is open. */
-    private void addWish(Preference preference, int rank, int tier, int openTiers) {
-        int better = preference.betterThan(tier) & (preference.worthwhile() | openTiers);
+    /** A viewer that is known to be able to take a reserved tier claims no room for a worse one. */
+    private static int notOutdone(Preference wish, int reserved) {
+        int options = reserved & wish.options();
+        return options == 0 ? ALL_TIERS : options | wish.betterThan(wish.bestOf(options, Preference.PARKED));
+    }
+
+    /** A better tier that is no better than a cheaper one counts only if it is open or reserved. */
+    private void addWish(Preference preference, int rank, int tier, int freeTiers, int among) {
+        int better = preference.betterThan(tier) & (preference.worthwhile() | freeTiers) & among;
         if (better == 0) {
             return;
         }

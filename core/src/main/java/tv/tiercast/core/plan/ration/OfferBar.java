@@ -32,6 +32,11 @@ public final class OfferBar {
         }
     }
 
+    /** For a draft whose riders have been capped. */
+    void redraft() {
+        draftRejected = true;
+    }
+
     /** Before a rank is barred, it is offered only the room that needs no regrouping. */
     boolean narrows(int rank) {
         return rank >= firstNarrowed;

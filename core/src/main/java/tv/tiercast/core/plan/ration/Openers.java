@@ -8,7 +8,7 @@ import tv.tiercast.core.plan.draft.Seat;
 
 /**
  * Finds for whose sake a draft spends uplink that it need not. A group is opened if all its members have just gained it,
- * above their lowest tiers. The highest rank in it is its opener, and the others only ride along.
+ * above their lowest tiers, and it is not reserved. The highest rank in it is its opener, and the others only ride along.
  */
 final class Openers {
     private Openers() {}
@@ -42,7 +42,7 @@ final class Openers {
             }
         }
         int ranks = 0;
-        for (int opened = gained & ~needed; opened != 0; opened &= opened - 1) {
+        for (int opened = gained & ~needed & ~audience.ladder.reserved(); opened != 0; opened &= opened - 1) {
             ranks |= 1 << highestRank[Integer.numberOfTrailingZeros(opened)];
         }
         return ranks;

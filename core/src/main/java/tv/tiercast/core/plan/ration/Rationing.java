@@ -3,8 +3,9 @@ package tv.tiercast.core.plan.ration;
 import static java.util.Comparator.comparingInt;
 
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -135,11 +136,46 @@ public final class Rationing {
         }
     }
 
+    /** Settles the renewals with which these requests begin, or else at most one request. Returns how many. */
+    public int admit(List<SiteRequest> requests, boolean frugal) {
+        LongSet askers = new LongOpenHashSet(0);
+        int settled = 0;
+        while (settled < requests.size()
+                && askers.add(requests.get(settled).getViewer())
+                && renewInPlace(requests.get(settled))) {
+            settled++;
+        }
+        return settled == 0 && admitFirst(requests, frugal) ? 1 : settled;
+    }
+
+    /**
+     * Returns whether the request asks for nothing new, and is now settled with its viewer in the same group. It is made no
+     * offer, so it neither takes nor frees room, and any number can share a record. Reviews raise its viewer like any other.
+     */
+    private boolean renewInPlace(SiteRequest request) {
+        if (draft.onlyRenews(request)) {
+            RequestScreening.renew(draft, request);
+            return true;
+        }
+        if (!draft.asksAgain(request)) {
+            return false;
+        }
+        Seat present = draft.seatOf(request.getViewer());
+        Seat seat = draft.seatFor(request);
+        if (seat.kbps() != present.kbps() || seat.rank != present.rank) {
+            return false;
+        }
+        if (RequestScreening.passes(draft, request, present)) {
+            new Admission(site, claims, holds).swap(present, seat);
+        }
+        return true;
+    }
+
     /**
      * Settles the first of these requests, and returns whether it did. If higher priorities wait for the room that it
      * needs, the record raises them instead, and the next one sees whether the request fits in what they have left.
      */
-    public boolean admitFirst(List<SiteRequest> requests) {
+    private boolean admitFirst(List<SiteRequest> requests, boolean frugal) {
         if (requests.isEmpty()) {
             return false;
         }
@@ -164,7 +200,7 @@ public final class Rationing {
         if (obstacle == null) {
             favouredRank = Math.min(favouredRank, seat.rank);
             fit();
-            if (!seat.isAtGoal(site.surveyOf(seat.channel).ladder)) {
+            if (!frugal && !seat.isAtGoal(site.surveyOf(seat.channel).ladder)) {
                 raiseAtGoingPrice(seat.rank, List.of(seat), seat::equals, above[seat.rank], seat.viewer);
             }
             return true;
@@ -194,15 +230,19 @@ public final class Rationing {
             holds.noteShortage();
         }
         for (int rank = 0; rank < Priorities.COUNT && holds.isRestless(); rank++) {
-            holds.notePassedOver(rank, IntList.of(claims.passedOverNumbers(rank, budgetKbps)), offered);
+            holds.notePassedOver(rank, claims.passedOverNumbers(rank, budgetKbps), offered);
         }
         site.survey.outdated.clear();
-        site.survey.outdated.addAll(draft.editedChannels());
+        // What a viewer is given becomes what it holds, which may change its preference.
+        draft.forEachRearrangedChannel(site.survey.outdated::add);
         return new Decision(draft, new MoveReasons(cut ? Priorities.COUNT : favouredRank, recovering), settled);
     }
 
     /** Returns whether the draft stands. No rank may open a group unless the claims above it still fit beside what it has. */
     private boolean judge() {
+        if (fits > judgedFits) {
+            LoneRiders.regroup(site);
+        }
         if (bar.hasRejected() || draft.overfillsLine()) {
             return false;
         }
@@ -210,6 +250,11 @@ public final class Rationing {
             int opener = Integer.numberOfTrailingZeros(ranks);
             if (!bar.bars(opener) && !claims.fitBeside(opener)) {
                 bar.reject(opener);
+            } else if (!bar.hasRejected()
+                    && bar.bars(opener)
+                    && !claims.fitBeside(opener)
+                    && LoneRiders.cap(site, opener)) {
+                bar.redraft();
             }
         }
         judgedFits = fits;
@@ -301,6 +346,7 @@ public final class Rationing {
                 List<ChannelSurvey> wanting = wanting(passedOver(rank), rank);
                 if (!wanting.isEmpty()) {
                     raise(rank, wanting, false);
+                    raiseThoseOwedBeforeAFirstHold(rank);
                 }
             }
         }

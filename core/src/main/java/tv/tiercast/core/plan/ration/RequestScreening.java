@@ -17,10 +17,7 @@ final class RequestScreening {
     /** Whether the request may go on. If not, the draft has its refusal or its renewal. */
     static boolean passes(Draft draft, SiteRequest request, Seat present) {
         if (draft.onlyRenews(request)) {
-            draft.renewals.add(Renewal.newBuilder()
-                    .setViewer(request.getViewer())
-                    .setTicket(request.getTicket())
-                    .build());
+            renew(draft, request);
             return false;
         }
         if (request.getChannel() == 0 || (draft.keepsPlace(request) && Priorities.isValid(request.getPriority()))) {
@@ -39,14 +36,35 @@ final class RequestScreening {
         } else if (present.isAbsent() && draft.size() >= Ledger.MAX_VIEWERS) {
             reason = Reason.SITE_FULL;
         } else {
-            return true;
+            return fitsSharedLink(draft, request);
         }
         draft.refusals.add(refusal(request, reason).build());
         return false;
     }
 
+    /** Settles a request that {@link Draft#onlyRenews only renews}. */
+    static void renew(Draft draft, SiteRequest request) {
+        draft.renewals.add(Renewal.newBuilder()
+                .setViewer(request.getViewer())
+                .setTicket(request.getTicket())
+                .build());
+    }
+
+    private static boolean fitsSharedLink(Draft draft, SiteRequest request) {
+        Refusal refusal = LinkAdmission.refusalOf(draft.lineup, request, channel -> isWatched(draft, channel));
+        if (refusal != null) {
+            draft.refusals.add(refusal);
+        }
+        return refusal == null;
+    }
+
+    private static boolean isWatched(Draft draft, int channel) {
+        return draft.ledger.groups().first(channel) != Ledger.NONE
+                || draft.editedChannels().contains(channel);
+    }
+
     private static boolean plays(Lineup lineup, SiteRequest request) {
-        return lineup.hasTierFor(request.getChannel(), request.getDevice());
+        return lineup.unshared().hasTierFor(request.getChannel(), request.getDevice());
     }
 
     static Refusal.Builder refusal(SiteRequest request, Reason reason) {

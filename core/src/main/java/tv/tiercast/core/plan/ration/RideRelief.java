@@ -63,11 +63,7 @@ final class RideRelief {
 
     /** What the channel should carry. */
     int tiersOf(ChannelSurvey channel) {
-        return cheapestTiers(channel) | tiersByChannel.get(channel.ladder.number());
-    }
-
-    private static int cheapestTiers(ChannelSurvey channel) {
-        return channel.menu.tiers(channel.position.kept(Levels.LAST));
+        return channel.cheapestTiers() | tiersByChannel.get(channel.ladder.number());
     }
 
     private static List<Group> worthiestFirst(SurveyedDraft site) {
@@ -88,7 +84,7 @@ final class RideRelief {
     private static @Nullable Group bestGroup(SurveyedDraft site, ChannelSurvey channel) {
         Ladder ladder = channel.ladder;
         ChannelAudience audience = site.audience(ladder);
-        int needed = cheapestTiers(channel);
+        int needed = channel.cheapestTiers();
         int wanted = 0;
         for (int i = 0; i < audience.size(); i++) {
             Seat seat = audience.seat(i);

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.solve.Knapsack;
 import tv.tiercast.core.plan.solve.Levels;
 import tv.tiercast.core.plan.solve.Menu;
@@ -51,6 +52,15 @@ public final class SiteSurvey {
     private int unserved;
     private @Nullable ClaimIndex claims;
 
+    /** What the site pays in advance. It is part of every total, and of no channel's cost. */
+    private final long reservedKbps;
+
+    public SiteSurvey(Lineup lineup) {
+        reservedKbps = lineup.charges().reservedKbps();
+        Arrays.fill(keptKbps, reservedKbps);
+        Arrays.fill(fullKbps, reservedKbps);
+    }
+
     public void noteChange(Ledger ledger, long viewer) {
         int slot = ledger.slotOf(viewer);
         if (slot != Ledger.NONE) {
@@ -72,7 +82,7 @@ public final class SiteSurvey {
     /** It holds until a channel's survey is next replaced. */
     ClaimIndex claims(Function<ChannelSurvey, ChannelClaims> claimsOf) {
         if (claims == null) {
-            claims = new ClaimIndex();
+            claims = new ClaimIndex(reservedKbps);
             numbers.forEach(claims::noteChange);
         }
         claims.update(this, claimsOf);
@@ -94,7 +104,7 @@ public final class SiteSurvey {
         int full = fit == Fit.AFRESH ? -1 : lastFullLevel(wholeBudgetKbps, fit);
         // Those that have nothing at stake in the later levels, and carry just what the others need, stay out of it.
         ChannelSurvey[] channels = new ChannelSurvey[this.channels.size()];
-        long budgetKbps = wholeBudgetKbps;
+        long budgetKbps = wholeBudgetKbps - reservedKbps;
         int open = 0;
         for (int c = 0; c < channels.length; c++) {
             ChannelSurvey channel = this.channels.get(c);

@@ -53,6 +53,11 @@ final class SurveyedDraft {
     /** Surveys a channel whose viewers have changed, with each in the best of its open groups. */
     void refresh(ChannelAudience audience) {
         survey(audience);
+        useOpenGroups(audience);
+    }
+
+    /** The same for a channel that has just been surveyed. */
+    void useOpenGroups(ChannelAudience audience) {
         ChannelSurvey channel = survey.get(audience.ladder.number());
         if (channel != null && !audience.isAtRest()) {
             carry(channel, channel.openTiers);

@@ -204,7 +204,7 @@ final class UplinkOffer {
         boolean any = false;
         for (int i = 0; i < audience.size(); i++) {
             Seat seat = audience.seat(i);
-            if (eligible.test(seat) && gains(audience, seat, tiers)) {
+            if (eligible.test(seat) && (gains(audience, seat, tiers) || (regrouping && keepsGainOfRide(seat, tiers)))) {
                 audience.grant(seat, seat.wish().bestOf(tiers, seat.heldTier()));
                 any = true;
             } else if (regrouping && rides(seat, tiers)) {
@@ -213,6 +213,12 @@ final class UplinkOffer {
             }
         }
         return any;
+    }
+
+    /** The offer has paid for a rider's place among these tiers. Unless that is granted, the end of its ride takes it back. */
+    private static boolean keepsGainOfRide(Seat seat, int tiers) {
+        Preference wish = seat.wish();
+        return seat.ridesUp() && wish.penalty(wish.bestOf(tiers, seat.heldTier())) < wish.penalty(seat.heldTier());
     }
 
     /** Nobody is parked to resume others of its own priority. */

@@ -17,7 +17,7 @@ public final class MenuCache {
 
     private static final int SIZE = 1 << 14;
 
-    /** The rate of the lineup's dearest tier. */
+    /** The cost of the lineup's dearest tier. */
     public final int topKbps;
 
     private final Lineup lineup;
@@ -26,10 +26,8 @@ public final class MenuCache {
 
     private MenuCache(Lineup lineup) {
         this.lineup = lineup;
-        this.topKbps = lineup.ladders().stream()
-                .mapToInt(ladder -> ladder.costKbps(ladder.size() - 1))
-                .max()
-                .orElse(0);
+        this.topKbps =
+                lineup.ladders().stream().mapToInt(Ladder::dearestKbps).max().orElse(0);
     }
 
     public static MenuCache of(Lineup lineup) {

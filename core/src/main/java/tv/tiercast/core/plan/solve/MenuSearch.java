@@ -52,7 +52,7 @@ public final class MenuSearch {
         size = 0;
         floorKbps = Integer.MAX_VALUE;
         consider(firstDepthRow, 0, 0, true);
-        extend(ladder, firstDepthRow, 0, 0, candidates(ladder.size()));
+        extend(ladder, firstDepthRow, 0, 0, candidates(ladder.size()) | ladder.reserved());
         Menu menu = new Menu(census.fingerprint(), tiers, kbps, penalties, size);
         recent[oldest] = menu;
         oldest = (oldest + 1) % RECENT_MENUS;

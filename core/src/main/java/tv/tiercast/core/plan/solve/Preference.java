@@ -117,6 +117,21 @@ public final class Preference {
         return floored;
     }
 
+    /** The same for a viewer that only these tiers reach. Its lowest stays an option, though it may show nothing. */
+    public Preference reachedBy(int tiers) {
+        int missing = options & ~tiers;
+        if (missing == 0) {
+            return this;
+        }
+        long[] left = penalties.clone();
+        for (int rest = missing; rest != 0; rest &= rest - 1) {
+            int tier = Integer.numberOfTrailingZeros(rest);
+            left[tier] = tier == Integer.numberOfTrailingZeros(options) ? parkedPenalty : UNUSABLE;
+        }
+        // The key has no bits to spare.
+        return new Preference(HashCommon.murmurHash3(firstHash + missing), rank, parkedPenalty, left);
+    }
+
     public int options() {
         return options;
     }

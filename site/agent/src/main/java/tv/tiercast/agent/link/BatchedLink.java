@@ -21,7 +21,7 @@ import tv.tiercast.runtime.Redialer;
 /** A link that is kept open to a node of one role, and that sends its messages in batches, or else a heartbeat. */
 abstract class BatchedLink<T> implements LinkHandler {
     private static final Logger LOG = LoggerFactory.getLogger(BatchedLink.class);
-    private static final long HEARTBEAT_MS = 200;
+    static final long HEARTBEAT_MS = 200;
     private static final long SILENCE_MS = 3_000;
     private static final int MAX_BATCH = 256;
 

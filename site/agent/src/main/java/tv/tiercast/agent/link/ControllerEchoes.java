@@ -13,7 +13,7 @@ import tv.tiercast.runtime.DatagramPort;
  */
 final class ControllerEchoes {
     /** A heartbeat's period and a little. A controller that has held our time for longer may no longer hear us. */
-    private static final long LONGEST_HOLD_MS = 250;
+    private static final long LONGEST_HOLD_MS = BatchedLink.HEARTBEAT_MS * 5 / 4;
 
     private final SiteClock clock;
     private @Nullable ProbeKey key;

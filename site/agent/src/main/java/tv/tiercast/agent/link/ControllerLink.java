@@ -7,7 +7,7 @@ import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
-import tv.tiercast.protocol.Planning;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.FromSite;
@@ -24,7 +24,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     private static final long CONGESTED_BYTES = 4 << 20;
 
     /** A controller speaks every 100 ms, and TCP repeats a lost segment after 200 ms or more. */
-    private static final long STALL_MS = 250;
+    private static final long STALL_MS = SiteProtocol.UNHEARD_MS;
 
     /** Longer than a heartbeat, its echo and a usual round trip take together. */
     private static final long BEHIND_MS = 500;
@@ -56,8 +56,8 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         return connections;
     }
 
-    /** False without a link, or with so much queued on it that digests are left out. */
-    public boolean takesDigests() {
+    /** False without a link, or with so much queued on it that summaries are left out. */
+    public boolean hasRoom() {
         Link link = link();
         return link != null && link.queuedBytes() < CONGESTED_BYTES;
     }
@@ -89,7 +89,7 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     MessageLite frameOf(List<FromSite> messages) {
         return AgentFrame.newBuilder()
                 .addAllMessages(messages)
-                .setProtocol(controllers.protocol())
+                .setProtocol(SiteProtocol.VERSION)
                 .setNowMs(clock.nowMs())
                 .build();
     }
@@ -107,8 +107,9 @@ public final class ControllerLink extends BatchedLink<FromSite> {
             refuse(Release.TOO_OLD);
             return;
         }
-        if (frame.hasPresence() && frame.getPresence().getProtocol() != controllers.protocol()) {
-            refuse(Planning.mismatch(controllers.protocol(), frame.getPresence().getProtocol()));
+        if (frame.hasPresence() && frame.getPresence().getProtocol() != SiteProtocol.VERSION) {
+            refuse(SiteProtocol.mismatch(
+                    SiteProtocol.VERSION, frame.getPresence().getProtocol()));
             return;
         }
         onRevocations(frame.getRevocationsList());

@@ -4,10 +4,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.ControllerFrame;
+import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SealedCatalogs;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.site.Topology;
@@ -28,13 +29,15 @@ public final class Controllers {
         void onKeptCatalog(SealedCatalogs catalog);
 
         void onRoutesChanged();
+
+        void onTopology(Topology topology);
     }
 
     private final Network network;
     private final Loop loop;
     private final SiteClock clock;
     private final UnaryOperator<Address> routes;
-    private final Planning planning;
+
     private final Listener listener;
     private final DatagramPort probes;
     private final KeptCatalog catalog = new KeptCatalog();
@@ -42,14 +45,8 @@ public final class Controllers {
     private List<ShardRoute> shards;
     private Topology topology = Topology.getDefaultInstance();
 
-    public Controllers(
-            Network network,
-            Loop loop,
-            SiteClock clock,
-            UnaryOperator<Address> routes,
-            Planning planning,
-            Listener listener) {
-        this.planning = planning;
+    public Controllers(Network network, Loop loop, SiteClock clock, UnaryOperator<Address> routes, Listener listener) {
+
         this.network = network;
         this.loop = loop;
         this.clock = clock;
@@ -91,8 +88,8 @@ public final class Controllers {
         compareCatalogs(links);
     }
 
-    int protocol() {
-        return planning.protocol();
+    public Optional<NetworkConfig> keptCatalog() {
+        return catalog.get().getCatalogsList().stream().findFirst().map(SealedCatalog::getConfig);
     }
 
     void onFrame(ControllerLink from, ControllerFrame frame) {
@@ -174,6 +171,7 @@ public final class Controllers {
                             .toList());
         }
         before.stream().filter(link -> !links.contains(link)).forEach(ControllerLink::close);
+        listener.onTopology(next);
     }
 
     /** A seed that already reaches the controller is kept, whatever name it goes by. */

@@ -1,12 +1,10 @@
 package tv.tiercast.agent.link;
 
-import tv.tiercast.core.ledger.FallbackOverlay;
-import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.site.FallbackObstacle;
 
 /** Whether the forwarder can take a fallback now, by what it says of itself and how it has answered. */
 public final class ForwarderFitness {
-    /** Behind a slower disk a fallback is no sooner than the controllers' cut, and its extra syncs hold requests up. */
+    /** Behind a slower disk a fallback is no sooner than a cut that is stored first, and its extra syncs hold requests up. */
     private static final long SLOW_DISK_MS = 400;
 
     /** Only its own installs tell an agent that the disk is well again, and a standby or a site without a quorum has none. */
@@ -19,8 +17,7 @@ public final class ForwarderFitness {
     private static final long NEVER = Long.MAX_VALUE;
 
     private boolean known;
-    private int maxRecords;
-    private boolean readsCohorts;
+
     private long awaitedVersion;
     private long awaitedSinceMs = NEVER;
     private long lookedMs;
@@ -37,24 +34,13 @@ public final class ForwarderFitness {
         return nowMs < refusedUntilMs ? FallbackObstacle.FORWARDER_REFUSED : FallbackObstacle.NO_OBSTACLE;
     }
 
-    /** How many records it takes in one fallback; 0 if it knows no fallbacks. */
-    public int maxRecords() {
-        return maxRecords;
-    }
-
-    public boolean readsCohorts() {
-        return readsCohorts;
-    }
-
     public void onLink() {
         known = false;
         awaitedSinceMs = NEVER;
     }
 
-    public void onTable(Table table) {
+    public void onTable() {
         known = true;
-        readsCohorts = table.getReadsCohorts();
-        maxRecords = FallbackOverlay.maxRecordsBeside(table.getTakesFallbacks(), table.getMaxFallbackRecords());
     }
 
     /** One install at a time is timed. */

@@ -5,15 +5,17 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tv.tiercast.agent.gate.Installer;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.SavedCatalog;
 import tv.tiercast.protocol.forwarder.ToForwarder;
+import tv.tiercast.protocol.ports.SitePorts;
 import tv.tiercast.protocol.site.SealedCatalogs;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
@@ -23,7 +25,7 @@ import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.Release;
 
 /** A lane's link to its forwarder, and what it has learned of the forwarder's clock. */
-public final class ForwarderLink extends BatchedLink<ForwarderCall> implements Installer.Forwarder {
+public final class ForwarderLink extends BatchedLink<ForwarderCall> {
     private static final Logger LOG = LoggerFactory.getLogger(ForwarderLink.class);
     private static final long DOWN_AFTER_MS = 1_500;
 
@@ -44,6 +46,10 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
     }
 
     private final Listener listener;
+
+    /** The sites' newest ports tables, from the controllers or the forwarder. */
+    private final Map<Integer, SitePorts> ports = new TreeMap<>();
+
     private SealedCatalogs kept = SealedCatalogs.getDefaultInstance();
     /** Of the catalogs that the forwarder is taken to have. */
     private long savedTag;
@@ -82,7 +88,19 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
         }
     }
 
-    @Override
+    /** Version 0 if the agent has none. */
+    public SitePorts portsOf(int site) {
+        return ports.getOrDefault(site, SitePorts.getDefaultInstance());
+    }
+
+    /** Passes a ports table on, now and on each new link, ahead of any install. */
+    public void carry(SitePorts table) {
+        if (keepIfNewer(table)) {
+            sendPorts(table);
+        }
+    }
+
+    /** Sends what has been queued, without waiting for the lane's turn to end. */
     public void sendNow(long nowMs) {
         flush(nowMs);
         Link link = link();
@@ -91,12 +109,12 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
         }
     }
 
-    @Override
+    /** A time on the forwarder's clock that is no later than this site time. */
     public long timeUs(long siteMs) {
         return Math.max(0, siteMs * 1_000 + offsetAt(siteMs * 1_000));
     }
 
-    @Override
+    /** As {@link #timeUs}, for when a measurement expires. It is long past if our clock has stood still since. */
     public long deadlineUs(long siteMs) {
         return clock.hasSleptSince(siteMs - Measurements.MAX_AGE_MS) ? 0 : timeUs(siteMs);
     }
@@ -123,6 +141,9 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
             offsetUs = boundUs;
             offsetAtUs = nowUs;
         }
+        if (events.hasPorts()) {
+            keepIfNewer(events.getPorts());
+        }
         if (events.hasCatalog()) {
             onSaved(events.getCatalog());
         }
@@ -142,7 +163,23 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> implements I
         rosterSeen = false;
         clockKnown = false;
         keep(kept);
+        ports.values().forEach(this::sendPorts);
         listener.onForwarderLink(up);
+    }
+
+    private boolean keepIfNewer(SitePorts table) {
+        boolean newer = table.getVersion() > portsOf(table.getSite()).getVersion();
+        if (newer) {
+            ports.put(table.getSite(), table);
+        }
+        return newer;
+    }
+
+    private void sendPorts(SitePorts table) {
+        Link link = link();
+        if (link != null) {
+            link.send(ToForwarder.newBuilder().setPorts(table).build().toByteArray());
+        }
     }
 
     private void onSaved(SavedCatalog saved) {

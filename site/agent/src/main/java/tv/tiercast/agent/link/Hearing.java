@@ -1,12 +1,14 @@
 package tv.tiercast.agent.link;
 
+import tv.tiercast.protocol.SiteProtocol;
+
 /**
  * How well one site's agent hears its controllers and its forwarder. An agent takes another's silence for a failure only
  * while its own hearing is steady, since otherwise the fault may be common to both.
  */
 public final class Hearing {
     /** Each controller speaks every 100 ms. */
-    private static final long CONTROLLER_GAP_MS = 150;
+    private static final long CONTROLLER_GAP_MS = SiteProtocol.PRESENCE_MS * 3 / 2;
     /** The forwarder speaks every 200 ms. */
     private static final long FORWARDER_GAP_MS = 600;
     /** A longer step between two looks is our own delay, and the frames may be waiting in our sockets. */

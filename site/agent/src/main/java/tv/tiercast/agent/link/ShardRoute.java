@@ -5,42 +5,42 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.core.chain.SiteWorld;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.runtime.DatagramPort;
 
 /** How a lane reaches one shard: its replicas, the way to its leader, and whether it is served at all. */
 public final class ShardRoute {
     /** Replicas that speak but have no leader get this long to elect one. The promise is to notice within 2 s. */
-    private static final long UNSERVED_CUT_OFF_MS = 1_500;
+    private static final long UNSERVED_CUT_OFF_MS = SiteProtocol.CUT_OFF_MS - 2 * SiteProtocol.UNHEARD_MS;
     /** Long enough for every link to lose a segment, and then its first repeat. */
     private static final long SILENT_CUT_OFF_MS = 750;
 
-    /** A controller speaks every 100 ms. Silence is measured against the others, so our own pause blames nobody. */
-    private static final long UNHEARD_AFTER_MS = 250;
+    /** Silence is measured against the others, so our own pause blames nobody. */
+    private static final long UNHEARD_AFTER_MS = SiteProtocol.UNHEARD_MS;
 
     /** What is left of a measurement's 5 s when it is planned with, less a margin for the way here. */
     private static final long SPARE_MS = 450;
     /** Surveyed further ahead, a viewer that reports every second is at times left with a lone report. */
     private static final long HARMLESS_AHEAD_MS = 1_400;
 
-    private static final long SILENCE_MS = 500;
+    private static final long SILENCE_MS = SiteProtocol.LEASE_MS;
 
     /** Time to read what has piled up during a silence. */
     private static final long BACKLOG_MS = 250;
 
     /** A presence is overdue. Probes then go at every tick, so that one gets through before anyone blames this agent. */
-    private static final long OVERDUE_MS = 110;
+    private static final long OVERDUE_MS = SiteProtocol.PRESENCE_MS * 11 / 10;
 
-    private static final long EAGER_PROBES_UNTIL_MS = 250;
-    /** Half of a fallback's lease. */
-    private static final long RENEW_AFTER_MS = 250;
+    private static final long EAGER_PROBES_UNTIL_MS = SiteProtocol.UNHEARD_MS;
+    private static final long RENEW_AFTER_MS = SiteProtocol.LEASE_MS / 2;
 
     private static final long RENEW_EVERY_MS = 30;
 
     private static final long NEVER = Long.MAX_VALUE;
     /** Within the 2 s in which a cut-off must be noticed, and longer than any round trip that a site can work with. */
-    private static final long LONGEST_UNPROVED_MS = 1_750;
+    private static final long LONGEST_UNPROVED_MS = SiteProtocol.CUT_OFF_MS - SiteProtocol.UNHEARD_MS;
 
     private static final long FIRST_HEDGE_MS = 50;
     private static final long LONGEST_FIRST_HEDGE_MS = 500;
@@ -52,8 +52,7 @@ public final class ShardRoute {
     private List<ControllerLink> replicas = List.of();
     private List<ControllerLink> relays = List.of();
     private @Nullable Route route;
-    private @Nullable ControllerLink leaderLink;
-    private final DigestDetour detour = new DigestDetour();
+
     private long servedMs;
     private long heardMs = NEVER;
     private long datagramMs;
@@ -61,6 +60,10 @@ public final class ShardRoute {
     private long stallEndedMs;
     private long silenceEndedMs;
     private double usualWaitMs;
+
+    // The last time for which no replica's presence was read, beyond the usual gap.
+    private long lullMs;
+    private long lullEndedMs;
 
     ShardRoute(int number, long servedMs) {
         this.number = number;
@@ -79,14 +82,6 @@ public final class ShardRoute {
     /** A replica other than the leader, a different one for each attempt; null if none is in reach. */
     public @Nullable ControllerLink relay(int attempt) {
         return relays.isEmpty() ? null : relays.get(Math.floorMod(attempt, relays.size()));
-    }
-
-    /** Sends a replica its copy of a digest, and sees to it that the leader's arrives. */
-    public void sendDigest(ControllerLink replica, FromSite digest) {
-        replica.send(digest);
-        if (replica.equals(leaderLink)) {
-            detour.onSentToLeader(digest);
-        }
     }
 
     /** False for a leader that others know to have been deposed. */
@@ -152,12 +147,28 @@ public final class ShardRoute {
         return Math.max(0, Math.max(wantedMs, neededMs));
     }
 
+    /** See {@link SiteWorld#outlastsReports}. */
+    public boolean outlastsReports() {
+        return surveyAheadMs(false) > HARMLESS_AHEAD_MS;
+    }
+
     /** How long a record may take to be stored, there and back. */
     public long storingMs() {
         return route == null ? 0 : commitMs() + route.link().echoes.roundTripMs();
     }
 
-    public long commitMs() {
+    /** See {@link SiteWorld#diskMs}. */
+    public long diskMs() {
+        return route == null || route.link().presence(number).getBusy() ? 0 : commitMs();
+    }
+
+    public boolean isAReplicaBusy() {
+        return replicas.stream()
+                .anyMatch(replica ->
+                        replica.link() != null && replica.presence(number).getBusy());
+    }
+
+    private long commitMs() {
         return route == null ? 0 : route.link().presence(number).getCommitMs();
     }
 
@@ -175,11 +186,9 @@ public final class ShardRoute {
         return stallEndedMs;
     }
 
-    /** Probes the replicas while their links say too little, and repeats digests that are stuck. Call it every few milliseconds. */
+    /** Probes the replicas while their links say too little. Call it every few milliseconds. */
     void probe(DatagramPort port, long nowMs) {
-        if (leaderLink != null) {
-            detour.advance(leaderLink, relays, nowMs);
-        }
+
         long quietMs = nowMs - lastWordMs;
         boolean eager = quietMs >= OVERDUE_MS && quietMs < EAGER_PROBES_UNTIL_MS;
         if (eager || nowMs - leaseRenewedMs() >= RENEW_AFTER_MS) {
@@ -208,6 +217,10 @@ public final class ShardRoute {
 
     void heard(ControllerLink from, long nowMs) {
         if (replicas.contains(from)) {
+            if (nowMs - heardMs > OVERDUE_MS) {
+                lullMs = nowMs - heardMs - SiteProtocol.PRESENCE_MS;
+                lullEndedMs = nowMs;
+            }
             silenceEndedMs = nowMs - heardMs > SILENCE_MS ? nowMs : silenceEndedMs;
             heardMs = nowMs;
         }
@@ -242,14 +255,7 @@ public final class ShardRoute {
             return false;
         }
         route = next;
-        ControllerLink leading = replicas.stream()
-                .filter(replica -> replica.id == leader)
-                .findFirst()
-                .orElse(null);
-        if (!Objects.equals(leading, leaderLink)) {
-            leaderLink = leading;
-            detour.clear();
-        }
+
         return true;
     }
 
@@ -259,11 +265,16 @@ public final class ShardRoute {
         for (ControllerLink link : replicas) {
             if (link.link() != null && link.id != ControllerLink.UNKNOWN) {
                 heard.add(link);
-                latestMs = Math.max(latestMs, link.heardMs());
+                latestMs = Math.max(latestMs, heardButForLullMs(link));
             }
         }
         long sinceMs = latestMs - UNHEARD_AFTER_MS;
-        heard.removeIf(link -> link.heardMs() < sinceMs);
+        heard.removeIf(link -> heardButForLullMs(link) < sinceMs);
         return heard;
+    }
+
+    /** One replica must be the first to speak after a lull. Taking the others for silent would make every site repeat, twice. */
+    private long heardButForLullMs(ControllerLink link) {
+        return link.heardMs() < lullEndedMs ? link.heardMs() + lullMs : link.heardMs();
     }
 }

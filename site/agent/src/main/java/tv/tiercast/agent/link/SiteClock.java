@@ -1,7 +1,5 @@
 package tv.tiercast.agent.link;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.function.LongSupplier;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
@@ -49,10 +47,6 @@ public final class SiteClock {
 
     void onWallTime(int controller, long wallMs) {
         told.heard(controller, wallMs, ownWallMs.getAsLong(), nowMs());
-    }
-
-    public void after(long delayMs, Runnable task) {
-        loop.schedule(delayMs, MILLISECONDS, task);
     }
 
     /** Call far more often than a stall lasts. */

@@ -16,24 +16,25 @@ import tv.tiercast.agent.viewer.ViewerMessageHandler;
 import tv.tiercast.core.ledger.Departures;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.RecentRefusals;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.forwarder.Counters;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.KeyNote;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.standby.AgentRoster;
 import tv.tiercast.protocol.standby.Attendance;
-import tv.tiercast.protocol.standby.FollowedTable;
 
 /**
  * One site in an agent: its viewers, its keys, and its standing among the site's other agents. Events change the state of its
- * parts, and {@link #advance} then does whatever is due. A subclass sees to the site's records.
+ * parts, and {@link #advance} then does whatever is due. {@link SiteRecords} sees to its chain.
  */
-public abstract sealed class AgentSite implements Standing permits FollowingSite, PlanningSite {
+public final class AgentSite implements Standing {
     /** Each period begins with a survey of every viewer. */
-    static final long PERIOD_MS = 500;
+    static final long PERIOD_MS = SiteProtocol.SUMMARY_MS;
 
     private static final Logger LOG = LoggerFactory.getLogger(AgentSite.class);
 
@@ -58,6 +59,7 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
     final SiteVitals vitals = new SiteVitals();
 
     final FigureReports figures;
+    final SiteRecords records;
 
     private final KeyHandover keyHandover;
     private final SiteConcerns concerns;
@@ -83,6 +85,7 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
         briefings = new Briefings(id, audience.briefs(), lane.forwarder());
         claimer = new OwnershipClaimer(ownership, ownerDetector, briefings, lane, failure.count() == 0);
         figures = new FigureReports(this, id);
+        records = new SiteRecords(this);
         concerns = new SiteConcerns(id, audience, lane.log());
         viewerClockId = ViewerClock.id(0, lane.platform().randomLong());
         int slot = (int) (phase * SLOTS);
@@ -90,33 +93,19 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
     }
 
     /** What viewers hold. */
-    public abstract Ledger delivered();
+    public Ledger delivered() {
+        return records.delivered();
+    }
 
-    /** Whether a cut that viewers have yet to hear of waits for the forwarder. */
-    public abstract boolean isCutting();
+    @Override
+    public boolean flowing() {
+        return records.isOpen() && shard().takesRequests(lane.clock().nowMs());
+    }
 
-    abstract void take(ControllerLink from, ToSite message, long nowMs);
-
-    abstract void take(ForwarderEvent event, long nowMs);
-
-    abstract void takeForwarderLink(boolean up);
-
-    /** Does what is due, and returns when it next has work if no event comes first. */
-    abstract long work(ShardRoute shard, boolean forwarderDown, long nowMs);
-
-    /** Sends it to every replica. */
-    abstract void passOn(KeyNote keys, long nowMs);
-
-    abstract void onTurn(SiteOwnership.Turn turn, long nowMs);
-
-    /** Of the forwarder's table, beneath any fallback. */
-    abstract long tableVersion();
-
-    /** Whether the forwarder has last said that it does not host this site, or not for this agent. */
-    abstract boolean isShutOut();
-
-    /** Whether it delivers more than the newest reading or budget allows. */
-    abstract boolean isOverloaded();
+    @Override
+    public long lastSeqAllowed() {
+        return records.lastSeqAllowed();
+    }
 
     public int id() {
         return id;
@@ -148,16 +137,22 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
         if (message.hasKeyNote()) {
             keyHandover.onInherited(message.getKeyNote());
         }
-        take(from, message, nowMs);
-        if (message.getRecordsCount() > 0) {
-            figures.timeCut();
+        if (message.hasPorts()) {
+            lane.forwarder().carry(message.getPorts());
         }
+        if (message.getWantPorts()) {
+            from.send(FromSite.newBuilder()
+                    .setSite(id)
+                    .setPorts(lane.forwarder().portsOf(id))
+                    .build());
+        }
+        records.take(from, message, nowMs);
         wake();
     }
 
     public void onForwarderLink(boolean up) {
         ownerDetector.onRoster(null, lane.clock().nowMs());
-        takeForwarderLink(up);
+        records.takeForwarderLink(up);
         wake();
     }
 
@@ -178,7 +173,7 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
             case BRIEFING -> briefings.take(event.getBriefing(), ownership.owned(), nowMs);
             case INSTALLED, DELIVERY, RELAY_ORDERS, BODY_NOT_SET -> {}
         }
-        take(event, nowMs);
+        records.take(event, nowMs);
         if (event.hasInstalled() || event.hasApplied()) {
             figures.timeCut();
         }
@@ -199,7 +194,7 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
             wasCutOff = shard.cutOff(nowMs);
             forwarderWasDown = forwarderDown;
         }
-        long dueMs = work(shard, forwarderDown, nowMs);
+        long dueMs = records.work(shard, forwarderDown, nowMs);
         awake = false;
         audience.tell(nowMs);
         restsUntilMs = ownerDetector.isAtRest()
@@ -282,7 +277,7 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
             figures.onPeriod();
             KeyNote keys = keyHandover.due(ownership.epoch(), shard().lastOpenedMs(), nowMs);
             if (keys != null) {
-                passOn(keys, nowMs);
+                records.passOn(keys, nowMs);
             }
             Attendance standby = ownerDetector.readyStandby();
             vitals.onPeriod(
@@ -293,13 +288,13 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
     }
 
     /** Moves requests along, and keeps the site's other agents informed. */
-    void serveViewers(Ledger table, boolean mayRank, FollowedTable followed, long nowMs) {
+    void serveViewers(Ledger table, boolean mayRank, long nowMs) {
         if (caughtUp && mayRank && flowing()) {
             audience.keepPriorities(table, nowMs);
         }
         audience.advance(nowMs);
-        ownerDetector.advance(shard(), followed, nowMs);
-        briefings.advance(ownerDetector.listeners(), ownership.clockId(), nowMs);
+        ownerDetector.advance(shard(), nowMs);
+        briefings.advance(ownerDetector.listeners(), nowMs);
     }
 
     /** How often to ask for the site, while another agent has it or none. */
@@ -313,22 +308,33 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
 
     /** An owner that has caught up knows better than any note, and so does any agent whose table is later than the note's. */
     void onNote(ByteString note, long version, Owner writer) {
-        if (keyring.isEmpty() || (!caughtUp && version >= tableVersion())) {
+        if (keyring.isEmpty() || (!caughtUp && version >= records.tableVersion())) {
             keyring.onNote(note, ownership.owned());
             keyHandover.onForwardersNote(note.isEmpty() ? 0 : writer.getEpoch());
         }
     }
 
     boolean lacksForwarder(long nowMs) {
-        return lane.forwarder().down(nowMs) || isShutOut();
+        return lane.forwarder().down(nowMs) || records.isShutOut();
     }
 
     ShardRoute shard() {
         return lane.controllers().shardOf(id);
     }
 
-    /** Takes news of an owner from any source. */
+    /** Only a grant makes this agent the owner. Other news of its own epoch may come first, or be from an earlier tenure. */
     void observe(Owner owner) {
+        if (!records.onOwner(owner)) {
+            follow(owner);
+        }
+    }
+
+    void onGranted(Owner owner) {
+        ownership.claimUnder(owner.getClockId());
+        follow(owner);
+    }
+
+    private void follow(Owner owner) {
         boolean wasOwned = ownership.owned();
         Owner before = ownership.other();
         SiteOwnership.Turn turn = ownership.observe(owner);
@@ -341,12 +347,11 @@ public abstract sealed class AgentSite implements Standing permits FollowingSite
             viewerClockId = ViewerClock.id(ownership.epoch(), lane.platform().randomLong());
             audience.onNewClock();
         }
-        onTurn(turn, nowMs);
+        records.onTurn();
         if (turn == SiteOwnership.Turn.GAINED) {
             onGained(owner, before, nowMs);
         } else if (turn == SiteOwnership.Turn.LOST) {
             caughtUp = false;
-            audience.reception().onReplaced();
         }
         Owner other = ownership.other();
         if (!other.equals(before) && !other.getViewerAddress().equals(lane.viewerAddress())) {

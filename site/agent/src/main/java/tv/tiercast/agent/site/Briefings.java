@@ -1,22 +1,16 @@
 package tv.tiercast.agent.site;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import tv.tiercast.agent.gate.InstallBacklog;
 import tv.tiercast.agent.link.ForwarderLink;
 import tv.tiercast.agent.viewer.ViewerBriefs;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.standby.Briefing;
 import tv.tiercast.protocol.standby.ViewerBrief;
 
-/**
- * Sends the owner's briefings, and takes them as a standby. Each also sets the owner's clock against the forwarder's, so
- * that a successor can date the records that were on their way, and need not have them planned again.
- */
+/** Sends the owner's briefings, and takes them as a standby. */
 final class Briefings {
-    private static final long PERIOD_MS = 2_000;
-    /** Two clocks may drift apart by one part in this many. */
-    private static final long DRIFT = 1_000;
+    /** A standby's count of a silence is behind by up to this. */
+    private static final long PERIOD_MS = 1_000;
 
     /** An owner that has not spoken of a round for this long will not finish one. */
     private static final long ROUND_PATIENCE_MS = 3_000;
@@ -25,12 +19,10 @@ final class Briefings {
     private final ViewerBriefs viewers;
 
     private final ForwarderLink forwarder;
-    private @Nullable InstallBacklog backlog;
+
     private long listeners;
     private long dueMs;
-    private long ownerClockId;
-    private long ownerMs;
-    private long aheadOfOwnerMs;
+
     private long roundEndedFor;
     private long roundHeardMs = Long.MAX_VALUE;
 
@@ -42,7 +34,7 @@ final class Briefings {
     }
 
     /** @param newListeners a fingerprint of the other agents; 0 if there is none, or we do not own the site */
-    void advance(long newListeners, long clockId, long nowMs) {
+    void advance(long newListeners, long nowMs) {
         if (newListeners != listeners) {
             listeners = newListeners;
             viewers.restart(listeners != 0);
@@ -61,18 +53,12 @@ final class Briefings {
             forwarder.send(ForwarderCall.newBuilder()
                     .setSite(site)
                     .setBrief(Briefing.newBuilder()
-                            .setClockId(clockId)
-                            .setNowMs(nowMs)
-                            .setForwarderUs(forwarder.deadlineUs(nowMs))
                             .addAllViewers(briefs)
+                            .setCountedMs(viewers.takeCountedMs())
                             .setListeners(listeners)
                             .setMore(viewers.isInRound()))
                     .build());
         }
-    }
-
-    void dateRecordsIn(InstallBacklog waiting) {
-        backlog = waiting;
     }
 
     long nextDueMs() {
@@ -88,12 +74,10 @@ final class Briefings {
     }
 
     private void takeOwners(Briefing briefing, long nowMs) {
+        viewers.followCount(briefing.getCountedMs());
         briefing.getViewersList().forEach(brief -> viewers.take(brief, nowMs));
         roundEndedFor = briefing.getMore() ? 0 : briefing.getListeners();
         roundHeardMs = briefing.getMore() ? nowMs : roundHeardMs;
-        if (briefing.getForwarderUs() != 0) {
-            readClock(briefing, nowMs);
-        }
     }
 
     /**
@@ -104,20 +88,5 @@ final class Briefings {
     boolean awaitsRound(long ownersListeners, long nowMs) {
         roundHeardMs = Math.min(roundHeardMs, nowMs);
         return ownersListeners != 0 && ownersListeners != roundEndedFor && nowMs - roundHeardMs < ROUND_PATIENCE_MS;
-    }
-
-    /** A briefing that was held up would make measurements look young, so the most cautious reading stands. */
-    private void readClock(Briefing briefing, long nowMs) {
-        long sentMs = nowMs + Math.min(0, Math.floorDiv(briefing.getForwarderUs() - forwarder.timeUs(nowMs), 1_000));
-        long aheadMs = sentMs - briefing.getNowMs();
-        if (briefing.getClockId() == ownerClockId) {
-            aheadMs = Math.min(aheadMs, aheadOfOwnerMs + briefing.getNowMs() / DRIFT - ownerMs / DRIFT);
-        }
-        ownerClockId = briefing.getClockId();
-        ownerMs = briefing.getNowMs();
-        aheadOfOwnerMs = aheadMs;
-        if (backlog != null) {
-            backlog.notePredecessor(ownerClockId, ownerMs, ownerMs + aheadMs);
-        }
     }
 }

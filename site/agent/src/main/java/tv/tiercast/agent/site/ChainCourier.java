@@ -93,7 +93,10 @@ final class ChainCourier {
         }
         timedMs = timing ? timedMs : nowMs;
         timing = true;
-        ControllerLink relay = late ? shard.get().relay(repeats - 1) : null;
+        // Through a relay, an inquiry would overtake the steps that a busy leader has yet to take in.
+        boolean hedges =
+                late && (message.getAppend().getInquiry() == 0 || way.link().stillHolds(nowMs));
+        ControllerLink relay = hedges ? shard.get().relay(repeats - 1) : null;
         if (relay != null && !relay.equals(way.link()) && takesCopy(relay, nowMs)) {
             relay.send(message.setRelay(true).build());
             if (repeats == 1) {

@@ -26,7 +26,7 @@ final class FigureReports {
 
     /** Call it whenever the site's limit or its load may have changed. A cut that ends before it is fitted is not timed. */
     void timeCut() {
-        boolean overloaded = site.ownership.owned() && site.isOverloaded();
+        boolean overloaded = site.ownership.owned() && site.records.isOverloaded();
         if (overloaded && overloadedSinceUs == FITS) {
             overloadedSinceUs = site.lane.clock().nowUs();
             overloadKbps = site.delivered().loadKbps();
@@ -40,17 +40,29 @@ final class FigureReports {
 
     /** Call it only while the site is served, so that the counts of a cut-off wait for its end. */
     void onPeriod() {
-        ShardRoute.Route way = site.shard().route();
         Lineup catalog = site.lane.viewers().ladders().lineup();
-        if (++periods % PERIODS_PER_REPORT != 0 || way == null || catalog == null) {
+        if (++periods % PERIODS_PER_REPORT != 0 || site.shard().route() == null || catalog == null) {
             return;
         }
-        Ledger delivered = site.delivered();
-        AudienceFigures audience = AudienceCount.of(
-                catalog,
-                delivered,
-                site.audience.linksOf(delivered),
-                site.lane.clock().wallMs());
+        Ledger delivered = new Ledger(site.delivered());
+        int[] links = site.audience.linksOf(delivered);
+        long wallMs = site.lane.clock().wallMs();
+        // In a shortage this plans the whole site afresh, which no request or cut should wait for.
+        site.lane.counting().execute(() -> {
+            try {
+                AudienceFigures audience = AudienceCount.of(catalog, delivered, links, wallMs);
+                site.lane.loop().execute(() -> send(audience));
+            } catch (RuntimeException e) {
+                site.lane.platform().survive("the audience of site " + site.id + " could not be counted", e);
+            }
+        });
+    }
+
+    private void send(AudienceFigures audience) {
+        ShardRoute.Route way = site.shard().route();
+        if (way == null || !site.ownership.owned()) {
+            return;
+        }
         for (ControllerLink replica : site.shard().replicas()) {
             SiteFigures.Builder figures = SiteFigures.newBuilder().setAudience(audience);
             if (replica.equals(way.link())) {

@@ -2,7 +2,6 @@ package tv.tiercast.agent.site;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 
 /**
@@ -70,9 +69,7 @@ public final class GuardedSite {
     }
 
     private AgentSite newSite() {
-        return lane.planning() == Planning.AT_SITES
-                ? new PlanningSite(id, phase, lane, failure)
-                : new FollowingSite(id, phase, lane, failure);
+        return new AgentSite(id, phase, lane, failure);
     }
 
     private void resume(AgentSite fresh) {
@@ -91,5 +88,6 @@ public final class GuardedSite {
         failure = failure.andThen(error, nowMs);
         site = newSite();
         site.stepBack();
+        lane.cuts().note(id, false);
     }
 }

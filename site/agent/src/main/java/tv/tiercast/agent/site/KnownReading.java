@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.MonitorReadings;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.forwarder.SavedReadings;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.MonitorReading;
 import tv.tiercast.protocol.ledger.TableReading;
-import tv.tiercast.protocol.site.Digest;
 
 /**
  * The best that an agent knows of its site's link. A reading that the forwarder only assumes may be from an old disk, so
- * the site never acts on it by itself, and the controllers judge it against their ledger.
+ * no early cut rests on it, and it is judged against the ledger's.
  */
 final class KnownReading {
     private LinkCapacity reading = LinkCapacity.newBuilder().setAssumed(true).build();
@@ -65,23 +65,32 @@ final class KnownReading {
                         .orElse(null);
     }
 
-    /** The ledger's readings by monitors of which the forwarder knows nothing. */
+    /** The ledger's readings that are later than all that the forwarder knows of their monitors. */
     private Stream<MonitorReading> lost() {
         MonitorReading lowest = MonitorReading.newBuilder()
                 .setMonitor(unseen.getLinkMonitor())
                 .setKbps(unseen.getLinkKbps())
+                .setWallMs(unseen.getLinkWallMs())
                 .build();
         return Stream.concat(Stream.of(lowest), unseen.getHigherReadingsList().stream())
-                .filter(kept -> unseen.hasLinkKbps()
-                        && !kept.getMonitor().isEmpty()
-                        && !reading.getAll().getMonitorList().contains(kept.getMonitor()));
+                .filter(kept -> unseen.hasLinkKbps() && !kept.getMonitor().isEmpty() && isLater(kept));
+    }
+
+    private boolean isLater(MonitorReading kept) {
+        SavedReadings all = reading.getAll();
+        int at = all.getMonitorList().indexOf(kept.getMonitor());
+        return at < 0
+                ? kept.getWallMs() >= all.getWithdrawnWallMs()
+                : at < all.getReadingCount()
+                        && kept.getWallMs() > all.getReading(at).getChangedWallMs();
     }
 
     private long tvKbps(MonitorReading kept) {
         return MonitorReadings.tvKbps(kept.getKbps(), kept.getUplinkKbps(), Budgets.tvShare(unseen));
     }
 
-    private List<MonitorReading> readingsBeside(String lowest) {
+    /** The latest of each monitor. */
+    private Stream<MonitorReading> readings() {
         Stream<MonitorReading> standing = Streams.zip(
                 reading.getAll().getMonitorList().stream(),
                 reading.getAll().getReadingList().stream(),
@@ -89,10 +98,25 @@ final class KnownReading {
                         .setMonitor(monitor)
                         .setKbps(said.getKbps())
                         .setUplinkKbps(said.getUplinkKbps())
+                        .setWallMs(said.getChangedWallMs())
                         .build());
-        return Stream.concat(standing, lost())
-                .filter(other -> !other.getMonitor().equals(lowest))
-                .toList();
+        return Stream.concat(
+                standing.filter(
+                        own -> lost().noneMatch(later -> later.getMonitor().equals(own.getMonitor()))),
+                lost());
+    }
+
+    private List<MonitorReading> readingsBeside(String lowest) {
+        return readings().filter(other -> !other.getMonitor().equals(lowest)).toList();
+    }
+
+    private Budget dated(Budget budget) {
+        long wallMs = readings()
+                .filter(own -> own.getMonitor().equals(budget.getLinkMonitor()))
+                .mapToLong(MonitorReading::getWallMs)
+                .max()
+                .orElse(0);
+        return budget.toBuilder().setLinkWallMs(wallMs).build();
     }
 
     /** A budget with this reading. One from a disk counts only if the budget still has the one that it followed. */
@@ -110,6 +134,9 @@ final class KnownReading {
         if (reading.getUplinkKbps() > 0 && lost == null) {
             read = Budgets.withLinkShare(read, (double) reading.getKbps() / reading.getUplinkKbps());
         }
+        if (kbps != budget.getLinkKbps() || !read.getLinkMonitor().equals(budget.getLinkMonitor())) {
+            read = dated(read);
+        }
         boolean alone = reading.getAll().getMonitorCount() <= 1 && !unseen.hasLinkKbps();
         return isAssumed() ? read : MonitorReadings.withHigher(read, alone ? List.of() : readingsBeside(monitor));
     }
@@ -118,25 +145,5 @@ final class KnownReading {
         TableReading.Builder held = TableReading.newBuilder();
         Budgets.link(budget).ifPresent(held::setKbps);
         return held.build();
-    }
-
-    /** @param countedKbps what the site makes of the measured readings */
-    void describeIn(Digest.Builder digest, long countedKbps) {
-        long kbps = isAssumed() && reading.hasKbps() ? reading.getKbps() : countedKbps;
-        if (kbps != Long.MAX_VALUE) {
-            digest.setLinkCapacityKbps(kbps);
-        }
-        MonitorReading lost = lowestIfLost();
-        digest.setLinkMonitor(lost != null ? lost.getMonitor() : reading.getMonitor());
-        if (!isAssumed() && reading.getAll().getMonitorCount() + unseen.getHigherReadingsCount() > 0) {
-            digest.addAllHigherReadings(readingsBeside(digest.getLinkMonitor()));
-        }
-        if (reading.getUplinkKbps() > 0 && lost == null) {
-            digest.setLinkShare((double) reading.getKbps() / reading.getUplinkKbps());
-        }
-        digest.setLinkAssumed(isAssumed());
-        if (reading.hasReplaces()) {
-            digest.setLinkReplaces(reading.getReplaces());
-        }
     }
 }

@@ -6,8 +6,8 @@ import tv.tiercast.agent.link.Controllers;
 import tv.tiercast.agent.link.ForwarderLink;
 import tv.tiercast.agent.link.SiteClock;
 import tv.tiercast.agent.viewer.ViewerLane;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.runtime.Allowance;
+import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SiteLogLines;
 
@@ -16,11 +16,12 @@ import tv.tiercast.runtime.SiteLogLines;
  *
  * @param id random, new at each start
  * @param takeovers viewers that the lane may take over from healthy agents
- * @param fallbacks sites that it may refit for owners that are alive, which in a fleet-wide storm are only busy
  * @param wake has the site advanced, and the links flushed, once the present task ends
  */
 public record LaneServices(
         Platform platform,
+        Loop loop,
+        Loop counting,
         SiteClock clock,
         Controllers controllers,
         ForwarderLink forwarder,
@@ -29,8 +30,9 @@ public record LaneServices(
         String viewerAddress,
         StartingRole role,
         Allowance takeovers,
-        Allowance fallbacks,
+
         SiteLogLines log,
         Consumer<AgentSite> wake,
-        Planning planning,
+
+        CutsFirst cuts,
         PlanningTurns turns) {}

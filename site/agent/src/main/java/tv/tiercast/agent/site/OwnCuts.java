@@ -1,8 +1,6 @@
 package tv.tiercast.agent.site;
 
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.agent.fallback.FallbackNotices;
-import tv.tiercast.agent.fallback.ObstacleCounts;
 import tv.tiercast.agent.link.ForwarderFitness;
 import tv.tiercast.agent.viewer.Audience;
 import tv.tiercast.core.chain.SiteSteward;
@@ -16,6 +14,7 @@ final class OwnCuts {
     private final SiteSteward steward;
     private final Audience audience;
     private final ForwarderFitness fitness;
+    private final CutsFirst lane;
     private final ObstacleCounts missed = new ObstacleCounts();
 
     /** A cut that the forwarder is saving, until its datagrams are made. */
@@ -30,7 +29,8 @@ final class OwnCuts {
     private boolean unstored;
     private long unstoredSinceMs;
 
-    OwnCuts(SiteSteward steward, Audience audience, ForwarderFitness fitness) {
+    OwnCuts(SiteSteward steward, Audience audience, ForwarderFitness fitness, CutsFirst lane) {
+        this.lane = lane;
         this.steward = steward;
         this.audience = audience;
         this.fitness = fitness;
@@ -43,13 +43,18 @@ final class OwnCuts {
     void onSent(Ledger cut) {
 
         unprepared = cut;
-        awaitedVersion = cut.version();
+        await(cut.version());
     }
 
     /** The forwarder has rejected a call, or its link has closed. */
     void onFailed() {
         unprepared = null;
-        awaitedVersion = 0;
+        await(0);
+    }
+
+    private void await(long version) {
+        awaitedVersion = version;
+        lane.note(steward.delivered().site(), isUnderWay());
     }
 
     /** Call it a turn after the cut is sent, so that the lane's other sites have sent theirs, and before it is confirmed. */
@@ -69,7 +74,7 @@ final class OwnCuts {
             return false;
         }
         if (isUnderWay() && delivered.version() >= awaitedVersion) {
-            awaitedVersion = 0;
+            await(0);
             CutStage.CONFIRMED.reachedBy(delivered.site());
         }
         boolean cut = delivered.budgetKbps() < deliveredLoadKbps;

@@ -2,7 +2,6 @@ package tv.tiercast.agent.site;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.agent.fallback.SiteDuty;
 import tv.tiercast.agent.link.Hearing;
 import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.agent.viewer.AgentAddresses;
@@ -10,7 +9,6 @@ import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.standby.AgentRoster;
 import tv.tiercast.protocol.standby.Attendance;
-import tv.tiercast.protocol.standby.FollowedTable;
 import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.Standby;
 import tv.tiercast.runtime.Release;
@@ -19,7 +17,7 @@ import tv.tiercast.runtime.Release;
  * Judges, from the forwarder's roster, whether a site's owner has failed, and keeps this agent's own entry there. A wrong
  * judgement costs a needless takeover and never safety, which rests on the epochs.
  */
-final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
+final class OwnerFailureDetector implements AgentAddresses {
     /** For so long we must have heard the forwarder, and it us, before we blame another for a silence. */
     private static final long STEADY_MS = 1_000;
     /** An owner that we have never seen may still be dialling a forwarder that has just started. */
@@ -115,20 +113,18 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
         standby = colleagues == null ? null : colleagues.notice(lane.id());
     }
 
-    void advance(ShardRoute shard, FollowedTable followed, long nowMs) {
+    void advance(ShardRoute shard, long nowMs) {
         hearing.look(shard, lane.forwarder(), nowMs);
         if (roster != null
                 && (attendance == null
                         || attendance.getEpoch() != ownership.epoch()
                         || attendance.getInTouch() != hearing.inTouch()
                         || !attendance.getFailure().equals(failure.shown(nowMs))
-                        || hasNewsOfFiles()
-                        || !attendance.getFollowed().equals(followed))) {
+                        || hasNewsOfFiles())) {
             attendance = introduction(nowMs)
                     .setEpoch(ownership.epoch())
                     .setFirstEpoch(ownership.earlierEpoch())
                     .setInTouch(hearing.inTouch())
-                    .setFollowed(followed)
                     .setFreshStarts(failure.count())
                     .build();
             attend(attendance);
@@ -251,33 +247,23 @@ final class OwnerFailureDetector implements AgentAddresses, SiteDuty {
         return !ownerIsAlive() || Math.min(hearing.connectedForMs(), hearing.unstalledForMs()) >= SERVED_MS;
     }
 
-    @Override
-    public boolean ownsSite() {
-        return ownership.owned();
-    }
-
-    @Override
-    public long highestEpoch() {
-        return ownership.highestEpoch();
-    }
-
-    @Override
-    public long connectedForMs() {
+    /** For how long the site has not been cut off. */
+    long connectedForMs() {
         return hearing.connectedForMs();
     }
 
-    @Override
-    public boolean isNextInLine() {
+    /** Whether this agent would be the one to take the site over. */
+    boolean isNextInLine() {
         return epoch != 0 && colleagues != null && colleagues.isNextInLine(lane.id());
     }
 
-    @Override
-    public boolean ownerIsAlive() {
+    /** Whether the forwarder hears another agent that owns the site. */
+    boolean ownerIsAlive() {
         return colleagues != null && colleagues.owner() != null;
     }
 
-    @Override
-    public boolean ownerIsPrompt() {
+    /** Whether that agent's pulses also come on time. */
+    boolean ownerIsPrompt() {
         return colleagues != null && colleagues.owner() != null && !colleagues.ownerIsLate();
     }
 

@@ -1,20 +1,30 @@
 package tv.tiercast.agent.site;
 
+import java.util.AbstractList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.agent.viewer.Audience;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.ledger.Owner;
-import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.LinkStates;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.site.Survey;
 
 /** Gives a site's planner its viewers' link states and requests, less what would be too old by the time that it is stored. */
 final class PlannerInputs {
     /** After a record has expired, the oldest reports are left out for this long. */
     private static final long SLOW_FOR_MS = 20_000;
+
+    /** It is also longer than a turn of planning. */
+    private static final long LEAST_BETWEEN_SURVEYS_MS = 25;
+    /** Less than a tick of the lane. */
+    private static final long BETWEEN_PARTS_MS = 8;
 
     private final Audience audience;
     private final Supplier<ShardRoute> shard;
@@ -23,10 +33,13 @@ final class PlannerInputs {
     private Measurements measurements = new Measurements();
     private long clockId;
     private long surveys;
+    private long surveyedMs;
+    private long partMs;
     private long slowUntilMs;
+    private long lackUntilMs;
 
-    /** Described in this turn, since under a binding budget each request takes a record of its own. */
-    private List<SiteRequest> described = List.of();
+    /** In this turn, by their sequence numbers. */
+    private final Map<Long, SiteRequest> described = new TreeMap<>();
 
     PlannerInputs(Audience audience, Supplier<ShardRoute> shard) {
         this.audience = audience;
@@ -45,14 +58,49 @@ final class PlannerInputs {
         beginTurn();
     }
 
-    /** @param version of the ledger that the sessions have followed */
+    /**
+     * Surveys every viewer now.
+     *
+     * @param version of the ledger that the sessions have followed
+     */
     void survey(long version, long nowMs) {
-        Digest.Builder states = Digest.newBuilder().setSeq(++surveys).setSurveyedVersion(version);
-        audience.listChanges(false, nowMs, aheadMs(nowMs), states);
-        if (surveys == 1 || !measurements.accept(clockId, states.build())) {
-            audience.listAll(states);
-            measurements.accept(clockId, states.build());
+        beginRound(true, version, nowMs);
+    }
+
+    /** Does what is due of each period's survey. A large site's is made in parts, so that requests get between them. */
+    void keepSurveying(boolean newPeriod, long version, long leastVersion, long nowMs) {
+        boolean awaited = version >= leastVersion && measurements.predate(leastVersion);
+        if (audience.noticeSleep() || isOutrun(nowMs) || awaited) {
+            survey(version, nowMs);
+        } else if (newPeriod) {
+            beginRound(false, version, nowMs);
+        } else if (nowMs >= nextPartAtMs()) {
+            surveyNext(false, version, nowMs);
         }
+    }
+
+    long nextPartAtMs() {
+        return audience.isInRound() ? partMs + BETWEEN_PARTS_MS : Long.MAX_VALUE;
+    }
+
+    private void beginRound(boolean toEnd, long version, long nowMs) {
+        surveyedMs = nowMs;
+        if (audience.isInRound()) {
+            surveyNext(true, version, nowMs);
+        }
+        surveyNext(toEnd, version, nowMs);
+    }
+
+    private void surveyNext(boolean toEnd, long version, long nowMs) {
+        partMs = nowMs;
+        if (shard.get().outlastsReports()) {
+            lackUntilMs = nowMs + 2 * SiteProtocol.SUMMARY_MS;
+        }
+        Survey.Builder states = audience.listChanges(toEnd, version, nowMs, aheadMs(nowMs));
+        if (surveys++ == 0) {
+            audience.listAll(states);
+        }
+        measurements.accept(clockId, states.build());
     }
 
     /** Of the last survey, however old. */
@@ -60,36 +108,55 @@ final class PlannerInputs {
         return measurements;
     }
 
+    /** Whether storing has slowed since the last survey, so that only a new one, of younger reports, could be planned with. */
+    private boolean isOutrun(long nowMs) {
+        return nowMs - surveyedMs >= LEAST_BETWEEN_SURVEYS_MS
+                && !isUsable(measurements.oldestMs(), nowMs + LEAST_BETWEEN_SURVEYS_MS);
+    }
+
+    /** Whether so many reports are left out, or were by a survey that may still count, that a plan may be the worse for it. */
+    boolean lackReports(long nowMs) {
+        return nowMs < lackUntilMs || shard.get().outlastsReports();
+    }
+
     Measurements usable(long nowMs) {
         return isUsable(measurements.oldestMs(), nowMs) ? measurements : none;
     }
 
     void beginTurn() {
-        described = List.of();
+        described.clear();
     }
 
+    /** Each is described only when it is read, since under a binding budget a turn gets through few of them. */
     List<SiteRequest> requestsAfter(long seq, long nowMs) {
-        int count = (int) (audience.lastSeq() - seq);
-        if (count > described.size()) {
-            described = audience.requestsAfter(seq, nowMs + aheadMs(nowMs));
-            described.replaceAll(
-                    request -> request.getLink() == LinkState.NONE || isUsable(request.getOldestMeasurementMs(), nowMs)
-                            ? request
-                            : request.toBuilder().clearLink().build());
-        }
-        return count <= 0 ? List.of() : described.subList(described.size() - count, described.size());
+        int count = (int) Math.max(0, audience.lastSeq() - seq);
+        return new AbstractList<>() {
+            @Override
+            public SiteRequest get(int index) {
+                return described.computeIfAbsent(
+                        seq + 1 + Objects.checkIndex(index, count), next -> describe(next, nowMs));
+            }
+
+            @Override
+            public int size() {
+                return count;
+            }
+        };
+    }
+
+    private SiteRequest describe(long seq, long nowMs) {
+        SiteRequest request = audience.request(seq, nowMs + aheadMs(nowMs));
+        return request.getLink() == LinkState.NONE || isUsable(request.getOldestMeasurementMs(), nowMs)
+                ? request
+                : request.toBuilder().clearLink().build();
     }
 
     LinkStates linkStates(long id) {
-        Digest.Builder states = Digest.newBuilder();
+        LinkStates.Builder states = LinkStates.newBuilder().setId(id);
         if (surveys > 0) {
-            audience.listAll(states);
+            audience.showLinks(states);
         }
-        return LinkStates.newBuilder()
-                .setId(id)
-                .addAllViewer(states.getViewerList())
-                .addAllLink(states.getLinkList())
-                .build();
+        return states.build();
     }
 
     private boolean isUsable(long measuredMs, long nowMs) {

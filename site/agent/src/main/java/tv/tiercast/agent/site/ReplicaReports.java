@@ -8,7 +8,7 @@ import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SiteHello;
 import tv.tiercast.protocol.site.SiteSummary;
 
-/** What a site that plans sends to every replica: its agent's hellos, and its owner's summaries. */
+/** What a site sends to every replica: its agent's hellos, and its owner's summaries. */
 final class ReplicaReports {
     /** What one replica has had on its present connection. */
     private static final class Told {
@@ -22,11 +22,11 @@ final class ReplicaReports {
         }
     }
 
-    private final PlanningSite site;
+    private final AgentSite site;
     private final Map<ControllerLink, Told> told = new LinkedHashMap<>(4);
     private int summaries;
 
-    ReplicaReports(PlanningSite site) {
+    ReplicaReports(AgentSite site) {
         this.site = site;
     }
 
@@ -50,10 +50,11 @@ final class ReplicaReports {
     void sayHelloIfDue(long nowMs) {
         for (ControllerLink replica : site.shard().replicas()) {
             Told had = toldTo(replica);
-            if (nowMs - had.helloMs >= site.keysEveryMs() && replica.takesDigests()) {
+            if (nowMs - had.helloMs >= site.keysEveryMs() && replica.hasRoom()) {
                 had.helloMs = nowMs;
                 had.owesAnswer = true;
-                replica.send(site.withKept(header())
+                replica.send(site.records
+                        .withKept(header())
                         .setHello(SiteHello.newBuilder().addAllRevokedTokens(site.keyring.revokedTokens()))
                         .build());
             }
@@ -85,10 +86,10 @@ final class ReplicaReports {
         FromSite news = header().setSummary(summary).build();
         for (ControllerLink replica : site.shard().replicas()) {
             Told had = toldTo(replica);
-            if (replica.takesDigests()) {
+            if (replica.hasRoom()) {
                 sendTo(replica, had.inStep ? news : whole(summary));
             }
-            had.inStep = replica.takesDigests();
+            had.inStep = replica.hasRoom();
         }
     }
 

@@ -22,10 +22,6 @@ final class SiteLink {
         return capacity.kbps();
     }
 
-    KnownReading known() {
-        return known;
-    }
-
     void onCapacity(LinkCapacity reading) {
         known.take(reading);
         capacity.onReading(known.measuredKbps());
@@ -37,15 +33,19 @@ final class SiteLink {
 
     /** Takes the readings that the controllers' log has, and that a table from an old disk may have lost. */
     void follow(Budget logged, Ledger table, boolean restsOnDisk) {
-        boolean unseen = restsOnDisk && !Budgets.link(logged).equals(Budgets.link(table.budget()));
-        Budget lost = unseen ? logged : Budget.getDefaultInstance();
-        // A forwarder that has kept its disk lacks a higher reading only because that was withdrawn.
-        if (lost.getHigherReadingsCount() > 0 && table.version() > 0) {
-            lost = lost.toBuilder().clearHigherReadings().build();
-        }
+        Budget lost = restsOnDisk ? unseenBy(table.budget(), logged) : Budget.getDefaultInstance();
         if (known.takeUnseen(lost)) {
             capacity.onReading(known.measuredKbps());
         }
+    }
+
+    private static Budget unseenBy(Budget table, Budget logged) {
+        if (!Budgets.link(logged).equals(Budgets.link(table))) {
+            return logged;
+        }
+        return logged.getHigherReadingsList().equals(table.getHigherReadingsList())
+                ? Budget.getDefaultInstance()
+                : logged.toBuilder().clearLinkMonitor().build();
     }
 
     /** See {@link SiteWorld#withReading}. */

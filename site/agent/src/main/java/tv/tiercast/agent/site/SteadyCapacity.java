@@ -9,7 +9,7 @@ import java.util.function.LongPredicate;
  * therefore counts only when it has lasted. A dip always counts at once.
  */
 final class SteadyCapacity {
-    /** A rise must outlast so many of the digests' periods, which takes 1.5 to 2 s. */
+    /** A rise must outlast so many of the site's periods, which takes 1.5 to 2 s. */
     private static final int STEADY_PERIODS = 4;
 
     /** The lowest reading in each of the last periods. */

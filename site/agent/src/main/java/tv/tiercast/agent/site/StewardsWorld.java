@@ -7,6 +7,7 @@ import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.core.chain.SiteWorld;
 import tv.tiercast.core.ledger.InstallValidator;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.chain.SiteAppend;
@@ -23,10 +24,12 @@ import tv.tiercast.runtime.CutStage;
 
 /** The agent as its {@link SiteSteward} sees it. */
 final class StewardsWorld implements SiteWorld {
-    private final PlanningSite site;
+    private final AgentSite site;
+    private final SiteRecords records;
     private final LaneServices lane;
 
-    StewardsWorld(PlanningSite site) {
+    StewardsWorld(AgentSite site, SiteRecords records) {
+        this.records = records;
         this.site = site;
         this.lane = site.lane;
     }
@@ -50,14 +53,22 @@ final class StewardsWorld implements SiteWorld {
                 nowMs - shard.leaseRenewedMs(),
                 shard.cutOff(nowMs),
                 shard.mayBeReadingBacklog(nowMs),
-                site.fitness.obstacle(nowMs) != FallbackObstacle.NO_OBSTACLE,
-                site.actsForOwner(),
-                site.hasHadStandby());
+                records.fitness.obstacle(nowMs) != FallbackObstacle.NO_OBSTACLE,
+                records.actsForOwner(),
+                records.hasHadStandby());
     }
 
     @Override
     public SiteTerms.@Nullable Wanted settings() {
-        return site.settings.wanted();
+        return records.settings.wanted();
+    }
+
+    @Override
+    public @Nullable Lineup lastCatalog() {
+        Lineup sent = SiteWorld.super.lastCatalog();
+        return sent != null
+                ? sent
+                : lane.controllers().keptCatalog().map(Lineup::of).orElse(null);
     }
 
     @Override
@@ -86,17 +97,17 @@ final class StewardsWorld implements SiteWorld {
 
     @Override
     public Measurements measurements() {
-        return site.inputs.usable(nowMs());
+        return records.inputs.usable(nowMs());
     }
 
     @Override
     public List<SiteRequest> requestsAfter(long seq) {
-        return site.inputs.requestsAfter(seq, nowMs());
+        return records.inputs.requestsAfter(seq, nowMs());
     }
 
     @Override
     public boolean hasTimeToPlan() {
-        return site.isInTurn() && lane.turns().take(site.id);
+        return records.isInTurn() && lane.turns().take(site.id);
     }
 
     @Override
@@ -116,13 +127,23 @@ final class StewardsWorld implements SiteWorld {
     }
 
     @Override
-    public long commitMs() {
-        return site.shard().commitMs();
+    public boolean isAReplicaBusy() {
+        return site.shard().isAReplicaBusy();
+    }
+
+    @Override
+    public boolean outlastsReports() {
+        return records.inputs.lackReports(nowMs());
+    }
+
+    @Override
+    public long diskMs() {
+        return site.shard().diskMs();
     }
 
     @Override
     public long patienceMs(int bytes) {
-        return site.courier.patienceMs(bytes);
+        return records.courier.patienceMs(bytes);
     }
 
     @Override
@@ -137,19 +158,19 @@ final class StewardsWorld implements SiteWorld {
 
     @Override
     public void send(SiteClaim claim) {
-        Attach.Builder attach = site.claimer.attach(site.hasSeenTable(), site.keyring.revokedTokens()).toBuilder();
+        Attach.Builder attach = site.claimer.attach(records.hasSeenTable(), site.keyring.revokedTokens()).toBuilder();
         if (site.ownership.owned()) {
             attach.setFailedEpoch(site.ownership.epoch()).setReopens(true);
         }
-        site.courier.sendClaim(
-                site.withKept(site.reports.header(claim.getOwner().getClockId()))
+        records.courier.sendClaim(
+                records.withKept(records.reports.header(claim.getOwner().getClockId()))
                         .setClaim(claim)
                         .setAttach(attach));
     }
 
     @Override
     public void send(SiteAppend append, boolean repeat) {
-        site.courier.sendAppend(site.reports.header(append.getClockId()).setAppend(append), repeat, nowMs());
+        records.courier.sendAppend(records.reports.header(append.getClockId()).setAppend(append), repeat, nowMs());
     }
 
     @Override
@@ -159,9 +180,9 @@ final class StewardsWorld implements SiteWorld {
             CutStage.PLANNED.reachedBy(site.id);
             lane.forwarder().sendNow(nowMs());
         }
-        List<SiteRecord> records = call.getInstall().getRecordsList();
-        if (!records.isEmpty()) {
-            site.fitness.onSent(records.get(records.size() - 1).getVersion(), nowMs());
+        List<SiteRecord> sent = call.getInstall().getRecordsList();
+        if (!sent.isEmpty()) {
+            records.fitness.onSent(sent.get(sent.size() - 1).getVersion(), nowMs());
         }
     }
 
@@ -177,21 +198,21 @@ final class StewardsWorld implements SiteWorld {
 
     @Override
     public void onCutSent(Ledger cut) {
-        site.onCutSent(cut);
+        records.onCutSent(cut);
     }
 
     @Override
     public void onExpired() {
-        site.onExpired();
+        records.onExpired();
     }
 
     @Override
     public void onOpened(Ledger opened) {
-        site.onOpened(opened);
+        records.onOpened(opened);
     }
 
     @Override
-    public void onDelivered(List<SiteRecord> records) {
-        site.onDelivered(records);
+    public void onDelivered(List<SiteRecord> delivered) {
+        records.onDelivered(delivered);
     }
 }

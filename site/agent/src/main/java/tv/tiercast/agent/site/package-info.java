@@ -1,2 +1,2 @@
-/** One site's dealings with its controllers: ownership, digests and questions. Start at {@code AgentSite}. */
+/** One site's ownership, its records, and its dealings with the controllers. Start at {@code AgentSite}. */
 package tv.tiercast.agent.site;

@@ -35,7 +35,7 @@ public final class AddressGuard {
         return steersVideo ? inventedIn(catalog.lineup()) : Map.of();
     }
 
-    /** A channel that has no real tier is refused, and so is one whose others the leader has yet to leave out. */
+    /** A channel that has no real tier is refused, and so is one whose others the ledger has yet to leave out. */
     boolean refuses(int channel) {
         return lacking().containsKey(channel)
                 && (planned.of(channel) == null || inventedIn(planned.lineup()).containsKey(channel));

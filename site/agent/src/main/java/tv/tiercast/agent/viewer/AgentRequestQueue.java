@@ -1,10 +1,9 @@
 package tv.tiercast.agent.viewer;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.figures.ServiceTally;
@@ -24,6 +23,7 @@ final class AgentRequestQueue {
     static final long PENDING_AFTER_MS = 500;
     static final int MAX_UNSETTLED = 20_000;
     static final int MAX_UNDER_WAY = 4_096;
+    /** Few viewers still wait after this, so a request that has not been planned is refused. */
     static final long MAX_WAIT_MS = 10_000;
 
     final LocalRefusals localRefusals = new LocalRefusals();
@@ -33,14 +33,21 @@ final class AgentRequestQueue {
     private final Standing site;
     private final AddressGuard addresses;
     private final PortGuard ports;
+    private final PackageGuard packages;
     private final WaitingRequests waiting = new WaitingRequests();
-    private final ArrayDeque<PendingRequest> underWay = new ArrayDeque<>();
+    private final Long2ObjectLinkedOpenHashMap<PendingRequest> underWay = new Long2ObjectLinkedOpenHashMap<>(0);
     private final List<PendingRequest> inherited = new ArrayList<>();
     private final LateAnswers lateAnswers = new LateAnswers(this::reply);
     private long lastSeq;
     private long pendingCheckMs;
 
-    AgentRequestQueue(AssignmentAnnouncer announcer, Standing site, AddressGuard addresses, PortGuard ports) {
+    AgentRequestQueue(
+            AssignmentAnnouncer announcer,
+            Standing site,
+            AddressGuard addresses,
+            PortGuard ports,
+            PackageGuard packages) {
+        this.packages = packages;
         this.announcer = announcer;
         this.site = site;
         this.addresses = addresses;
@@ -67,9 +74,8 @@ final class AgentRequestQueue {
         return !waiting.isEmpty() || !inherited.isEmpty();
     }
 
-    /** In sequence order. */
-    Collection<PendingRequest> underWay() {
-        return underWay;
+    PendingRequest underWay(long seq) {
+        return underWay.get(seq);
     }
 
     long lastSeq() {
@@ -83,7 +89,7 @@ final class AgentRequestQueue {
         }
         ask.session.requests.waiting = ask;
         // Behind a request that is late already, this one will be too, and its viewer can spare us its retries.
-        PendingRequest oldest = underWay.isEmpty() ? waiting.peek() : underWay.peek();
+        PendingRequest oldest = underWay.isEmpty() ? waiting.peek() : underWay.get(underWay.firstLongKey());
         if (oldest != null
                 && !oldest.settled
                 && isLate(oldest, ask.arrivedMs)
@@ -112,7 +118,9 @@ final class AgentRequestQueue {
         if (!waiting.isEmpty()) {
             Reason obstacle = site.obstacle(nowMs);
             boolean open = obstacle == null && site.caughtUp() && site.flowing();
-            waiting.removeIf(ask -> ask.settled || dispose(ask, open, obstacle, nowMs));
+            // Thousands may wait behind a full planner, and they can then only run out of time.
+            long fullAtSeq = (open && nowMs < pendingCheckMs) ? site.lastSeqAllowed() : Long.MAX_VALUE;
+            waiting.removeIf(ask -> ask.settled || dispose(ask, open, obstacle, nowMs), () -> lastSeq < fullAtSeq);
         }
         if (!inherited.isEmpty() && site.caughtUp()) {
             inherited.forEach(first -> answerInherited(first.session, nowMs));
@@ -122,21 +130,7 @@ final class AgentRequestQueue {
         if (nowMs >= pendingCheckMs) {
             pendingCheckMs = nowMs + PENDING_AFTER_MS / 2;
             waiting.forEach(ask -> tellPendingIfLate(ask, nowMs));
-            underWay.forEach(ask -> tellPendingIfLate(ask, nowMs));
-        }
-    }
-
-    /**
-     * Gives each join and channel change under way a second sequence number, at which it is then settled. The answer to a
-     * fallback may withdraw its admission, and the leader judges it anew right behind that answer. If the admission stands,
-     * the repeat changes nothing.
-     */
-    void repeatUnderWay(long nowMs) {
-        for (PendingRequest first : List.copyOf(underWay)) {
-            if (!first.settled && !first.isOurs() && !first.isLeave() && underWay.size() < MAX_UNDER_WAY) {
-                first.settled = true;
-                start(first.repeat(), nowMs);
-            }
+            underWay.values().forEach(ask -> tellPendingIfLate(ask, nowMs));
         }
     }
 
@@ -147,25 +141,28 @@ final class AgentRequestQueue {
         }
         Long2ObjectMap<Refusal> refusals = new Long2ObjectOpenHashMap<>(0);
         records.forEach(record -> record.getRefusalsList().forEach(no -> refusals.put(no.getViewer(), no)));
-        while (!underWay.isEmpty() && underWay.getFirst().seq <= ledger.throughSeq()) {
+        while (!underWay.isEmpty() && underWay.firstLongKey() <= ledger.throughSeq()) {
             PendingRequest ask = underWay.removeFirst();
-            if (ask.settled) {
-                continue; // its repeat has taken its place
-            }
+
             finish(ask, ledger, refusals.get(ask.session.viewer), nowMs);
         }
     }
 
     /** An opening counts requests from 0 again. Those that it does not show have had no effect, and are planned anew. */
     void onOpened(Ledger opened, long nowMs) {
-        List<PendingRequest> earlier = List.copyOf(underWay);
+        List<PendingRequest> earlier = List.copyOf(underWay.values());
         underWay.clear();
         lastSeq = 0;
         for (PendingRequest ask : earlier) {
-            if (isCarriedOut(ask, opened) || opened.refusals().of(ask.session.viewer, ask.key()) != null) {
+            // A viewer that had no channel is absent either way, and a later agent knows of its leave only by the
+            // departure.
+            boolean shown = (ask.isLeave() && !ask.isOurs())
+                    ? opened.departures().keyOf(ask.session.viewer) == ask.key()
+                    : isCarriedOut(ask, opened);
+            if (shown || opened.refusals().of(ask.session.viewer, ask.key()) != null) {
                 finish(ask, opened, null, nowMs);
             } else {
-                start(ask, nowMs);
+                start(ask);
             }
         }
     }
@@ -232,9 +229,11 @@ final class AgentRequestQueue {
             settle(ask, ask.refused(Reason.NO_ADDRESS), nowMs);
         } else if (open && !ask.isOurs() && !ask.isLeave() && ports.refuses(ask.session)) {
             settle(ask, ask.refused(Reason.NO_PORT), nowMs);
+        } else if (open && !ask.isOurs() && packages.refuses(ask)) {
+            settle(ask, ask.refused(Reason.NOT_ENTITLED), nowMs);
         } else if (ready && lastSeq < site.lastSeqAllowed()) {
             history.waiting = null;
-            start(ask, nowMs);
+            start(ask);
         } else if (ask.isOurs() && !ready) {
             settle(ask, ask.pending(), nowMs); // it is made again later, if it is still called for
         } else if (!ask.isLeave() && (obstacle != null || nowMs - ask.arrivedMs > MAX_WAIT_MS)) {
@@ -245,12 +244,12 @@ final class AgentRequestQueue {
         return true;
     }
 
-    private void start(PendingRequest ask, long nowMs) {
+    private void start(PendingRequest ask) {
         ask.session.requests.underWay = ask;
         ask.session.onRequest(true);
         ask.seq = ++lastSeq;
-        ask.sentMs = nowMs;
-        underWay.add(ask);
+
+        underWay.put(ask.seq, ask);
     }
 
     /** A refusal that reached us only inside a snapshot may have lost its reason. */
@@ -301,7 +300,7 @@ final class AgentRequestQueue {
                 : site.departures().keyOf(ask.session.viewer);
         if (ask.key() == lastKey) {
             boolean placedElsewhere =
-                    history.newestId == 0 && ask.session.isMember() && ask.session.channel() != ask.channel;
+                    history.newestId == 0 && ask.session.isMember() && ask.session.chosenChannel() != ask.channel;
             boolean wasLeave = history.inheritedKey == 0;
             return placedElsewhere || wasLeave != ask.isLeave() ? ask.refused(Reason.ID_IN_USE) : ask.admitted();
         }
@@ -311,7 +310,8 @@ final class AgentRequestQueue {
             // Or its ids went back when it set its clock. It then still waits, for a request that had no effect.
             return ask.pending().setReason(history.newestId == 0 ? Reason.AGENT_CHANGED : Reason.TOO_OLD);
         }
-        if (ask.isLeave() && history.inheritedKey == 0 && (site.departures().isFull() || hasLeftNoTrace(ask.session))) {
+        if (history.inheritedKey == 0
+                && ((ask.isLeave() && site.departures().isFull()) || hasLeftNoTrace(ask.session))) {
             return ask.pending().setReason(Reason.AGENT_CHANGED); // it may have been done, and forgotten
         }
         history.judgedInheritedKey = ask.key();

@@ -107,7 +107,7 @@ final class AssignmentAnnouncer {
         if (session.number() != 0) {
             message.setAssignment(session.assignment());
         }
-        if (mayCall && session.away && summons != null) {
+        if (mayCall && session.away && summons != null && !message.hasRedirect()) {
             message.setRedirect(summons);
         }
         to.send(message.build());

@@ -4,16 +4,16 @@ import static tv.tiercast.agent.viewer.AssignmentAnnouncer.MOST_UNTOLD;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.core.figures.ServiceTally;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.figures.ServiceCounts;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.LinkStates;
 import tv.tiercast.protocol.site.SiteRequest;
-import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.protocol.site.Survey;
 
 /** The viewers' side of one site, as the rest of the site sees it. */
 public final class Audience {
@@ -31,6 +31,8 @@ public final class Audience {
     private final AddressGuard addresses;
     private final PortGuard ports;
     private final Ladders ladders;
+    private final PortLines lines;
+
     /** Earlier owners have told the moves up to this version. */
     private long gainedAtVersion;
 
@@ -41,12 +43,12 @@ public final class Audience {
         ladders = lane.ladders().viewForSite();
         addresses = new AddressGuard(lane.ladders(), ladders);
         ports = new PortGuard(sessions);
-        queue = new AgentRequestQueue(announcer, site, addresses, ports);
-        standbyAnnouncer = new StandbyAnnouncer(sessions, announcer, site.whereabouts(), lane.notices());
+        queue = new AgentRequestQueue(announcer, site, addresses, ports, new PackageGuard(ladders, ports));
+        standbyAnnouncer = new StandbyAnnouncer(sessions, announcer, keyring, site, lane);
         briefs = new ViewerBriefs(id, sessions, lane);
         silence = new SilenceWatch(sessions, site.whereabouts(), keyring);
         sessions.onExpiry(silence::onExpiry);
-        PortLines lines = new PortLines(ladders);
+        lines = new PortLines(ladders);
         reception = new ViewerMessageHandler(
                 sessions,
                 new RequestDesk(sessions, queue, announcer, keyring, lines, site),
@@ -114,25 +116,16 @@ public final class Audience {
         queue.onOpened(opened, nowMs);
     }
 
-    /** As a standby: tells the viewers above this number once. They confirm to the owner, so repeats are left to it or to its successor. */
-    public void tellInOwnersPlace(Ledger fallen, long aboveNumber, long nowMs) {
-        for (int slot = 0; slot < fallen.size(); slot++) {
-            Session session = fallen.number(slot) > aboveNumber ? sessions.find(fallen.viewer(slot)) : null;
-            ViewerEndpoint to = session == null ? null : session.endpoint();
-            if (session != null && to != null && session.tellings == 0 && !to.isCongested()) {
-                announcer.send(session, to, ToViewer.newBuilder(), nowMs);
-            }
-        }
-    }
-
     /** Notes what earlier agents' requests came to, before any of ours can overwrite it. */
     public void onCaughtUp(Ledger ledger) {
         priorities.onCaughtUp();
+        lines.clear();
         for (Session session : sessions.all()) {
             int slot = ledger.slotOf(session.viewer);
             session.requests.inheritedKey = slot == Ledger.NONE ? 0 : ledger.requestKey(slot);
             if (session.isMember()) {
                 silence.resume(session);
+                lines.add(session, LinkState.NONE); // a request may come before the first survey
             }
         }
     }
@@ -191,8 +184,10 @@ public final class Audience {
     public int[] linksOf(Ledger ledger) {
         int[] links = new int[ledger.size()];
         for (int slot = 0; slot < links.length; slot++) {
-            Session session = sessions.find(ledger.viewer(slot));
-            links[slot] = session == null ? LinkState.NONE : Math.max(LinkState.NONE, session.digestedLink());
+            int row = sessions.table.slotOf(ledger.viewer(slot));
+            links[slot] = row == SessionTable.NONE
+                    ? LinkState.NONE
+                    : Math.max(LinkState.NONE, sessions.table.row(row).surveyedLink());
         }
         return links;
     }
@@ -206,17 +201,13 @@ public final class Audience {
         priorities.advance(ledger, nowMs);
     }
 
+    /** See {@link PriorityKeeper#misranked}. */
+    public List<Long> misranked(Ledger ledger) {
+        return priorities.misranked(ledger);
+    }
+
     public boolean hasUnsentRequests() {
         return queue.hasUnsent();
-    }
-
-    public boolean hasOpenRequests() {
-        return queue.hasUnsent() || !queue.underWay().isEmpty();
-    }
-
-    /** Call it when the leader is asked to take a fallback in, as its answer may withdraw admissions. */
-    public void repeatRequests(long nowMs) {
-        queue.repeatUnderWay(nowMs);
     }
 
     /** Moves requests along. */
@@ -239,8 +230,9 @@ public final class Audience {
     /** Counts time for which the site ran, and asks for the expiry of viewers that were silent throughout. */
     public void run(long elapsedMs, long nowMs) {
         surveyor.countPeriod(elapsedMs);
+        briefs.countPeriod(elapsedMs);
         silence.look(elapsedMs);
-        sessions.run(elapsedMs, silent -> queue.add(PendingRequest.expiry(silent, nowMs)));
+        sessions.run(elapsedMs, silent -> queue.add(PendingRequest.ending(silent, Reason.EXPIRED, nowMs)));
     }
 
     /** Counts time as a standby, which forgets viewers that have left and expires nobody. */
@@ -253,25 +245,9 @@ public final class Audience {
         return queue.lastSeq();
     }
 
-    /** The requests under way after {@code seq}, in order. */
-    public List<SiteRequest> requestsAfter(long seq, long nowMs) {
-        List<SiteRequest> requests = new ArrayList<>();
-        for (PendingRequest ask : queue.underWay()) {
-            if (ask.seq > seq) {
-                requests.add(surveyor.describe(ask, nowMs));
-            }
-        }
-        return requests;
-    }
-
-    /** When the request after {@code seq} was first sent; {@link Long#MAX_VALUE} if there is none. */
-    public long sentMsAfter(long seq) {
-        for (PendingRequest ask : queue.underWay()) {
-            if (ask.seq > seq) {
-                return ask.sentMs;
-            }
-        }
-        return Long.MAX_VALUE;
+    /** The request that is under way with this sequence number. */
+    public SiteRequest request(long seq, long nowMs) {
+        return surveyor.describe(queue.underWay(seq), nowMs);
     }
 
     /** Returns whether the machine has slept since the last call. If so, what was measured before is forgotten. */
@@ -279,13 +255,24 @@ public final class Audience {
         return surveyor.noticeSleep(sessions.all());
     }
 
-    /** Surveys every viewer, and lists those whose state has changed. */
-    public void listChanges(boolean blind, long nowMs, long aheadMs, Digest.Builder digest) {
-        surveyor.listChanges(sessions.table, blind, nowMs, aheadMs, digest);
+    /** Whether a round of surveys has viewers left. */
+    public boolean isInRound() {
+        return surveyor.isInRound();
     }
 
-    /** Makes the digest a full one. */
-    public void listAll(Digest.Builder digest) {
-        Surveyor.listAll(sessions.all(), digest);
+    /** See {@link Surveyor#listChanges}. */
+    public Survey.Builder listChanges(boolean toEnd, long version, long nowMs, long aheadMs) {
+        Survey.Builder listing = Survey.newBuilder();
+        surveyor.listChanges(sessions.table, toEnd, version, nowMs, aheadMs, listing);
+        return listing;
+    }
+
+    /** Makes the survey a full one. */
+    public void listAll(Survey.Builder listing) {
+        Surveyor.listAll(sessions.all(), listing);
+    }
+
+    public void showLinks(LinkStates.Builder states) {
+        surveyor.show(sessions.all(), states);
     }
 }

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import com.google.common.primitives.Longs;
 import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.core.link.PackedRow;
 
@@ -32,6 +33,7 @@ final class ClockSync extends PackedRow {
     /** Congestion makes reports late too, so a viewer that is still late after a Hello is asked for one ever more rarely. */
     private static final long FIRST_RECALL_GAP_MS = 2_000;
 
+    private static final int STEP_MS = 4;
     private static final int MAX_RECALL_DOUBLINGS = 3;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
@@ -47,6 +49,12 @@ final class ClockSync extends PackedRow {
     private static final Column NEEDS_HELLO = LAYOUT.add(1);
     /** Its reports are late, but young enough to count if the allowance for slew stays small. */
     private static final Column LAGS = LAYOUT.add(1);
+
+    /** How late its last prompt report looked, in steps of {@link #STEP_MS}. */
+    private static final Column LATENESS = LAYOUT.add(9);
+
+    /** By how many steps its reports have come to look prompter since the last reading, as gradually as a slew would make them. */
+    private static final Column GAIN = LAYOUT.add(9);
 
     private static final int IN_STEP_MS = LAYOUT.addCells(1);
     private static final int READ_MS = LAYOUT.addCells(1);
@@ -83,7 +91,7 @@ final class ClockSync extends PackedRow {
         } else if (needsNewReading(nowMs)) {
             int recalls = is(DOUBTED) ? 0 : get(RECALLS);
             set(READING, get(READING) + 1);
-            setCell(FORMER_IN_STEP_MS, cell(IN_STEP_MS));
+            setCell(FORMER_IN_STEP_MS, cell(IN_STEP_MS) - SLEW_DIVISOR * hiddenLeadMs());
             setCell(READ_MS, nowMs);
             onTold(nowMs);
             set(RECALLS, recalls);
@@ -102,7 +110,10 @@ final class ClockSync extends PackedRow {
     /** A sleep ends with the first Hello. Later ones point to congestion, in which new readings would overtake requests. */
     private boolean needsNewReading(long nowMs) {
         boolean hasAged = nowMs - cell(IN_STEP_MS) > SETTLE_MS;
-        return is(DOUBTED) || (get(RECALLS) == 1 && is(MAY_HAVE_SLEPT)) || (hasAged && (get(RECALLS) <= 1 || is(LAGS)));
+        return is(DOUBTED)
+                || hasGainedMuch()
+                || (get(RECALLS) == 1 && is(MAY_HAVE_SLEPT))
+                || (hasAged && (get(RECALLS) <= 1 || is(LAGS)));
     }
 
     /** After our own sleep every estimate is ahead by its length, which a delay as long would hide. */
@@ -122,6 +133,7 @@ final class ClockSync extends PackedRow {
         setCell(TOLD_MS, nowMs);
         set(DOUBTED, false);
         set(STALE, false);
+        set(GAIN, 0);
         set(RECALLS, 0);
     }
 
@@ -165,7 +177,8 @@ final class ClockSync extends PackedRow {
         if (onPresentReading && stampMs <= nowMs + MAX_LEAD_MS) {
             leadMs = follow(nowMs - stampMs, leadMs, nowMs);
         }
-        return Math.min(stampMs, nowMs) - leadMs - (nowMs - cell(AHEAD_MS) < SETTLE_MS ? SLOW_CLOCK_MS : 0);
+        long hiddenMs = onPresentReading ? hiddenLeadMs() : 0;
+        return Math.min(stampMs, nowMs) - leadMs - hiddenMs - (nowMs - cell(AHEAD_MS) < SETTLE_MS ? SLOW_CLOCK_MS : 0);
     }
 
     /** Takes how late a report on the present reading looks, and the lead that may have grown. Returns the lead to allow for. */
@@ -181,6 +194,7 @@ final class ClockSync extends PackedRow {
         } else if (!wasLate || lateMs + leadMs < LATE_MS) {
             setCell(IN_STEP_MS, nowMs);
             set(RECALLS, 0);
+            followGain(lateMs, leadMs);
             if (leadMs > LATE_MS) {
                 // After a long silence it is trusted as far as any prompt viewer, until a new reading has settled it.
                 doubt(nowMs);
@@ -188,6 +202,25 @@ final class ClockSync extends PackedRow {
             }
         }
         return leadMs;
+    }
+
+    /** A lead that grows behind a steady delay looks like a path that gets quicker, and only a new reading can tell. */
+    private void followGain(long lateMs, long mostSlewMs) {
+        int lateness = (int) Math.max(0, lateMs) / STEP_MS;
+        long bound = mostSlewMs / STEP_MS + 1;
+        long fall = Longs.constrainToRange(get(LATENESS) - lateness, -bound, bound);
+        set(LATENESS, lateness);
+        set(GAIN, (int) Longs.constrainToRange(get(GAIN) + fall, 0, LATE_MS / STEP_MS));
+        set(NEEDS_HELLO, is(NEEDS_HELLO) || hasGainedMuch());
+    }
+
+    private boolean hasGainedMuch() {
+        return hiddenLeadMs() > LATE_MS / 2;
+    }
+
+    /** Rounded up. */
+    private long hiddenLeadMs() {
+        return get(GAIN) == 0 ? 0 : STEP_MS * (get(GAIN) + 1L);
     }
 
     void doubt(long nowMs) {

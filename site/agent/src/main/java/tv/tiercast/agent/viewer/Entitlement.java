@@ -3,6 +3,7 @@ package tv.tiercast.agent.viewer;
 import static java.util.Objects.requireNonNullElse;
 
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.chain.StepLimits;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.TicketTerm;
@@ -11,15 +12,16 @@ import tv.tiercast.protocol.ledger.TicketTerm;
  * What a viewer's tickets give it, before any override. Of the valid ones that it has shown in its session, the one that
  * was issued last counts. The ledger keeps that one's term, so an older ticket cannot win by reaching a new agent first.
  *
- * @param term all zeros for a ticket without an issue time
+ * @param term has only the port of a ticket without an issue time
  */
 record Entitlement(Priority priority, TicketTerm term) {
     static Entitlement of(Credential ticket) {
+        String port = ticket.port().length() <= StepLimits.MAX_PORT_CHARS ? ticket.port() : "";
         return new Entitlement(
                 ticket.priority(),
                 ticket.issuedUs() == 0
-                        ? TicketTerm.getDefaultInstance()
-                        : term(ticket.issuedUs(), ticket.expiresS(), ticket.keyId()));
+                        ? term(0, 0, 0, port)
+                        : term(ticket.issuedUs(), ticket.expiresS(), ticket.keyId(), port));
     }
 
     /** A member keeps what it has once all its tickets have expired. Null for a viewer that has nothing to keep. */
@@ -40,7 +42,7 @@ record Entitlement(Priority priority, TicketTerm term) {
         return shown == null || outdated || keyring.expired(shown)
                 ? new Entitlement(
                         requireNonNullElse(noted, held),
-                        term(session.ticketIssuedUs, session.ticketExpiresS, session.ticketKeyId))
+                        term(session.ticketIssuedUs, session.ticketExpiresS, session.ticketKeyId, session.ticketPort))
                 : of(shown);
     }
 
@@ -66,11 +68,12 @@ record Entitlement(Priority priority, TicketTerm term) {
                 : chosen || ticket.priority().getNumber() < other.priority().getNumber();
     }
 
-    private static TicketTerm term(long issuedUs, long expiresS, int keyId) {
+    private static TicketTerm term(long issuedUs, long expiresS, int keyId, String port) {
         return TicketTerm.newBuilder()
                 .setIssuedUs(issuedUs)
                 .setExpiresS(expiresS)
                 .setKeyId(keyId)
+                .setPort(port)
                 .build();
     }
 }

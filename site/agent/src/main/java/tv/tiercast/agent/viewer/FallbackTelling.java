@@ -30,7 +30,7 @@ final class FallbackTelling {
     @Nullable
     SealedMoves onDelivered(Ledger ledger, long nowMs) {
         SealedMoves moves = unsaved;
-        unsaved = null;
+        unsaved = moves != null && moves.areAheadOf(ledger) ? moves : null;
         if (moves == null || !moves.areFor(ledger)) {
             return null;
         }

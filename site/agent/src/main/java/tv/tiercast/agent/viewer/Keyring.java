@@ -165,7 +165,8 @@ public final class Keyring {
                 key.id(),
                 claims.getIssuedUs(),
                 claims.getExpiresS(),
-                claims.getPort());
+                claims.getPort(),
+                List.copyOf(claims.getPackagesList()));
     }
 
     public List<Long> revokedTokens() {
@@ -190,7 +191,12 @@ public final class Keyring {
 
     /** Whether the ticket has expired, is revoked or its key is retired. Its holder may watch on, but ask for nothing. */
     boolean lapsed(long viewer, Credential credential) {
-        return overrides.get(viewer) == PriorityOverrides.REVOKED || expired(credential);
+        return PriorityOverrides.revokes(overrides.get(viewer)) || expired(credential);
+    }
+
+    /** Whether an operator has ruled that the viewer may have no session. */
+    public boolean isStopped(long viewer) {
+        return overrides.get(viewer) == PriorityOverrides.STOPPED;
     }
 
     /** Whether its time is up, or its key is retired. */

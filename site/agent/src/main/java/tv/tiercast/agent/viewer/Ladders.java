@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,6 +24,9 @@ public final class Ladders {
     private @Nullable Lineup followed;
 
     private Rates rates = new Rates(List.of(), 0);
+
+    /** The same without the tiers that a shared link has closed. */
+    private Rates grantedRates = rates;
 
     public Ladders() {
         this(null);
@@ -49,7 +53,8 @@ public final class Ladders {
         if (whole != null && whole != followed) {
             followed = whole;
             lineup = whole.under(budget);
-            rates = lineup.cache(Rates.class, same -> new Rates(same.ladders(), same.deviceCount()));
+            rates = Rates.of(lineup.unshared());
+            grantedRates = Rates.of(lineup);
         }
         return lineup;
     }
@@ -65,13 +70,37 @@ public final class Ladders {
         return known(channel) ? rates.kbpsByChannel[channel] : null;
     }
 
-    /** The rates that a member's link filter steps through, which leave out those that its device must skip. */
-    int @Nullable [] stepsOf(int channel, Session member) {
+    /**
+     * The rates that a member's link filter steps through. They include those that a shared link has closed, since the link learns
+     * from ceilings what is wanted. But a viewer that tries one tier at a time must not wait for a closed one below an open one.
+     */
+    int @Nullable [] stepsOf(int channel, SessionTable sessions, int slot) {
+        int[] steps = playableStepsOf(channel, sessions, slot);
+        if (steps == null
+                || lineup == null
+                || grantedRates == rates
+                || sessions.all().get(slot).filter().reportsCapacity()) {
+            return steps;
+        }
+        int[][] openByDevice = grantedRates.kbpsByChannelAndDevice[channel];
+        int device = lineup.device(sessions.all().get(slot).device);
+        if (openByDevice == null || device < 0) {
+            return steps;
+        }
+        int[] open = openByDevice[device];
+        return IntStream.of(steps)
+                .filter(kbps -> open.length == 0 || kbps > open[open.length - 1] || Ints.contains(open, kbps))
+                .toArray();
+    }
+
+    /** These leave out the rates that its device must skip. */
+    private int @Nullable [] playableStepsOf(int channel, SessionTable sessions, int slot) {
         if (!known(channel) || lineup == null || rates.kbpsByChannelAndDevice[channel] == null) {
             return of(channel);
         }
+        Session member = sessions.all().get(slot); // only now, since it is seldom in the cache
         int device = lineup.device(member.device);
-        Ladder ladder = lineup.ladder(channel);
+        Ladder ladder = lineup.unshared().ladder(channel);
         if (ladder == null || ladder.playable(device) == 0) {
             return of(channel);
         }
@@ -89,7 +118,7 @@ public final class Ladders {
         if (now == null) {
             return false;
         }
-        Ladder ladder = now.ladder(channel);
+        Ladder ladder = now.unshared().ladder(channel);
         int device = now.device(deviceName);
         return ladder == null || device < 0 || ladder.playable(device) == 0;
     }
@@ -105,13 +134,17 @@ public final class Ladders {
         /** For each channel on which some device must skip a tier, the rates that each device plays. */
         final int[][][] kbpsByChannelAndDevice;
 
+        static Rates of(Lineup lineup) {
+            return lineup.cache(Rates.class, same -> new Rates(same.ladders(), same.deviceCount()));
+        }
+
         Rates(List<Ladder> ladders, int devices) {
             int highest = ladders.stream().mapToInt(Ladder::number).max().orElse(0);
             kbpsByChannel = new int[highest + 1][];
             kbpsByChannelAndDevice = new int[highest + 1][][];
             for (Ladder ladder : ladders) {
                 kbpsByChannel[ladder.number()] = ladder.ratesOf(~ladder.unavailable() | 1);
-                if (ladder.hasGaps() || ladder.unavailable() != 0) {
+                if (ladder.hasGaps() || (ladder.unavailable() | ladder.closed()) != 0) {
                     kbpsByChannelAndDevice[ladder.number()] = IntStream.range(0, devices)
                             .mapToObj(ladder::playableKbps)
                             .toArray(int[][]::new);

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import java.util.List;
 import java.util.Objects;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Priority;
@@ -8,7 +9,7 @@ import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Request;
 
-/** A request that has no final answer yet: a viewer's own, or the agent's for its expiry or a new priority. */
+/** A request that has no final answer yet: a viewer's own, or the agent's for its end or a new priority. */
 final class PendingRequest {
     final Session session;
     final long madeUnder;
@@ -19,10 +20,14 @@ final class PendingRequest {
     final TicketTerm ticket;
     final long arrivedMs;
 
+    /** Those of the ticket that it came with. */
+    List<String> packages = List.of();
+
     long seq;
-    long sentMs;
+
     boolean toldPending;
     boolean settled;
+    private Reason end = Reason.LEFT;
 
     /** One that will put no ticket in the ledger. */
     PendingRequest(Session session, Request request, Priority priority, long arrivedMs) {
@@ -40,8 +45,12 @@ final class PendingRequest {
         this.arrivedMs = arrivedMs;
     }
 
-    static PendingRequest expiry(Session session, long nowMs) {
-        return new PendingRequest(session, Request.getDefaultInstance(), Priority.PRIORITY_UNSPECIFIED, nowMs);
+    /** Ends a session whose viewer has not asked for that. */
+    static PendingRequest ending(Session session, Reason why, long nowMs) {
+        PendingRequest ask =
+                new PendingRequest(session, Request.getDefaultInstance(), Priority.PRIORITY_UNSPECIFIED, nowMs);
+        ask.end = why;
+        return ask;
     }
 
     /** It bears the key of the viewer's last request, by which a later agent can tell that that one was admitted. */
@@ -49,23 +58,10 @@ final class PendingRequest {
         int slot = ledger.slotOf(member.viewer);
         Request request = Request.newBuilder()
                 .setMadeUnder(ledger.requestKey(slot))
-                .setChannel(ledger.channel(slot))
+                .setChannel(ledger.ownChannel(slot) != 0 ? ledger.ownChannel(slot) : ledger.channel(slot))
                 .setDevice(ledger.device(slot))
                 .build();
         return new PendingRequest(member, request, priority, ticket, nowMs);
-    }
-
-    /** The same request, to be sent under another sequence number. */
-    PendingRequest repeat() {
-        Request request = Request.newBuilder()
-                .setMadeUnder(madeUnder)
-                .setId(id)
-                .setChannel(channel)
-                .setDevice(device)
-                .build();
-        PendingRequest repeat = new PendingRequest(session, request, priority, ticket, arrivedMs);
-        repeat.toldPending = toldPending;
-        return repeat;
     }
 
     long key() {
@@ -86,8 +82,9 @@ final class PendingRequest {
         return id == 0;
     }
 
-    boolean isExpiry() {
-        return isOurs() && isLeave();
+    /** Why the session ends, if it does. */
+    Reason end() {
+        return end;
     }
 
     Answer.Builder admitted() {

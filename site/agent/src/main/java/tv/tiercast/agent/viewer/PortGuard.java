@@ -24,10 +24,10 @@ public final class PortGuard {
         ports = next == null ? null : SHARED.intern(next);
     }
 
-    /** A web player is never refused, since it may fetch its video over HTTP. */
+    /** A web player is never refused, since it may fetch its video over HTTP. Nor is a viewer behind a relay. */
     boolean refuses(Session session) {
         ViewerEndpoint from = session.endpoint();
-        return from != null && !from.isLossless() && lacksPort(session.viewer);
+        return from != null && !from.isLossless() && !session.relayed && lacksPort(session.viewer);
     }
 
     /** The members that get no picture for want of a port. A web player counts only if its ticket puts it on a line. */
@@ -39,6 +39,16 @@ public final class PortGuard {
                                 && (refuses(session) || (session.port != null && lacksPort(session.viewer))))
                         .map(session -> session.viewer)
                         .toList();
+    }
+
+    /** The packages that the ports table gives a viewer; empty if it sets no limit. */
+    List<String> packagesOf(long viewer) {
+        for (int i = 0; ports != null && i < ports.getPackagesCount(); i++) {
+            if (Collections.binarySearch(ports.getPackages(i).getViewersList(), viewer) >= 0) {
+                return ports.getPackages(i).getNamesList();
+            }
+        }
+        return List.of();
     }
 
     public boolean lacksPort(long viewer) {

@@ -58,6 +58,10 @@ final class PortLines {
         this.ladders = ladders;
     }
 
+    boolean isEmpty() {
+        return byPort.isEmpty();
+    }
+
     void clear() {
         byPort.clear();
         surveyed.clear();
@@ -119,6 +123,20 @@ final class PortLines {
         return shared;
     }
 
+    /** The session's ports that have a rate, each with all its screens. */
+    List<LineLimit> ratedPorts(Session session) {
+        List<LineLimit> ports = new ArrayList<>(0);
+        for (Line line : linesOf(session)) {
+            if (line.ratedKbps > 0) {
+                LineLimit.Builder port =
+                        LineLimit.newBuilder().setPort(line.port).setKbps(line.ratedKbps);
+                line.members.forEach(member -> port.addViewer(member.session.viewer));
+                ports.add(port.build());
+            }
+        }
+        return ports;
+    }
+
     /** When the oldest report was measured that says what the session's own line carries. */
     long oldestMeasurementMs(Session session, long nowMs) {
         long oldestMs = session.filter().oldestMeasurementMs(nowMs);
@@ -174,7 +192,8 @@ final class PortLines {
 
     private @Nullable LineScreen screen(Session session, int channel, String device, int rank, int kbps, int link) {
         Lineup lineup = ladders.lineup();
-        Ladder ladder = lineup == null ? null : lineup.ladder(channel);
+        // A shared link learns from the ceilings which of its closed tiers are wanted.
+        Ladder ladder = lineup == null ? null : lineup.unshared().ladder(channel);
         return lineup == null || ladder == null
                 ? null
                 : new LineScreen(

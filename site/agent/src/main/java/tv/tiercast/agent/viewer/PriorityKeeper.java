@@ -2,16 +2,18 @@ package tv.tiercast.agent.viewer;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 
 /**
  * Keeps each member at the priority that its override, or else its newest ticket, gives it. It asks for the viewer's
- * own channel again on its behalf, so the planner ranks it anew and the viewer has nothing to do. A viewer with a stray
- * number is placed again in the same way, since it would not follow a lower one.
+ * own channel again on its behalf, so the planner ranks it anew and the viewer has nothing to do. It also ends the sessions that an operator has stopped.
  */
 final class PriorityKeeper {
     private static final long CHECK_EVERY_MS = 250;
@@ -37,6 +39,8 @@ final class PriorityKeeper {
             session.setProven(false);
             session.newestTicket = null;
         }
+        sessions.doubted.clear();
+        applied = null;
     }
 
     /** An earlier agent may have left some of this undone. */
@@ -45,16 +49,58 @@ final class PriorityKeeper {
     }
 
     /** Call it only while requests can go out. */
-    @SuppressWarnings("ReferenceEquality") // the keyring replaces its overrides only when they change
     void advance(Ledger ledger, long nowMs) {
-        if (applied != keyring.overrides()) {
-            applied = keyring.overrides();
-            sessions.all().forEach(sessions::doubtPriority);
-        } else if (nowMs < checkAtMs) {
+        noticeOverrides();
+        if (nowMs < checkAtMs) {
             return;
         }
         checkAtMs = nowMs + CHECK_EVERY_MS;
         sessions.doubted.entrySet().removeIf(doubt -> doubt.getValue() <= nowMs && isSettled(doubt, ledger, nowMs));
+    }
+
+    /** The members that are due another priority, or have a request under way that may give them one. */
+    List<Long> misranked(Ledger ledger) {
+        noticeOverrides();
+        return sessions.doubted.keySet().stream()
+                .filter(session -> !session.requests.idle() || isDueAnother(session, ledger))
+                .limit(SiteProtocol.MOST_MISRANKED)
+                .map(session -> session.viewer)
+                .toList();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // the keyring replaces its overrides only when they change
+    private void noticeOverrides() {
+        if (applied != keyring.overrides()) {
+            applied = keyring.overrides();
+            for (Session session : sessions.all()) {
+                if (mayOverruleLedger(session)) {
+                    sessions.doubtPriority(session);
+                }
+            }
+            checkAtMs = Long.MIN_VALUE;
+        }
+    }
+
+    /** After a takeover, nothing but the ledger is known of most viewers. */
+    private boolean mayOverruleLedger(Session session) {
+        return session.proven()
+                || keyring.overrideOf(session.viewer) != null
+                || keyring.members.ticketPriorityOf(session.viewer) != null;
+    }
+
+    private boolean isDueAnother(Session session, Ledger ledger) {
+        int slot = ledger.slotOf(session.viewer);
+        Entitlement own = slot == Ledger.NONE ? null : entitlementOf(session);
+        return own != null
+                && ledger.priority(slot) != requireNonNullElse(keyring.overrideOf(session.viewer), own.priority());
+    }
+
+    private @Nullable Entitlement entitlementOf(Session session) {
+        Credential inUse = session.provenTicket();
+        if (inUse != null) {
+            Entitlement.weigh(session, inUse, false, keyring);
+        }
+        return Entitlement.of(session, keyring);
     }
 
     private boolean isSettled(Map.Entry<Session, Long> doubt, Ledger ledger, long nowMs) {
@@ -63,18 +109,16 @@ final class PriorityKeeper {
             return false;
         }
         int slot = ledger.slotOf(session.viewer);
-        if (slot == Ledger.NONE || ledger.number(slot) > session.strayNumber) {
-            session.strayNumber = 0;
-        }
+
         if (slot == Ledger.NONE) {
             keyring.members.noteTicketPriority(session.viewer, null);
             return true;
         }
-        Credential inUse = session.provenTicket();
-        if (inUse != null) {
-            Entitlement.weigh(session, inUse, false, keyring);
+        if (keyring.isStopped(session.viewer)) {
+            ask(PendingRequest.ending(session, Reason.STOPPED, nowMs), doubt);
+            return false;
         }
-        Entitlement own = Entitlement.of(session, keyring);
+        Entitlement own = entitlementOf(session);
         if (own == null) {
             return false;
         }
@@ -86,18 +130,22 @@ final class PriorityKeeper {
         // A table from a forwarder that keeps no terms must not make every viewer ask at once.
         boolean renewed = session.ticketIssuedUs != 0
                 && session.ticketIssuedUs != own.term().getIssuedUs();
-        if (wanted == held && !renewed && session.strayNumber == 0) {
+        if (wanted == held && !renewed && session.ticketPort.equals(own.term().getPort())) {
             // An older ticket that is still in use will count once the newest has expired.
+            Credential inUse = session.provenTicket();
             return inUse == null || keyring.expired(inUse) || own.equals(Entitlement.of(inUse));
         }
         if (ladders.rulesOut(ledger.channel(slot), ledger.device(slot))) {
             return false;
         }
-        PendingRequest ask = PendingRequest.newPriority(session, ledger, wanted, own.term(), nowMs);
+        ask(PendingRequest.newPriority(session, ledger, wanted, own.term(), nowMs), doubt);
+        return false;
+    }
+
+    private void ask(PendingRequest ask, Map.Entry<Session, Long> doubt) {
         if (queue.makeRoomFor(ask)) {
             queue.add(ask);
-            doubt.setValue(nowMs + RETRY_MS);
+            doubt.setValue(ask.arrivedMs + RETRY_MS);
         }
-        return false;
     }
 }

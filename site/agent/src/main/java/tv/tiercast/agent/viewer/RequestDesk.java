@@ -72,6 +72,7 @@ final class RequestDesk {
         Entitlement own = requireNonNull(Entitlement.of(session, keyring));
         Priority priority = requireNonNullElse(keyring.overrideOf(session.viewer), own.priority());
         PendingRequest ask = new PendingRequest(session, request, priority, own.term(), nowMs);
+        ask.packages = ticket.packages();
         session.requests.newestId = ask.id;
         sessions.open(session.viewer); // room may have come free since its Hello
         if (ask.isLeave()) {
@@ -81,7 +82,10 @@ final class RequestDesk {
         } else if (ask.device.length() > MAX_DEVICE_CHARS) {
             queue.settle(ask, ask.refused(Reason.UNPLAYABLE), nowMs);
         } else if (keyring.lapsed(session.viewer, ticket)) {
-            queue.settle(ask, ask.refused(Reason.TICKET_EXPIRED), nowMs);
+            queue.settle(
+                    ask,
+                    ask.refused(keyring.isStopped(session.viewer) ? Reason.STOPPED : Reason.TICKET_EXPIRED),
+                    nowMs);
         } else if (sessions.isFullFor(session.viewer)) {
             queue.settle(ask, ask.refused(sessions.whyFull()), nowMs);
         } else if (!lines.makeRoomFor(session)) {

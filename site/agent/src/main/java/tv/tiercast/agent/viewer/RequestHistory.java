@@ -13,11 +13,11 @@ final class RequestHistory {
     private static final Answer[] NONE = {};
     private static final int[] NO_WISHES = {};
 
-    /** Sent to the controllers. */
+    /** Given to the planner. */
     @Nullable
     PendingRequest underWay;
 
-    /** Not sent yet, so it can still be refused. */
+    /** Not given to it yet, so it can still be refused. */
     @Nullable
     PendingRequest waiting;
 

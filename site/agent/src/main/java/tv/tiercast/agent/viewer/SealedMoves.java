@@ -70,7 +70,9 @@ final class SealedMoves implements Runnable {
                 .setKbps(ledger.kbps(slot))
                 .setAddress(ledger.address(slot))
                 .setSource(ledger.source(slot))
-                .setReason(ledger.reason(slot));
+                .setReason(ledger.reason(slot))
+                .setOwnChannel(ledger.ownChannel(slot))
+                .setPriority(ledger.priority(slot));
         Datagram datagram =
                 to.seal(ToViewer.newBuilder().setAssignment(assignment).build());
         if (datagram != null) {
@@ -82,6 +84,12 @@ final class SealedMoves implements Runnable {
     @SuppressWarnings("ReferenceEquality")
     boolean areFor(Ledger ledger) {
         return ledger == delivered && ledger.version() == number;
+    }
+
+    /** Whether this ledger has yet to reach the cut. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean areAheadOf(Ledger ledger) {
+        return ledger == delivered && ledger.version() < number;
     }
 
     void send(BurstSender sender) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkFilter;
@@ -25,6 +26,9 @@ public final class Session extends SessionRow {
     @Nullable
     Credential newestTicket;
 
+    /** As its last Hello said. */
+    boolean relayed;
+
     private final Consumer<Session> onNewTicket;
     private @Nullable ViewerEndpoint endpoint;
     private @Nullable ReportPace undatedPace;
@@ -39,6 +43,9 @@ public final class Session extends SessionRow {
     Reason reason = Reason.REASON_UNSPECIFIED;
     long raisedMs;
 
+    /** The channel that it returns to after an emergency broadcast, or 0. */
+    int ownChannel;
+
     /** The number that last changed its place. An opening gives it a later one. */
     long movedNumber;
     /** The key of the request that gave it its place. */
@@ -47,6 +54,7 @@ public final class Session extends SessionRow {
     long ticketIssuedUs;
     long ticketExpiresS;
     int ticketKeyId;
+    String ticketPort = "";
 
     // Where it stands with the site's agents. One that is away talks to another agent, or to one that has failed.
     boolean away;
@@ -61,9 +69,6 @@ public final class Session extends SessionRow {
     /** The agent that it may still be writing to, if it has not been heard since a takeover. */
     @Nullable
     String lastAgent;
-
-    /** A number that it has from a fallback which the site has lost, and that its next assignment must outdo; or 0. */
-    long strayNumber;
 
     long toldMs;
     int tellings;
@@ -130,6 +135,15 @@ public final class Session extends SessionRow {
         ticketIssuedUs = recorded.getIssuedUs();
         ticketExpiresS = recorded.getExpiresS();
         ticketKeyId = recorded.getKeyId();
+        ticketPort = recorded.getPort();
+        if (credential == null) {
+            moveTo(ticketPort);
+        }
+    }
+
+    private void moveTo(String line) {
+        port = line.isEmpty() ? null : line;
+        setHasPort(port != null);
     }
 
     /** Whether a slot keeps it in the group that it has. */
@@ -137,7 +151,13 @@ public final class Session extends SessionRow {
         return channel() == ledger.channel(slot)
                 && kbps() == ledger.kbps(slot)
                 && address == ledger.address(slot)
-                && source == ledger.source(slot);
+                && source == ledger.source(slot)
+                && ownChannel == ledger.ownChannel(slot);
+    }
+
+    /** The one that its last admitted request asked for. */
+    int chosenChannel() {
+        return ownChannel != 0 ? ownChannel : channel();
     }
 
     @Nullable
@@ -166,8 +186,8 @@ public final class Session extends SessionRow {
         if (newTicket) {
             offered = credential;
             credential = ticket;
-            port = ticket.port().isEmpty() ? null : ticket.port();
-            setTicket(ticket.key(), port != null);
+            moveTo(ticket.port());
+            setKey(ticket.key());
         }
         if (newTicket || from.fingerprint() != fingerprint()) {
             toldMs = 0; // what was sent to the last address may never arrive
@@ -192,6 +212,8 @@ public final class Session extends SessionRow {
                 .setAddress(address)
                 .setSource(source)
                 .setReason(reason)
+                .setOwnChannel(ownChannel)
+                .setPriority(Priorities.ofRank(rank()))
                 .build();
     }
 }

@@ -12,10 +12,11 @@ class SessionRow extends PackedRow {
     private static final int FILTER = LAYOUT.addCells(LinkFilter.CELLS);
     private static final Column CHANNEL = LAYOUT.add(Integer.SIZE);
     private static final Column KBPS = LAYOUT.add(Integer.SIZE);
-    private static final Column DIGESTED_LINK = LAYOUT.add(Integer.SIZE);
-    private static final Column BRIEFED_STEPS = LAYOUT.add(Byte.SIZE);
+    private static final Column SURVEYED_LINK = LAYOUT.add(Integer.SIZE);
+    private static final Column BRIEFED_AS_SILENT = LAYOUT.add(1);
     private static final Column RANK = LAYOUT.add(Byte.SIZE);
     private static final Column REQUEST_UNDER_WAY = LAYOUT.add(1);
+    private static final Column UNLISTED = LAYOUT.add(1);
     private static final Column HAS_PORT = LAYOUT.add(1);
     private static final Column MAY_HOLD_UNDATED = LAYOUT.add(1);
     private static final Column PROVEN = LAYOUT.add(1);
@@ -33,9 +34,6 @@ class SessionRow extends PackedRow {
     private static final int CLOCK = LAYOUT.addCells(ClockSync.CELLS);
 
     static final int CELLS = LAYOUT.cells();
-
-    /** For {@link #digestedLink}: list the viewer in the next digest, whatever its state. */
-    private static final int UNDIGESTED = -1;
 
     /** One that is pointed at row after row, and makes no objects. */
     static final class Cursor extends SessionRow {
@@ -102,9 +100,12 @@ class SessionRow extends PackedRow {
         return Datagrams.verify(cell(KEY), cell(KEY + 1), datagram, length);
     }
 
-    final void setTicket(DatagramKey key, boolean hasPort) {
+    final void setKey(DatagramKey key) {
         setCell(KEY, key.k0());
         setCell(KEY + 1, key.k1());
+    }
+
+    final void setHasPort(boolean hasPort) {
         set(HAS_PORT, hasPort);
     }
 
@@ -148,10 +149,10 @@ class SessionRow extends PackedRow {
         return is(REQUEST_UNDER_WAY);
     }
 
-    /** A request starts or is settled, so the next digest lists the viewer. */
+    /** A request starts or is settled, so the next survey lists the viewer. */
     final void onRequest(boolean underWay) {
         setRequestUnderWay(underWay);
-        set(DIGESTED_LINK, UNDIGESTED);
+        set(UNLISTED, true);
     }
 
     final void setRequestUnderWay(boolean value) {
@@ -184,21 +185,27 @@ class SessionRow extends PackedRow {
         set(RANK, value);
     }
 
-    final int digestedLink() {
-        return get(DIGESTED_LINK);
+    final int surveyedLink() {
+        return get(SURVEYED_LINK);
     }
 
-    final void setDigestedLink(int value) {
-        set(DIGESTED_LINK, value);
+    final void setSurveyedLink(int value) {
+        set(SURVEYED_LINK, value);
+        set(UNLISTED, false);
     }
 
-    /** Its silence when the standbys were last told of it, in the steps of {@link Surveyor}. */
-    final int briefedSteps() {
-        return get(BRIEFED_STEPS);
+    /** Whether the next survey must list the viewer, whatever its state. */
+    final boolean isUnlisted() {
+        return is(UNLISTED);
     }
 
-    final void setBriefedSteps(int value) {
-        set(BRIEFED_STEPS, value);
+    /** Whether the standbys were last told that its claim is running out. */
+    final boolean briefedAsSilent() {
+        return is(BRIEFED_AS_SILENT);
+    }
+
+    final void setBriefedAsSilent(boolean value) {
+        set(BRIEFED_AS_SILENT, value);
     }
 
     /** Whether more than a Hello has shown the ticket in use. */

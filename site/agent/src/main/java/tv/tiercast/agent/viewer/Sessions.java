@@ -282,7 +282,7 @@ final class Sessions {
             for (Session session : all()) {
                 if (session.isMember() && !ledger.contains(session.viewer)) {
                     PendingRequest asked = session.requests.underWay;
-                    end(session, ledger.version(), asked != null && asked.isExpiry() ? Reason.EXPIRED : Reason.LEFT);
+                    end(session, ledger.version(), asked == null ? Reason.LEFT : asked.end());
                 }
             }
         }
@@ -328,6 +328,7 @@ final class Sessions {
         session.setTier(ledger.channel(slot), ledger.kbps(slot));
         session.address = ledger.address(slot);
         session.source = ledger.source(slot);
+        session.ownChannel = ledger.ownChannel(slot);
         session.setNumber(ledger.number(slot));
         session.reason = ledger.reason(slot);
         session.movedNumber = session.number();
@@ -336,12 +337,13 @@ final class Sessions {
     }
 
     private void end(Session session, long number, Reason reason) {
-        int channel = session.channel();
+        int channel = session.chosenChannel();
         ended.add(session.viewer);
         session.setTier(0, 0);
         session.newestTicket = null;
         session.address = 0;
         session.source = 0;
+        session.ownChannel = 0;
         session.setNumber(number);
         session.movedNumber = number;
         session.reason = reason;

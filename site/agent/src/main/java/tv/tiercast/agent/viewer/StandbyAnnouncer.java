@@ -1,5 +1,7 @@
 package tv.tiercast.agent.viewer;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -8,17 +10,18 @@ import tv.tiercast.protocol.viewer.CheckIn;
 import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.Standby;
 import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.protocol.viewer.Welcome;
 import tv.tiercast.runtime.Allowance;
 
 /**
  * Keeps viewers in touch with the right agents: it names the standby, takes check-ins, and after a takeover calls every
- * viewer over. It goes round at the lane's pace, so that their Hellos do not hold up those who wait for something.
+ * viewer over. It goes round at the lane's pace, so that their replies do not hold up those who wait for something.
  */
 final class StandbyAnnouncer {
     /** A notice is not confirmed, so it is sent twice. */
     private static final int STANDBY_NOTICES = 2;
 
-    /** A viewer that changes agent says Hello, confirms and checks in, so calling it counts as this many notices. */
+    /** A viewer that changes agent says Hello, confirms and checks in, so sending it on counts as this many notices. */
     private static final int NOTICES_IN_A_CALL = 4;
 
     /** After these, the rounds go on only for stranded viewers, which may be asleep and have no other way to find us. */
@@ -45,8 +48,11 @@ final class StandbyAnnouncer {
 
     private final Sessions sessions;
     private final AssignmentAnnouncer announcer;
+    private final Keyring keyring;
+    private final Standing site;
     private final AgentAddresses agents;
     private final Allowance notices;
+    private final CallQuota calls;
     private @Nullable Standby standby;
     private @Nullable Redirect owner;
     private boolean standingIn;
@@ -57,11 +63,15 @@ final class StandbyAnnouncer {
     private int next;
     private boolean calledStranded;
 
-    StandbyAnnouncer(Sessions sessions, AssignmentAnnouncer announcer, AgentAddresses agents, Allowance notices) {
+    StandbyAnnouncer(
+            Sessions sessions, AssignmentAnnouncer announcer, Keyring keyring, Standing site, ViewerLane lane) {
         this.sessions = sessions;
         this.announcer = announcer;
-        this.agents = agents;
-        this.notices = notices;
+        this.keyring = keyring;
+        this.site = site;
+        this.agents = site.whereabouts();
+        this.notices = lane.notices();
+        this.calls = lane.calls();
         sessions.onMove(this::onMove);
     }
 
@@ -99,16 +109,50 @@ final class StandbyAnnouncer {
     }
 
     /** The viewer has said Hello here. It repeats that until the reply comes, so one notice is enough. */
-    void onHello(Session session, ToViewer.Builder reply) {
+    ToViewer.Builder onHello(Session session, Credential ticket, long nonce, long nowMs) {
+        onArrived(session);
+        session.standbyNotices = (byte) (standby == null ? 0 : STANDBY_NOTICES);
+        ToViewer.Builder reply =
+                ToViewer.newBuilder().setWelcome(welcome(session, ticket, nowMs).setNonce(nonce));
+        return standby == null ? reply : reply.setStandby(standby);
+    }
+
+    /** The viewer has sent a new message on this agent's clock. If it was away, it has that from a call. */
+    void onHeard(Session session) {
+        if (session.away && agents.toUs() != null) {
+            onArrived(session);
+            session.standbyNotices = 0; // the standby may have changed since that call
+        }
+    }
+
+    private Welcome.Builder welcome(Session session, Credential ticket, long nowMs) {
         Redirect toUs = agents.toUs();
-        reply.getWelcomeBuilder().setEpoch(toUs == null ? 0 : toUs.getEpoch());
+        return Welcome.newBuilder()
+                .setLapsed(keyring.lapsed(session.viewer, ticket))
+                .setClockId(session.clock().clockId(site.clockId()))
+                .setNowMs(nowMs)
+                .setEpoch(toUs == null ? 0 : toUs.getEpoch());
+    }
+
+    /** Adds what a Hello would fetch, so that the viewer can come in one exchange. */
+    private ToViewer.Builder call(@Nullable Session session, Redirect toUs, long nowMs) {
+        Redirect.Builder call = toUs.toBuilder();
+        Credential ticket = session == null ? null : session.credential();
+        ViewerEndpoint to = session == null ? null : session.endpoint();
+        if (session != null && session.away && ticket != null && to != null && !to.isLossless() && !keyring.isEmpty()) {
+            session.clock().onHello(nowMs);
+            call.setWelcome(welcome(session, ticket, nowMs));
+            if (standby != null) {
+                call.setStandby(standby);
+            }
+        }
+        return ToViewer.newBuilder().setRedirect(call);
+    }
+
+    private static void onArrived(Session session) {
         session.away = false;
         session.lostToOwner = false;
         session.checkInClockId = 0;
-        session.standbyNotices = (byte) (standby == null ? 0 : STANDBY_NOTICES);
-        if (standby != null) {
-            reply.setStandby(standby);
-        }
     }
 
     /** The viewer has changed address. Behind a NAT, no standby can reach it there until it has checked in again. */
@@ -134,7 +178,7 @@ final class StandbyAnnouncer {
         // A stand-in that answers the viewer can do no less for it than we, and would call it back at once.
         boolean atStandIn = clockId != 0 && !ViewerClock.ofAnOwner(clockId) && !checkIn.getWaiting();
         if (toUs != null && !(atStandIn && agents.isAlone())) {
-            return ToViewer.newBuilder().setRedirect(toUs).build();
+            return call(session, toUs, nowMs).build();
         }
         boolean guest = checkIn.getWaiting() && isGuest(session, nowMs);
         ToViewer.Builder answer = ToViewer.newBuilder()
@@ -182,7 +226,9 @@ final class StandbyAnnouncer {
             ViewerEndpoint to = session.endpoint();
             boolean stranded = session.isMember() && session.lastAgent != null && agents.toUs() != null;
             if (to != null && needsNotice(session, nowMs) && (round < ROUNDS || stranded)) {
-                if (to.isCongested() || !notices.draw(session.away || owner != null ? NOTICES_IN_A_CALL : 1, nowMs)) {
+                boolean allowed =
+                        session.away ? calls.take() : notices.draw(owner != null ? NOTICES_IN_A_CALL : 1, nowMs);
+                if (!allowed || to.isCongested()) {
                     return;
                 }
                 notify(session, to, nowMs);
@@ -204,10 +250,13 @@ final class StandbyAnnouncer {
                 .removeIf(since ->
                         (!since.getKey().away && !agents.isBlind()) || nowMs - since.getLongValue() > WAITING_MS);
         Redirect toUs = agents.toUs();
+        if (toUs == null) {
+            return;
+        }
         for (Session session : waiting.keySet()) {
             ViewerEndpoint to = session.endpoint();
-            if (toUs != null && to != null) {
-                to.send(ToViewer.newBuilder().setRedirect(toUs).build());
+            if (to != null) {
+                to.send(call(session, toUs, nowMs).build());
             }
         }
     }
@@ -250,7 +299,7 @@ final class StandbyAnnouncer {
             // We have no epoch to redirect with. A new id has the viewer check in, and it trusts the answer to that.
             to.send(notice.setStandby(agents.self().setId(nowMs)).build());
         } else if (session.away) {
-            announcer.send(session, to, notice, nowMs);
+            announcer.send(session, to, call(session, requireNonNull(agents.toUs()), nowMs), nowMs);
         } else if (owner != null) {
             session.away = true;
             to.send(notice.setRedirect(owner).build());

@@ -1,25 +1,43 @@
 package tv.tiercast.agent.viewer;
 
+import com.google.common.math.IntMath;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.link.LinkSurvey;
 import tv.tiercast.core.link.UpstreamLoss;
-import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.site.LinkStates;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.site.Survey;
 
-/** Turns a site's reports into the link states that digests and requests carry. */
+/** Turns a site's reports into the link states that surveys and requests carry. */
 final class Surveyor {
-    /** A standby's count of a silence is behind by less than this. */
-    private static final int BRIEF_EVERY_MS = 5_000;
+    /** So many viewers take about a millisecond. */
+    private static final int PART = 4_096;
 
+    /** What the states of one part of the sessions rest on. */
+    private record Basis(long oldestMeasurementMs, long version) {}
+
+    /** The state that a viewer had until a survey left it out for its request. */
+    private record SetAside(int link, long sinceMs) {}
+
+    private final Map<Session, SetAside> setAside = new HashMap<>(0);
     private final LinkSurvey survey;
     private final Ladders ladders;
     private final PortLines lines;
     private final LongSupplier sleptUntilMs;
     private final Consumer<Session> briefAgain;
+    private final List<Basis> parts = new ArrayList<>(1);
+    /** The next part of the round that is under way; 0 if none is. */
+    private int nextPart;
+
     private long forgottenBeforeMs;
 
     Surveyor(ViewerLane lane, Ladders ladders, PortLines lines, UpstreamLoss upstream, Consumer<Session> briefAgain) {
@@ -45,53 +63,106 @@ final class Surveyor {
         return true;
     }
 
-    /** Lists the viewers whose state has changed since the last call, and dates the digest. */
-    void listChanges(SessionTable sessions, boolean blind, long nowMs, long aheadMs, Digest.Builder digest) {
-        survey.begin(nowMs + aheadMs, aheadMs);
-        lines.clear();
-        for (int slot = 0; slot < sessions.size(); slot++) {
-            survey(sessions, slot, blind, nowMs, digest);
-        }
-        lines.divide(nowMs + aheadMs, (session, link) -> listIfChanged(session, link, digest), digest::addLines);
-        digest.setOldestMeasurementMs(survey.oldestMeasurementMs());
+    boolean isInRound() {
+        return nextPart > 0;
     }
 
-    private void survey(SessionTable sessions, int slot, boolean blind, long nowMs, Digest.Builder digest) {
+    /**
+     * Surveys the next part of the viewers, or all that are left of the round. It lists those whose state has changed, and
+     * dates the listing by the oldest part. A site with shared lines is surveyed in one go, since each line needs all its screens.
+     *
+     * @param version of the ledger that the sessions have followed
+     */
+    void listChanges(
+            SessionTable sessions, boolean toEnd, long version, long nowMs, long aheadMs, Survey.Builder listing) {
+        int count = Math.max(1, IntMath.divide(sessions.size(), PART, RoundingMode.CEILING));
+        if (isInRound()) {
+            survey.resume(nowMs + aheadMs, aheadMs);
+        } else {
+            survey.begin(nowMs + aheadMs, aheadMs);
+            setAside.entrySet()
+                    .removeIf(each ->
+                            !each.getKey().requestUnderWay() || nowMs - each.getValue().sinceMs > LinkFilter.WINDOW_MS);
+        }
+        boolean hasLines = !lines.isEmpty();
+        lines.clear();
+        for (int slot = 0; hasLines && slot < Math.min(sessions.size(), nextPart * PART); slot++) {
+            // The site's first shared line has come up in this round.
+            lines.add(sessions.all().get(slot), LinkState.NONE);
+        }
+        for (int first = nextPart;
+                nextPart < count && (nextPart == first || toEnd || hasLines || !lines.isEmpty());
+                nextPart++) {
+            for (int slot = nextPart * PART; slot < Math.min(sessions.size(), (nextPart + 1) * PART); slot++) {
+                survey(sessions, slot, nowMs, listing);
+            }
+            Basis basis = new Basis(survey.oldestMeasurementMs(), version);
+            if (nextPart < parts.size()) {
+                parts.set(nextPart, basis);
+            } else {
+                parts.add(basis);
+            }
+        }
+        if (nextPart >= count) {
+            nextPart = 0;
+            parts.subList(count, parts.size()).clear();
+        }
+        lines.divide(nowMs + aheadMs, (session, link) -> listIfChanged(session, link, listing), listing::addLines);
+        listing.setOldestMeasurementMs(Long.MAX_VALUE).setSurveyedVersion(version);
+        for (Basis part : parts) {
+            listing.setOldestMeasurementMs(Math.min(listing.getOldestMeasurementMs(), part.oldestMeasurementMs))
+                    .setSurveyedVersion(Math.min(listing.getSurveyedVersion(), part.version));
+        }
+    }
+
+    private void survey(SessionTable sessions, int slot, long nowMs, Survey.Builder listing) {
         SessionRow row = sessions.row(slot);
         LinkFilter filter = row.filter();
+        if (row.requestUnderWay() && LinkState.isFresh(row.surveyedLink())) {
+            setAside.put(sessions.all().get(slot), new SetAside(row.surveyedLink(), nowMs));
+        }
         // A state fits one channel's ladder, and we cannot tell which channel a viewer with a request will be on.
-        int[] ladder = blind || row.requestUnderWay()
-                ? null
-                : ladders.stepsOf(row.channel(), sessions.all().get(slot));
+        int[] ladder = row.requestUnderWay() ? null : ladders.stepsOf(row.channel(), sessions, slot);
         int link = ladder == null
                 ? row.isMember() ? filter.unsurveyedState() : LinkState.NONE
                 : survey.survey(filter, row.channel(), ladder, row.kbps());
         if (ladder != null && row.mayHoldUndated()) {
             link = sessions.all().get(slot).withoutUndatedRaise(link, ladder, nowMs);
         }
-        int steps = filter.silentMs() / BRIEF_EVERY_MS;
-        if (steps != row.briefedSteps()) {
-            row.setBriefedSteps(steps);
+        boolean silent = filter.silentMs() >= ViewerBriefs.SILENCE_BRIEFED_AFTER_MS;
+        if (silent != row.briefedAsSilent()) {
+            row.setBriefedAsSilent(silent);
             briefAgain.accept(sessions.all().get(slot));
         }
         if (!row.hasPort() || !lines.add(sessions.all().get(slot), link)) {
-            listIfChanged(row, link, digest);
+            listIfChanged(row, link, listing);
         }
     }
 
-    private static void listIfChanged(SessionRow session, int link, Digest.Builder digest) {
-        if (link != session.digestedLink()) {
-            session.setDigestedLink(link);
-            digest.addViewer(session.viewer()).addLink(link);
+    private static void listIfChanged(SessionRow session, int link, Survey.Builder listing) {
+        if (link != session.surveyedLink() || session.isUnlisted()) {
+            session.setSurveyedLink(link);
+            listing.addViewer(session.viewer()).addLink(link);
         }
     }
 
     /** Lists every state of the last survey, for a replica that has missed some. */
-    static void listAll(List<Session> sessions, Digest.Builder digest) {
-        digest.setFull(true).clearViewer().clearLink();
+    static void listAll(List<Session> sessions, Survey.Builder listing) {
+        listing.setFull(true).clearViewer().clearLink();
         for (Session session : sessions) {
-            if (session.digestedLink() > LinkState.NONE) {
-                digest.addViewer(session.viewer).addLink(session.digestedLink());
+            if (session.surveyedLink() > LinkState.NONE) {
+                listing.addViewer(session.viewer).addLink(session.surveyedLink());
+            }
+        }
+    }
+
+    /** The same for a query, to which a viewer is no less measured for having made a request. */
+    void show(List<Session> sessions, LinkStates.Builder states) {
+        for (Session session : sessions) {
+            SetAside earlier = setAside.get(session);
+            int link = earlier == null ? session.surveyedLink() : earlier.link;
+            if (link > LinkState.NONE) {
+                states.addViewer(session.viewer).addLink(link);
             }
         }
     }
@@ -104,10 +175,11 @@ final class Surveyor {
                 .setViewer(session.viewer)
                 .setRequestKey(ask.key())
                 .setChannel(ask.channel)
-                .setExpired(ask.isExpiry())
+                .setExpired(ask.end() == Reason.EXPIRED)
+                .setStopped(ask.end() == Reason.STOPPED)
                 .setPriority(ask.priority)
                 .setDevice(ask.device);
-        if (ask.ticket.getIssuedUs() != 0) {
+        if (ask.ticket.getIssuedUs() != 0 || !ask.ticket.getPort().isEmpty()) {
             request.setTicket(ask.ticket);
         }
         int[] ladder = ladders.of(ask.channel);
@@ -120,6 +192,7 @@ final class Surveyor {
                             nowMs)
                     : survey.forRequest(session.filter(), session.channel(), ladder, session.kbps(), nowMs);
             request.setLink(lines.forRequest(ask, link, nowMs))
+                    .addAllRatedPorts(lines.ratedPorts(session))
                     .setOldestMeasurementMs(lines.oldestMeasurementMs(session, nowMs));
         }
         return request.build();

@@ -7,7 +7,10 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.standby.ViewerBrief;
 
@@ -17,6 +20,9 @@ import tv.tiercast.protocol.standby.ViewerBrief;
  * and of those that are silent.
  */
 public final class ViewerBriefs {
+    /** A standby hears of a silence once it has been counted for this long, and then follows the owner's count. */
+    static final int SILENCE_BRIEFED_AFTER_MS = 1_000;
+
     private static final int PER_BRIEFING = 256;
     private static final int MAX_PORT = 65_535;
 
@@ -24,6 +30,11 @@ public final class ViewerBriefs {
     private final Sessions sessions;
     private final ViewerLane lane;
     private final ArrayDeque<Session> due = new ArrayDeque<>(0);
+
+    /** For a standby: the viewers whose claims are running out. */
+    private final Set<Session> lapsing = new HashSet<>(0);
+
+    private int countedMs;
     private List<Long> heard = new ArrayList<>(0);
     private boolean listenedTo;
     private int leftOfRound;
@@ -56,6 +67,7 @@ public final class ViewerBriefs {
         listenedTo = anyListener;
         due.clear();
         leftOfRound = 0;
+        countedMs = 0;
         if (!anyListener) {
             return;
         }
@@ -67,6 +79,26 @@ public final class ViewerBriefs {
             }
         }
         leftOfRound = due.size();
+    }
+
+    /** For the owner, which has counted this time towards every silence. */
+    void countPeriod(long periodMs) {
+        lapsing.clear();
+        countedMs = (int) Math.min(LinkFilter.LAPSE_MS, countedMs + periodMs);
+    }
+
+    /** The time counted since the last call. It is dropped while briefs wait, since they may end silences. */
+    public int takeCountedMs() {
+        int takenMs = isIdle() ? countedMs : 0;
+        countedMs = 0;
+        return takenMs;
+    }
+
+    /** For a standby, before the briefs that came with it. */
+    public void followCount(int ownersMs) {
+        lapsing.forEach(
+                session -> session.filter().restoreSilence(session.filter().silentMs() + ownersMs));
+        lapsing.removeIf(session -> session.filter().silentMs() >= LinkFilter.LAPSE_MS);
     }
 
     /** As many of the waiting briefs as may go now. */
@@ -115,6 +147,11 @@ public final class ViewerBriefs {
             session.lostToOwner = brief.getSilentMs() > 0;
         }
         session.filter().restoreSilence(brief.getUnmeasuredMs());
+        if (brief.getUnmeasuredMs() >= SILENCE_BRIEFED_AFTER_MS) {
+            lapsing.add(session);
+        } else {
+            lapsing.remove(session);
+        }
         // Otherwise a move has overtaken the brief, and the filter has already seen that.
         if (session.number() == brief.getNumber()) {
             session.filter().restoreHolds(Longs.toArray(brief.getHoldsList()), nowMs);
@@ -139,7 +176,8 @@ public final class ViewerBriefs {
                 contact.getKeyId(),
                 contact.getIssuedUs(),
                 contact.getExpiresS(),
-                contact.getTicketPort());
+                contact.getTicketPort(),
+                List.copyOf(contact.getPackagesList()));
         ViewerEndpoint briefed = lane.door().endpoint(address, site, session.viewer, ticket);
         ViewerEndpoint known = session.checkInClockId == 0 ? null : session.endpoint();
         session.settleAt(ticket, known == null ? briefed : TwoAddresses.of(known, briefed, ticket));
@@ -172,6 +210,7 @@ public final class ViewerBriefs {
                     .setIssuedUs(ticket.issuedUs())
                     .setExpiresS(ticket.expiresS())
                     .setTicketPort(ticket.port())
+                    .addAllPackages(ticket.packages())
                     .setSecondHand(!session.proven());
         }
         return brief.build();

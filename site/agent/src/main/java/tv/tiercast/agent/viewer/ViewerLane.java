@@ -18,6 +18,7 @@ public record ViewerLane(
         Door door,
         BurstSender bursts,
         LongSupplier sleptUntilMs,
+        CallQuota calls,
         Allowance notices,
         Allowance briefs,
         Allowance repeats) {
@@ -41,6 +42,7 @@ public record ViewerLane(
                 door,
                 bursts,
                 sleptUntilMs,
+                new CallQuota(),
                 new Allowance(NOTICES_PER_S, BURST_MS),
                 new Allowance(BRIEFS_PER_S, BURST_MS),
                 new Allowance(REPEATS_PER_S, REPEATS_BURST_MS));

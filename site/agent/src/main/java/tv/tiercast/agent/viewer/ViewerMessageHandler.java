@@ -4,7 +4,6 @@ import static tv.tiercast.agent.viewer.ClockSync.MAX_LEAD_MS;
 
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.CheckIn;
@@ -13,7 +12,6 @@ import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.Request;
 import tv.tiercast.protocol.viewer.Standby;
 import tv.tiercast.protocol.viewer.ToViewer;
-import tv.tiercast.protocol.viewer.Welcome;
 
 /**
  * Takes one site's authenticated viewer messages, from any transport. A message changes something only if it is newer,
@@ -54,10 +52,6 @@ public final class ViewerMessageHandler {
 
     public Keyring keyring() {
         return keyring;
-    }
-
-    public AgentAddresses whereabouts() {
-        return site.whereabouts();
     }
 
     /** The clock id that this viewer should use. */
@@ -133,13 +127,7 @@ public final class ViewerMessageHandler {
         } else {
             session.clock().onHello(nowMs);
         }
-        ToViewer.Builder reply = ToViewer.newBuilder()
-                .setWelcome(Welcome.newBuilder()
-                        .setNonce(nonce)
-                        .setClockId(clockId(session))
-                        .setNowMs(nowMs));
-        standbyAnnouncer.onHello(session, reply);
-        announcer.send(session, from, reply, nowMs);
+        announcer.send(session, from, standbyAnnouncer.onHello(session, ticket, nonce, nowMs), nowMs);
     }
 
     /**
@@ -298,11 +286,6 @@ public final class ViewerMessageHandler {
                 || site.obstacle(nowMs) != null;
     }
 
-    /** The numbers that seemed stray may have come from the agent that has replaced us. */
-    public void onReplaced() {
-        sessions.all().forEach(session -> session.strayNumber = 0);
-    }
-
     /** Whether any viewer has made a request here since the last call. */
     boolean takeHadRequests() {
         boolean had = hadRequests;
@@ -335,8 +318,11 @@ public final class ViewerMessageHandler {
                 return; // after a Hello its viewer will make it anew, which is better than a refusal
             }
         }
-        if (request.getChannel() == 0) {
+        // Unlike an expiry, a stop ends a session while its joins are still owed their answers.
+        if (request.getChannel() == 0 || keyring.isStopped(session.viewer)) {
             session.requests.hasWatched |= message.getHeldNumber() != 0;
+        }
+        if (request.getChannel() == 0) {
             noteUnseenEnd(session, message.getHeldNumber(), true);
         }
         if (desk.isNew(session, request, nowMs)) {
@@ -360,19 +346,14 @@ public final class ViewerMessageHandler {
     private void noteUnseenEnd(Session session, long heldNumber, boolean leaving) {
         if (heldNumber > session.number() && !session.isMember() && site.caughtUp() && session.requests.idle()) {
             session.setNumber(installedVersion);
-            session.reason = leaving || site.departures().keyOf(session.viewer) != 0 ? Reason.LEFT : Reason.EXPIRED;
+            session.reason = leaving || site.departures().keyOf(session.viewer) != 0
+                    ? Reason.LEFT
+                    : keyring.isStopped(session.viewer) ? Reason.STOPPED : Reason.EXPIRED;
         }
     }
 
     private void noteHeld(Session session, long heldNumber) {
-        if (heldNumber > session.number()
-                && session.strayNumber == 0
-                && session.isMember()
-                && site.caughtUp()
-                && heldNumber <= installedVersion + FallbackOverlay.MAX_RECORDS) {
-            session.strayNumber = heldNumber;
-            sessions.doubtPriority(session);
-        }
+
         session.setHeldNumber(Math.max(session.heldNumber(), Math.min(heldNumber, session.number())));
     }
 
@@ -410,6 +391,7 @@ public final class ViewerMessageHandler {
         boolean replacesOwn = session.proven() && !moved && !from.isLossless() && !ticket.equals(session.credential());
         Entitlement.weigh(session, ticket, replacesOwn, keyring);
         session.settleAt(ticket, from);
+        standbyAnnouncer.onHeard(session);
         if (moved && !from.isLossless()) {
             standbyAnnouncer.askForCheckIn(from);
         }

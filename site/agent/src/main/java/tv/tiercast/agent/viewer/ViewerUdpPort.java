@@ -222,6 +222,10 @@ public final class ViewerUdpPort implements ViewerLane.Door {
             shedder.onHello(session.clock());
         }
         reception.onHello(viewer, ticket, hello.getNonce(), sender(from, Datagrams.site(data), viewer, ticket), nowMs);
+        Session greeted = session != null ? session : reception.find(viewer);
+        if (greeted != null) {
+            greeted.relayed = hello.getRelayed();
+        }
         return null;
     }
 

@@ -1,7 +1,9 @@
 package tv.tiercast.agent.viewer;
 
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -51,11 +53,15 @@ final class WaitingRequests {
         return null;
     }
 
-    void removeIf(Predicate<PendingRequest> done) {
+    /** Goes through them in order, for as long as {@code goOn} says. */
+    void removeIf(Predicate<PendingRequest> done, BooleanSupplier goOn) {
         for (ArrayDeque<PendingRequest> line : byRank) {
-            int before = line.size();
-            line.removeIf(done);
-            size -= before - line.size();
+            for (Iterator<PendingRequest> asks = line.iterator(); asks.hasNext() && goOn.getAsBoolean(); ) {
+                if (done.test(asks.next())) {
+                    asks.remove();
+                    size--;
+                }
+            }
         }
     }
 

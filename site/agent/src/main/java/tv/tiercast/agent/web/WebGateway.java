@@ -27,6 +27,8 @@ import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.real.FatalErrors;
 import tv.tiercast.runtime.real.RealPlatform;
 import tv.tiercast.runtime.real.Transport;
+import tv.tiercast.runtime.real.WebCertificate;
+import tv.tiercast.runtime.real.WebSettings;
 
 /**
  * Serves a lane's sites over HTTP and WebSocket, on the TCP port with the number of the lane's UDP port, so that one
@@ -66,10 +68,7 @@ public final class WebGateway extends ChannelInitializer<Channel> {
         WebConnections connections = new WebConnections(platform.lobby(), lanes.size());
         UnfinishedMessages unfinished =
                 new UnfinishedMessages(Runtime.getRuntime().maxMemory() / MEMORY_DIVISOR);
-        WebCertificate tls = settings.loadTls();
-        if (tls != null) {
-            platform.follow(tls.files());
-        }
+        WebCertificate tls = settings.loadTls(platform);
         lanes.forEach(lane -> new WebGateway(lane, connections, unfinished, tls).listen(platform, lane));
     }
 

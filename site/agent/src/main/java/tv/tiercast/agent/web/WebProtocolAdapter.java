@@ -288,7 +288,11 @@ final class WebProtocolAdapter {
             throw new Rejection(UNAUTHORIZED, "the ticket is not genuine, or its key has been retired");
         }
         if (!leaving && !reception.honours(ticket.viewer(), credential)) {
-            throw new Rejection(UNAUTHORIZED, "the ticket has expired");
+            throw new Rejection(
+                    UNAUTHORIZED,
+                    reception.keyring().isStopped(ticket.viewer())
+                            ? "an operator has stopped this viewer"
+                            : "the ticket has expired");
         }
         return credential;
     }

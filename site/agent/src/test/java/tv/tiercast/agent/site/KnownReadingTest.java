@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.forwarder.SavedReadings;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.MonitorReading;
-import tv.tiercast.protocol.site.Digest;
 
 class KnownReadingTest {
     /** A leader of 0.4.0 that withdraws a reading leaves its monitor's name in the budget. */
@@ -31,11 +31,47 @@ class KnownReadingTest {
         ledger.addHigherReadingsBuilder().setMonitor("third").setKbps(6_000);
         known.takeUnseen(ledger.build());
 
-        Digest.Builder digest = Digest.newBuilder();
-        known.describeIn(digest, known.measuredKbps());
-        assertThat(digest.getLinkCapacityKbps() + " " + digest.getLinkMonitor()).isEqualTo("4000 far");
-        assertThat(digest.getHigherReadingsList())
+        Budget read = known.into(ledger.build(), known.measuredKbps());
+        assertThat(read.getLinkKbps() + " " + read.getLinkMonitor()).isEqualTo("4000 far");
+        assertThat(read.getHigherReadingsList())
                 .extracting(MonitorReading::getMonitor)
                 .containsExactly("near", "third");
+    }
+
+    @Test
+    void theLaterOfADisksReadingAndTheLedgersCounts() {
+        assertThat(besideALedgerWithFarAt4000(
+                        SavedReadings.newBuilder().addMonitor("far").addReading(at(8_000, 99))))
+                .isEqualTo(4_000);
+        assertThat(besideALedgerWithFarAt4000(
+                        SavedReadings.newBuilder().addMonitor("far").addReading(at(8_000, 101))))
+                .isEqualTo(6_000);
+    }
+
+    @Test
+    void aWithdrawalEndsOnlyTheLedgersEarlierReadings() {
+        assertThat(besideALedgerWithFarAt4000(SavedReadings.newBuilder().setWithdrawnWallMs(99)))
+                .isEqualTo(4_000);
+        assertThat(besideALedgerWithFarAt4000(SavedReadings.newBuilder().setWithdrawnWallMs(101)))
+                .isEqualTo(6_000);
+    }
+
+    private static long besideALedgerWithFarAt4000(SavedReadings.Builder disk) {
+        KnownReading before = new KnownReading();
+        before.take(at(4_000, 100)
+                .setMonitor("far")
+                .setAll(SavedReadings.newBuilder().addMonitor("far").addReading(at(4_000, 100)))
+                .build());
+        KnownReading known = new KnownReading();
+        known.take(at(6_000, 200)
+                .setMonitor("near")
+                .setAll(disk.addMonitor("near").addReading(at(6_000, 200)))
+                .build());
+        known.takeUnseen(before.into(Budget.getDefaultInstance(), 4_000));
+        return known.measuredKbps();
+    }
+
+    private static LinkCapacity.Builder at(long kbps, long wallMs) {
+        return LinkCapacity.newBuilder().setKbps(kbps).setChangedWallMs(wallMs);
     }
 }

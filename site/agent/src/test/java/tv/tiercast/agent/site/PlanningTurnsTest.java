@@ -10,7 +10,8 @@ class PlanningTurnsTest extends HandLoop {
     /** The site of each record, with a bar wherever the lane reads its sockets. */
     private final StringBuilder done = new StringBuilder();
 
-    private final PlanningTurns turns = new PlanningTurns(this, this::plan, () -> {});
+    private final CutsFirst cuts = new CutsFirst(this);
+    private final PlanningTurns turns = new PlanningTurns(this, cuts, this::plan, () -> {});
     private long recordNanos = 400_000;
 
     @Test
@@ -18,6 +19,17 @@ class PlanningTurnsTest extends HandLoop {
         want(1, 8);
 
         assertThat(finish()).isEqualTo("111|111|11|");
+    }
+
+    @Test
+    void socketsThatTakeLongerLeaveThePlanningItsShareUpToTenMilliseconds() {
+        want(1, 50);
+        for (long socketsNanos : new long[] {1_000_000, 50_000_000, 0}) {
+            nowNanos += socketsNanos;
+            done.append('|');
+            timers.remove().run();
+        }
+        assertThat(done).hasToString("111|" + "1".repeat(8) + "|" + "1".repeat(25) + "|111");
     }
 
     @Test
@@ -36,6 +48,29 @@ class PlanningTurnsTest extends HandLoop {
         want(3, 6);
 
         assertThat(finish()).isEqualTo("111|111|233|111|333|111|3|");
+    }
+
+    @Test
+    void nothingIsPlannedUntilTheLastCutIsAnswered() {
+        cuts.note(1, true);
+        cuts.note(2, true);
+        cuts.note(1, false);
+        want(1, 2);
+        assertThat(done).isEmpty();
+
+        cuts.note(2, false);
+
+        assertThat(finish()).isEqualTo("|11|");
+    }
+
+    @Test
+    void aCutThatIsNotAnsweredHoldsThePlanningUpOnlyForAWhile() {
+        cuts.note(2, true);
+        want(1, 4);
+        timers.remove().run();
+        cuts.note(3, true);
+
+        assertThat(finish()).isEqualTo("|111|1|");
     }
 
     private void want(int site, int records) {

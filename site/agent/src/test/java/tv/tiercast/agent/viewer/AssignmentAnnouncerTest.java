@@ -146,30 +146,31 @@ class AssignmentAnnouncerTest {
     private Session watching(long viewer) {
         Session session = new Session(viewer, 0, ticketed -> {});
         session.setTier(1, 0);
-        session.offer(new Credential(new DatagramKey(1, 2), Priority.STANDARD, 1, 0, 0, ""), new ViewerEndpoint() {
-            @Override
-            public void send(ToViewer message) {
-                told.add(viewer);
-                if (message.hasRedirect()) {
-                    called.add(viewer);
-                }
-            }
+        session.offer(
+                new Credential(new DatagramKey(1, 2), Priority.STANDARD, 1, 0, 0, "", List.of()), new ViewerEndpoint() {
+                    @Override
+                    public void send(ToViewer message) {
+                        told.add(viewer);
+                        if (message.hasRedirect()) {
+                            called.add(viewer);
+                        }
+                    }
 
-            @Override
-            public boolean isCongested() {
-                return congested;
-            }
+                    @Override
+                    public boolean isCongested() {
+                        return congested;
+                    }
 
-            @Override
-            public boolean isLossless() {
-                return viewer == WEB_PLAYER;
-            }
+                    @Override
+                    public boolean isLossless() {
+                        return viewer == WEB_PLAYER;
+                    }
 
-            @Override
-            public long fingerprint() {
-                return viewer;
-            }
-        });
+                    @Override
+                    public long fingerprint() {
+                        return viewer;
+                    }
+                });
         return session;
     }
 }

@@ -61,7 +61,7 @@ class SealedMovesTest {
 
     private Ledger ledgerOf(int viewers) {
         SiteRecord.Builder record = SiteRecord.newBuilder().setVersion(1);
-        Credential ticket = new Credential(new DatagramKey(1, 2), Priority.BASIC, 1, 0, 0, "");
+        Credential ticket = new Credential(new DatagramKey(1, 2), Priority.BASIC, 1, 0, 0, "", List.of());
         for (long viewer = 1; viewer <= viewers; viewer++) {
             record.addChanges(
                     Change.newBuilder().setViewer(viewer).setChannel(1).setPriority(Priority.BASIC));

@@ -32,7 +32,7 @@ class SessionTableTest {
         session.onRequest(true);
         table.row(0).setContactChanged(true);
 
-        assertThat(table.row(0).digestedLink()).isNegative();
+        assertThat(table.row(0).isUnlisted()).isTrue();
         assertThat(table.row(0).requestUnderWay()).isTrue();
         assertThat(session.contactChanged()).isTrue();
         assertFields(session, 7);

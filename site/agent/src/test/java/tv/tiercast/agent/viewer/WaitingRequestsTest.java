@@ -25,10 +25,20 @@ class WaitingRequestsTest {
     void higherPrioritiesAndLeavesGoFirst() {
         List<Long> order = new ArrayList<>();
 
-        waiting.removeIf(ask -> order.add(ask.id));
+        waiting.removeIf(ask -> order.add(ask.id), () -> true);
 
         assertThat(order).containsExactly(3L, 4L, 1L, 2L);
         assertThat(waiting.isEmpty()).isTrue();
+    }
+
+    @Test
+    void thoseBehindTheLastThatCanGoAreNotLookedAt() {
+        List<Long> seen = new ArrayList<>();
+
+        waiting.removeIf(ask -> seen.add(ask.id) && ask.isLeave(), () -> seen.size() < 2);
+
+        assertThat(seen).containsExactly(3L, 4L);
+        assertThat(waiting.size()).isEqualTo(3);
     }
 
     @Test

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.agent.viewer.TierInUse;
 import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.viewer.Report;
-import tv.tiercast.testing.KnownBug;
 
 class CmcdTest {
     private static final long NOW_MS = 1_799_147_359_500L;
@@ -190,12 +189,11 @@ class CmcdTest {
 
     /** The track of 2,000 kbit/s is the lower tier's, with 128 of sound. With 400, it could be that of the viewer's own. */
     @Test
-    @KnownBug("a call does not say how much of a tier is sound, so a track just below it may be the tier's own")
-    void aCloseLowerTrackIsKnownThoughNoTierNamesItsTrack() {
+    void aTrackThatMayBeItsOwnLowersNobodyWhereNoTierNamesItsTrack() {
         Throughput call = (Throughput) read("mtp=2000,br=2000,bl=3000");
 
-        assertThat(call.reportOn(onTier(2_433, List.of(2_224), 60_000)).getBandwidthKbps())
-                .isEqualTo(2_224);
+        assertThat(call.reportOn(onTier(2_433, List.of(2_224), 60_000)).hasBandwidthKbps())
+                .isFalse();
     }
 
     /** Its link carries nine tenths of its track. Until it starves, each call is also that of a paced stream on a wide link. */

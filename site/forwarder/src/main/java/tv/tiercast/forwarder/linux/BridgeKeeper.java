@@ -49,6 +49,11 @@ final class BridgeKeeper implements AutoCloseable {
         return sets.upstreamVersion();
     }
 
+    /** What a forwarder has left the bridge's lines with. */
+    Set<Flow> drawn(BridgeSurvey now) {
+        return sets.isMissing() ? Set.of() : flowsOf(table.read(now));
+    }
+
     /** The rules come first, so that no query ever leaves by the uplink. */
     void takeOver(BridgeSurvey now) {
         escapes = new PacketSocket(now.uplinkIndex(), PacketFilter.outgoingRouterSigns());

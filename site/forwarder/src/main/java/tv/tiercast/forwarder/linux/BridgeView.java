@@ -2,6 +2,9 @@ package tv.tiercast.forwarder.linux;
 
 import com.google.common.collect.ImmutableBiMap;
 import com.google.common.collect.Maps;
+import java.util.Set;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.runtime.OperationFailedException;
 
 /** Looks at a bridge for a program that does not steer it. One thread uses it. */
 public final class BridgeView {
@@ -22,6 +25,16 @@ public final class BridgeView {
         this.bridge = LinuxBridge.requireName(bridge);
         this.uplink = LinuxBridge.requireName(uplink);
         this.netlink = new Netlink(Netlink.ROUTE);
+    }
+
+    /** What its lines have joined. Throws {@link OperationFailedException} if that cannot be known. */
+    public Set<Entry> entries() {
+        BridgeSurvey survey = BridgeSurvey.take(netlink, bridge, uplink);
+        if (survey.uplinkIndex() == 0 || !survey.snoops()) {
+            throw new OperationFailedException(
+                    "there is no bridge " + bridge + " that snoops IGMP and has a port " + uplink);
+        }
+        return new MdbTable(netlink).read(survey);
     }
 
     public Indexes look() {

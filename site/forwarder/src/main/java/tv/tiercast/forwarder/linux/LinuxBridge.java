@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.plane.Flow;
@@ -93,12 +94,33 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
             IgmpVersion version = keeper.upstreamVersion();
             Set<Flow> drawn = keeper.release(survey);
             if (!drawn.isEmpty()) {
-                try (UplinkTap tap = new UplinkTap(survey.uplinkIndex(), Set.of())) {
-                    tap.reporter.setOwnAddress(addressOf(bridge));
-                    tap.reporter.setVersion(version);
-                    tap.reporter.leave(drawn, Set.of());
-                }
+                tellUpstream(bridge, survey, version, reporter -> reporter.leave(drawn, Set.of()));
             }
+        }
+    }
+
+    /**
+     * Repeats the joins of a forwarder that is down, so that the upstream switch does not forget them. It changes nothing in
+     * the kernel, and returns how many flows it has joined: none, if the bridge is not a steered one.
+     */
+    public static int rejoin(String bridge, String uplink) {
+        try (BridgeKeeper keeper = keeperOf(bridge, uplink, Set.of())) {
+            BridgeSurvey survey = keeper.survey();
+            if (survey.uplinkIndex() == 0) {
+                throw new BadInputException(uplink + " is not a port of " + bridge);
+            }
+            Set<Flow> drawn = keeper.drawn(survey);
+            tellUpstream(bridge, survey, keeper.upstreamVersion(), reporter -> reporter.join(drawn, false));
+            return drawn.size();
+        }
+    }
+
+    private static void tellUpstream(
+            String bridge, BridgeSurvey survey, IgmpVersion version, Consumer<IgmpReporter> message) {
+        try (UplinkTap tap = new UplinkTap(survey.uplinkIndex(), Set.of())) {
+            tap.reporter.setOwnAddress(addressOf(bridge));
+            tap.reporter.setVersion(version);
+            message.accept(tap.reporter);
         }
     }
 

@@ -65,7 +65,7 @@ final class Netlink implements AutoCloseable {
                 .putLong(0);
     }
 
-    /** Begins an attribute. Write its value to {@link #buffer}, then give the result to {@link #end}. */
+    /** Begins an attribute. Write its value to the buffer that {@link #request} returned, then give the result to {@link #end}. */
     int begin(int type) {
         int at = out.position();
         out.putShort((short) 0).putShort((short) type);
@@ -74,10 +74,6 @@ final class Netlink implements AutoCloseable {
 
     int beginNest(int type) {
         return begin(type | NESTED);
-    }
-
-    ByteBuffer buffer() {
-        return out;
     }
 
     void end(int attributeAt) {

@@ -24,14 +24,17 @@ public final class ByteCounters implements DataPlane {
 
     @Override
     public void deliver(Holdings holdings, LongList viewers, long nowUs) {
-        countUntil(nowUs);
-        loadKbps = holdings.loadKbps();
+        setLoad(holdings.loadKbps(), nowUs);
+    }
+
+    void setLoad(long kbps, long fromUs) {
+        countUntil(fromUs);
+        loadKbps = kbps;
     }
 
     @Override
     public void onHandoffExpired(long remainingKbps, long atUs) {
-        countUntil(Math.max(atUs, countedUntilUs));
-        loadKbps = remainingKbps;
+        setLoad(remainingKbps, Math.max(atUs, countedUntilUs));
     }
 
     @Override

@@ -1,9 +1,12 @@
 package tv.tiercast.forwarder.plane;
 
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongLists;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -21,6 +24,27 @@ public interface DataPlane {
     /** Gives each site its data plane. */
     interface Factory {
         DataPlane open(int site, Loop loop, LongSupplier clockUs);
+
+        /** Null if its planes need no ports tables from the controllers. */
+        default @Nullable UploadedPorts uploadedPorts() {
+            return null;
+        }
+
+        /** The same planes, which do. */
+        default Factory taking(UploadedPorts ports) {
+            Factory planes = this;
+            return new Factory() {
+                @Override
+                public DataPlane open(int site, Loop loop, LongSupplier clockUs) {
+                    return planes.open(site, loop, clockUs);
+                }
+
+                @Override
+                public UploadedPorts uploadedPorts() {
+                    return ports;
+                }
+            };
+        }
     }
 
     /** Follows a change, of the room or of these viewers, some of whom may be listed twice. */
@@ -28,6 +52,11 @@ public interface DataPlane {
 
     /** Gives each viewer's group by the table that was on the disk at the start, which may be an old one. */
     default void recall(Supplier<Map<Long, Feed>> reloaded) {}
+
+    /** Whether that table may have changes that were saved, and that the switch has still not been given. */
+    default boolean mayLackRecalled() {
+        return false;
+    }
 
     /** Gives what was learnt before the start, and where to put what is learnt from now on. */
     default void keepSkews(SavedSkews before, Consumer<SavedSkews> save) {}
@@ -40,7 +69,15 @@ public interface DataPlane {
         return null;
     }
 
-    /** The longest that a handoff may last. */
+    /**
+     * Null if what is delivered is done at once. Otherwise this runs each task, in order and on the site's loop, once all
+     * that was delivered before it has been carried out.
+     */
+    default @Nullable Executor confirmer() {
+        return null;
+    }
+
+    /** The longest that a handoff may last, or 0 if there are none. */
     long handoffUs();
 
     /** A handoff ran out at this past time, which left this load. A call of {@link #deliver} follows. */
@@ -77,6 +114,12 @@ public interface DataPlane {
 
     /** Gives each channel's tiers, rising, as far as the forwarder knows them. */
     default void readCatalog(IntFunction<List<Feed>> tiersOfChannel) {}
+
+    /** The same for all channels. */
+    default void readAllTiers(Supplier<Collection<Feed>> tiers) {}
+
+    /** Gives the agents' note, which holds the site's ticket keys. */
+    default void readNote(Supplier<ByteString> note) {}
 
     /** Gives it a place to say how the site's tiers differ from the catalog. It may say the same again. */
     default void reportTiers(Consumer<SiteTiers> report) {}

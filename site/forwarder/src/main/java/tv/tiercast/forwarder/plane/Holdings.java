@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder.plane;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.ledger.SiteTiers;
 
@@ -26,13 +27,23 @@ public interface Holdings {
         return SiteTiers.getDefaultInstance();
     }
 
+    /** The groups to keep joined, with viewers or without. */
+    default List<Feed> reserved() {
+        return List.of();
+    }
+
+    /** The rates of the reserved groups that no viewer gets. {@link #roomKbps} leaves them out. */
+    default long idleKbps() {
+        return 0;
+    }
+
     /** What the groups cost, with those that handoffs keep open. */
     long loadKbps();
 
     /** What is left of {@link #limitKbps} for the groups' rates, after what they are charged beyond those. */
     long roomKbps();
 
-    /** The lower of the budget and the link's capacity. */
+    /** The lower of the budget and the link's capacity. A planned cut counts only from its start. */
     default long limitKbps() {
         return roomKbps();
     }

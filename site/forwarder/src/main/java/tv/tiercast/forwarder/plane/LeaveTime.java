@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,12 +40,21 @@ final class LeaveTime {
     private final UplinkMeter meter;
     private final Map<Flow, Trial> trials = new LinkedHashMap<>();
     private final Queue<Long> staysUs = EvictingQueue.create(3);
+    private LongConsumer saver = stayUs -> {};
+    private long savedStayUs;
     private long usualStayUs;
     private boolean isFast;
 
     LeaveTime(@Nullable Duration stated, UplinkMeter meter) {
         this.stated = stated;
         this.meter = meter;
+    }
+
+    /** Fast leave is never taken on trust from before a start, since the switch may have been changed meanwhile. */
+    void keep(long earlierStayUs, LongConsumer save) {
+        usualStayUs = earlierStayUs;
+        savedStayUs = earlierStayUs;
+        saver = save;
     }
 
     /** No flow should outstay this. */
@@ -92,5 +102,9 @@ final class LeaveTime {
         usualStayUs =
                 staysUs.size() < 3 ? stayUs : staysUs.stream().sorted().toList().get(1);
         isFast = stayUs == 0 && usualStayUs == 0;
+        if (Math.abs(usualStayUs - savedStayUs) > PROMPT_US) {
+            savedStayUs = usualStayUs;
+            saver.accept(usualStayUs);
+        }
     }
 }

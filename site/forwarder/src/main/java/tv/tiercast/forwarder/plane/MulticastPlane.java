@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.protocol.forwarder.LinePackages;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.PortList;
 import tv.tiercast.protocol.forwarder.SavedSkews;
@@ -43,6 +44,7 @@ public final class MulticastPlane implements DataPlane {
     private final UpstreamMemberships upstream;
     private final UpstreamAudit audit;
     private final TierWatch tiers;
+    private final ReservedFeeds reserved;
     private final PortEntries entries;
     private final Tuners tuners;
     private final HandoffDeadlines deadlines;
@@ -52,6 +54,7 @@ public final class MulticastPlane implements DataPlane {
     private Loop.@Nullable Timer timer;
     private Map<Long, Feed> recalled = Map.of();
     private Supplier<List<BoxScreen>> boxes = List::of;
+    private PackagedPorts packages = new PackagedPorts(List::of);
     private long handoffsTaken;
     private Consumer<SiteTiers> tierReport = found -> {};
     private boolean started;
@@ -76,6 +79,7 @@ public final class MulticastPlane implements DataPlane {
         upstream = new UpstreamMemberships(device, meter, leaveTime, loss::longestPauseUs);
         audit = new UpstreamAudit(device, upstream, meter, clockUs.getAsLong());
         tiers = new TierWatch(upstream, meter, loss);
+        reserved = new ReservedFeeds(upstream);
         entries = new PortEntries(device);
         tuners = new Tuners(upstream, entries);
         deadlines = new HandoffDeadlines(device, tuners, entries);
@@ -115,7 +119,14 @@ public final class MulticastPlane implements DataPlane {
 
     @Override
     public void keepSkews(SavedSkews before, Consumer<SavedSkews> save) {
-        switcher.skews.keep(before, save);
+        SavedSkews.Builder learnt = before.toBuilder();
+        switcher.skews.keep(
+                before,
+                own -> save.accept(
+                        learnt.clearSkews().addAllSkews(own.getSkewsList()).build()));
+        leaveTime.keep(
+                before.getLeaveUs(),
+                stayUs -> save.accept(learnt.setLeaveUs(stayUs).build()));
     }
 
     @Override
@@ -172,10 +183,15 @@ public final class MulticastPlane implements DataPlane {
         tierReport = report;
     }
 
+    public MulticastPlane withPackages(Supplier<List<LinePackages>> ofLines) {
+        packages = new PackagedPorts(ofLines);
+        return this;
+    }
+
     @Override
     public PortList ports() {
         tuners.setPorts(ports.get());
-        return tuners.portList();
+        return packages.addTo(tuners.portList());
     }
 
     @Override
@@ -224,7 +240,8 @@ public final class MulticastPlane implements DataPlane {
 
     private void seat(Holdings table, LongList viewers, long nowUs) {
         tiers.probes.yieldRoom();
-        boolean isCut = table.roomKbps() < upstream.wantedKbps();
+        reserved.yieldRoom();
+        boolean isCut = table.roomKbps() + table.idleKbps() < upstream.wantedKbps();
         for (int i = 0; i < viewers.size(); i++) {
             switcher.seat(viewers.getLong(i), table.seat(viewers.getLong(i)), isCut, nowUs);
         }
@@ -233,14 +250,21 @@ public final class MulticastPlane implements DataPlane {
     private void step() {
         long nowUs = clockUs.getAsLong();
         long roomKbps = holdings == null ? 0 : holdings.roomKbps();
+        SiteTiers siteTiers = holdings == null ? SiteTiers.getDefaultInstance() : holdings.tiers();
+        long wholeKbps = holdings == null ? 0 : roomKbps + holdings.idleKbps();
+        List<Feed> feeds = holdings == null ? List.of() : holdings.reserved();
+        reserved.yieldRoom();
         tiers.probes.yieldRoom();
         switcher.advance(roomKbps, nowUs);
-        tiers.probes.takeRoom(roomKbps);
+        tiers.probes.takeRoom(roomKbps, siteTiers);
+        reserved.takeRoom(feeds, wholeKbps);
         upstream.leaveUnwanted(nowUs);
-        List<Flow> admitted = upstream.admit(roomKbps, nowUs);
+        List<Flow> admitted = upstream.admit(wholeKbps, nowUs);
+        reserved.yieldRoom();
         tiers.probes.yieldRoom();
         long nextUs = switcher.finishOpenings(roomKbps);
-        tiers.probes.takeRoom(roomKbps);
+        tiers.probes.takeRoom(roomKbps, siteTiers);
+        reserved.takeRoom(feeds, wholeKbps);
         deadlines.flushEntries(clockUs.getAsLong());
         device.join(admitted);
         wakeAt(upstream.hasJoinsWaiting() ? Math.min(nextUs, nowUs + DRAIN_POLL_US) : nextUs);

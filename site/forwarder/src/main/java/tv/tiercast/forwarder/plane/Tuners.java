@@ -72,8 +72,9 @@ final class Tuners {
             this.feed = feed;
         }
 
+        /** A phone has no port, so its pictures can only come from a relay too. */
         boolean isRelayed() {
-            return BoxScreen.RELAYED.equals(port);
+            return port == null || BoxScreen.RELAYED.equals(port);
         }
 
         boolean isInHandoff() {

@@ -58,7 +58,6 @@ class RealNetworkIT {
     }
 
     @Test
-    @KnownBug("only the forwarder repeats the site's joins, so the upstream switch forgets them once it is dead")
     void picturesOutlastADeadForwarder() throws Exception {
         holds("picturesOutlastADeadForwarder");
     }
@@ -67,6 +66,11 @@ class RealNetworkIT {
     @KnownBug("without nft_meta_bridge, a port counts as another bridge's until the next survey")
     void aPortFromAnotherBridgeIsGuardedAtOnce() throws Exception {
         holds("aPortFromAnotherBridgeIsGuardedAtOnce");
+    }
+
+    @Test
+    void aPortFromAnotherBridgeIsGuardedByTheNextSurvey() throws Exception {
+        holds("aPortFromAnotherBridgeIsGuardedByTheNextSurvey");
     }
 
     static final class Stories {
@@ -233,24 +237,48 @@ class RealNetworkIT {
             }
         }
 
-        /** It loads the rules of a kernel without nft_meta_bridge, whatever this one has. */
-        static void aPortFromAnotherBridgeIsGuardedAtOnce(BridgedSite site) throws Exception {
+        private static LinuxBridge besideAnotherBridge(BridgedSite site) throws Exception {
             site.plugLine(2);
             sh("ip link add office up type bridge; ip link set p2 master office");
-            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
-                watch(bridge);
-                bridge.join(List.of(OTHER));
-                await("the other group", () -> gets("up0", OTHER));
-                synchronized (bridge) {
-                    String rules = sh("nft list ruleset").replace("meta ibrname \"br0\"", "iifname != @others");
-                    sh("nft -f - <<'END'\nflush ruleset\n" + rules + "END");
-                    sh("ip link set p2 master br0");
-                    await("the port", () -> sh("bridge link show dev p2").contains("forwarding"));
-                    sh("ip addr add 239.1.1.2/32 dev v2 autojoin; sleep 1.5");
-                    assertThat(gets("v2", OTHER))
-                            .as("a group that it joined by itself")
-                            .isFalse();
-                }
+            return new LinuxBridge("br0", "up0");
+        }
+
+        /** It loads the rules of a kernel without nft_meta_bridge, whatever this one has. */
+        private static boolean aMovedPortCanJoin(LinuxBridge bridge) throws Exception {
+            watch(bridge);
+            bridge.join(List.of(OTHER));
+            await("the other group", () -> gets("up0", OTHER));
+            synchronized (bridge) {
+                String rules = sh("nft list ruleset").replace("meta ibrname \"br0\"", "iifname != @others");
+                sh("nft -f - <<'END'\nflush ruleset\n" + rules + "END");
+                sh("ip link set p2 master br0");
+                await("the port", () -> sh("bridge link show dev p2").contains("forwarding"));
+                sh("ip addr add 239.1.1.2/32 dev v2 autojoin; sleep 1.5");
+                return gets("v2", OTHER);
+            }
+        }
+
+        static void aPortFromAnotherBridgeIsGuardedAtOnce(BridgedSite site) throws Exception {
+            try (LinuxBridge bridge = besideAnotherBridge(site)) {
+                assertThat(aMovedPortCanJoin(bridge))
+                        .as("a group that it joined by itself")
+                        .isFalse();
+            }
+        }
+
+        static void aPortFromAnotherBridgeIsGuardedByTheNextSurvey(BridgedSite site) throws Exception {
+            try (LinuxBridge bridge = besideAnotherBridge(site)) {
+                aMovedPortCanJoin(bridge);
+                Thread.sleep(2_000);
+                List<Entry> strays = bridge.entries().stream()
+                        .filter(entry -> entry.port().equals("p2"))
+                        .toList();
+                assertThat(strays).isNotEmpty();
+                bridge.change(List.of(), strays); // as the plane does
+                sh("ip addr del 239.1.1.2/32 dev v2 autojoin; ip addr add 239.1.1.2/32 dev v2 autojoin; sleep 1.5");
+                assertThat(gets("v2", OTHER))
+                        .as("a group that it joined by itself")
+                        .isFalse();
             }
         }
 
@@ -366,8 +394,14 @@ class RealNetworkIT {
                 watch(bridge);
             }
             assertThat(gets("v0", TIER)).as("the picture at first").isTrue();
-            Thread.sleep(5_000);
+            for (int second = 0; second < 5; second++) {
+                Thread.sleep(1_000);
+                assertThat(LinuxBridge.rejoin("br0", "up0")).isEqualTo(1);
+            }
             assertThat(gets("v0", TIER)).as("the picture later").isTrue();
+
+            LinuxBridge.release("br0", "up0");
+            assertThat(LinuxBridge.rejoin("br0", "up0")).isZero();
         }
 
         static void whatVanishesIsServedAgain(BridgedSite site) throws Exception {

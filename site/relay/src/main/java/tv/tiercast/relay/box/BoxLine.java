@@ -225,8 +225,7 @@ final class BoxLine {
         List<ProxyViewer> free = new ArrayList<>(screens);
         byGroup.values().forEach(each -> free.remove(each.showing.viewer()));
         return free.stream()
-                .min(Comparator.comparing(
-                                (ProxyViewer screen) -> screen.assignment().getChannel() != channel)
+                .min(Comparator.comparing((ProxyViewer screen) -> screen.admittedChannel() != channel)
                         .thenComparing(screen -> screen.assignment().getChannel() == 0));
     }
 

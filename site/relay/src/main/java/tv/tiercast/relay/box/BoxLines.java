@@ -90,6 +90,10 @@ public final class BoxLines {
         return notes.build();
     }
 
+    public boolean hasViewer(long viewer) {
+        return screens.containsKey(viewer);
+    }
+
     public void onReport(String port, List<IgmpRecord> records) {
         BoxLine line = lines.get(port);
         for (IgmpRecord record : records) {

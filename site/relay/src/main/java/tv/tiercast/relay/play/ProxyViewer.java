@@ -52,6 +52,9 @@ public final class ProxyViewer implements ViewerListener {
     /** Whether {@link #held} is from the agent, and not from the last relay. */
     private boolean confirmed;
 
+    /** Its place may be one that was given to another device. */
+    private boolean deviceChanged;
+
     private @Nullable Reason refusal;
     private int wanted;
     private boolean asking;
@@ -72,9 +75,27 @@ public final class ProxyViewer implements ViewerListener {
         return ticket.viewer();
     }
 
+    public Ticket ticket() {
+        return ticket;
+    }
+
+    public String device() {
+        return device;
+    }
+
+    /** Whether that is its ticket. The time that this takes gives no secret away. */
+    public boolean holds(Ticket other) {
+        return ticket.claimBytes().equals(other.claimBytes()) && ticket.key().matches(other.key());
+    }
+
     /** Its place, with channel 0 if it has none. That may still be on a channel that is no longer wanted. */
     public Assignment assignment() {
         return held;
+    }
+
+    /** The channel that it was admitted to. During an emergency broadcast, its place is on another. */
+    public int admittedChannel() {
+        return held.getOwnChannel() != 0 ? held.getOwnChannel() : held.getChannel();
     }
 
     /** Why the wanted channel was last refused, unless it has been admitted since. */
@@ -113,9 +134,10 @@ public final class ProxyViewer implements ViewerListener {
         setWanted(0, LINGER_MS);
     }
 
-    /** Takes a new priority or key at once, and a new device with its next request. */
+    /** Takes a new priority or key at once. For a new device it asks for its channel again. */
     public void renew(Ticket newTicket, String newDevice) {
         if (!newTicket.equals(ticket) || !newDevice.equals(device)) {
+            deviceChanged |= !newDevice.equals(device);
             ticket = newTicket;
             device = newDevice;
             if (viewer != null) {
@@ -145,10 +167,13 @@ public final class ProxyViewer implements ViewerListener {
         if (asking || isIdle() || loop.nowMs() < askAtMs) {
             return;
         }
-        if (wanted == 0 && held.getChannel() == 0) {
+        if (wanted == 0 && admittedChannel() == 0) {
             fallSilent();
-        } else if (held.getChannel() != wanted || !confirmed) {
-            boolean releases = loop.nowMs() >= releaseAtMs && held.getChannel() != 0 && held.getChannel() != wanted;
+        } else if (!hasWhatItWants()) {
+            boolean releases = held.getOwnChannel() == 0
+                    && loop.nowMs() >= releaseAtMs
+                    && admittedChannel() != 0
+                    && admittedChannel() != wanted;
             releaseAtMs = releases ? NEVER : releaseAtMs;
             ask(releases ? 0 : wanted);
         }
@@ -164,6 +189,10 @@ public final class ProxyViewer implements ViewerListener {
     public Measurement measure() {
         reportedNothing = wanted == 0;
         return link.get();
+    }
+
+    private boolean hasWhatItWants() {
+        return confirmed && admittedChannel() == wanted && !deviceChanged;
     }
 
     private void setWanted(int channel, long pauseMs) {
@@ -185,6 +214,7 @@ public final class ProxyViewer implements ViewerListener {
     private void onSettled(int channel, Answer answer) {
         asking = false;
         if (answer.getOutcome() == Answer.Outcome.ADMITTED) {
+            deviceChanged = false;
             refusal = channel == wanted ? null : refusal;
             held = channel == 0 ? Assignment.getDefaultInstance() : held;
         } else if (channel == wanted) {
@@ -198,7 +228,7 @@ public final class ProxyViewer implements ViewerListener {
             refusal = answer.getReason();
             releaseAtMs = Math.min(releaseAtMs, loop.nowMs() + KEEP_LAST_MS);
         }
-        if (channel == wanted && (held.getChannel() != wanted || !confirmed)) {
+        if (channel == wanted && !hasWhatItWants()) {
             askAtMs = loop.nowMs() + retryMs;
             retryMs = Math.min(LONGEST_RETRY_MS, 2 * retryMs);
         }

@@ -22,7 +22,7 @@ public final class History {
     /** "TCHS", as a little-endian integer. */
     static final int MAGIC = 0x53484354;
 
-    static final byte VERSION = 1;
+    static final byte VERSION = 2;
     static final String RUN_FILE = "run.history";
     private static final String PART_FILE = "part-[\\w-]{1,80}\\.history";
     private static final int BUFFER_BYTES = 1 << 16;

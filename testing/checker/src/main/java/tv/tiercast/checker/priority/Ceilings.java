@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
+import tv.tiercast.checker.replay.LineMates.Purpose;
 import tv.tiercast.checker.replay.LinkBounds;
 import tv.tiercast.checker.replay.ReplayedViewer;
 
@@ -25,8 +26,8 @@ final class Ceilings {
     private static final long LOSSY_HOLD_DOWN_US = 1_600_000_000;
     private static final long PACED_CAUTION_US = 300_000_000;
 
-    /** From a change of place or a hold-down's end until the next digest has reached the planner. */
-    static final long DIGEST_US = 1_000_000;
+    /** From a change of place or a hold-down's end until the next survey has reached the planner. */
+    static final long SURVEY_US = 1_000_000;
 
     /** From a join until a window of reports has been taken. */
     private static final long WINDOW_US = 5_000_000;
@@ -46,7 +47,7 @@ final class Ceilings {
     /** A move down earns a hold-down only if a report gave grounds for it, whatever reason the record states. */
     void onMove(Commit commit, Placement move) {
         Moves past = moves.computeIfAbsent(move.viewer(), viewer -> new Moves());
-        boolean unseen = commit.kind() == Commit.Kind.INSTALL || commit.kind() == Commit.Kind.JUMP;
+        boolean unseen = commit.kind() == Commit.Kind.JUMP;
         int toKbps = move.to().kbps();
         int fromKbps = Math.max(move.from().kbps(), move.heldKbps());
         if (unseen || toKbps > move.leastKbps()) {
@@ -64,19 +65,13 @@ final class Ceilings {
     /** Measured or not, a viewer may keep its present tier unless a report speaks against it. */
     Ceiling toKeep(Placement move, Commit commit) {
         return toKeepAlone(move, commit)
-                .atMost(move.viewer().lineShareKbps(commit.decidedAfterUs(), commit.acceptedUs()));
+                .atMost(move.viewer().lineShareKbps(Purpose.KEEP, commit.decidedAfterUs(), commit.acceptedUs()));
     }
 
     private Ceiling toKeepAlone(Placement move, Commit commit) {
         LinkBounds link = reported(move.viewer(), commit);
         int presentKbps = commit.presentKbps(move);
-        // A mend places a measured viewer that does not receive its tier as it would a newcomer, which takes headroom.
-        if (commit.kind() == Commit.Kind.MEND && move.heldKbps() == Placement.NOT_HELD && link.mayBeMeasured()) {
-            boolean doubtful = link.paced()
-                    || link.showTroubleAt((long) (LinkBounds.THIN_HEADROOM * presentKbps))
-                    || commit.decidedAfterUs() < heldDownUntilUs(move.viewer());
-            return doubtful ? Ceiling.LOWEST : new Ceiling(presentKbps, 0);
-        }
+
         return toKeep(presentKbps, link);
     }
 
@@ -88,11 +83,11 @@ final class Ceilings {
 
     /** How far a viewer could be raised at any moment between these times, if its reports reached the planner. */
     Ceiling toRise(ReplayedViewer viewer, long fromUs, long untilUs) {
-        return toRiseAlone(viewer, fromUs, untilUs).atMost(viewer.lineShareKbps(fromUs, untilUs));
+        return toRiseAlone(viewer, fromUs, untilUs).atMost(viewer.lineShareKbps(Purpose.RISE, fromUs, untilUs));
     }
 
     private Ceiling toRiseAlone(ReplayedViewer viewer, long fromUs, long untilUs) {
-        LinkBounds link = viewer.link().between(fromUs - DIGEST_US, untilUs);
+        LinkBounds link = viewer.link().between(fromUs - SURVEY_US, untilUs);
         if (link.lossPpm() >= HEAVY_LOSS_PPM || !isMeasured(viewer, fromUs, untilUs)) {
             return Ceiling.LOWEST;
         }
@@ -115,15 +110,15 @@ final class Ceilings {
 
     /** Whether its filter had a state for it throughout, if its reports reached the agent. */
     static boolean isMeasured(ReplayedViewer viewer, long fromUs, long untilUs) {
-        return viewer.link().between(fromUs - DIGEST_US, untilUs).missed() <= MOST_MISSED
+        return viewer.link().between(fromUs - SURVEY_US, untilUs).missed() <= MOST_MISSED
                 && viewer.memberSinceUs() <= fromUs - WINDOW_US
                 && !viewer.hasAskedToLeave()
-                && !viewer.hadRequestOpen(fromUs - DIGEST_US, untilUs);
+                && !viewer.hadRequestOpen(fromUs - SURVEY_US, untilUs);
     }
 
     private long heldDownUntilUs(ReplayedViewer viewer) {
         Moves past = moves.getOrDefault(viewer, NEVER_MOVED);
-        return past.droppedUs + (HOLD_DOWN_US << past.strikes) + DIGEST_US;
+        return past.droppedUs + (HOLD_DOWN_US << past.strikes) + SURVEY_US;
     }
 
     private static LinkBounds reported(ReplayedViewer viewer, Commit commit) {

@@ -3,6 +3,7 @@ package tv.tiercast.checker.priority;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import tv.tiercast.checker.replay.PlayableTiers;
 
 /** The viewers who have a picture of one channel at one site, counted by kind, and what carrying them costs. */
@@ -24,6 +25,11 @@ final class ChannelViewers {
     }
 
     private final List<Kind> kinds = new ArrayList<>(2);
+    private final IntUnaryOperator costOfRate;
+
+    ChannelViewers(IntUnaryOperator costOfRate) {
+        this.costOfRate = costOfRate;
+    }
 
     void count(int priority, int kbps, PlayableTiers menu, int viewers) {
         int at = 0;
@@ -47,14 +53,14 @@ final class ChannelViewers {
      */
     long costKbps(Squeeze squeeze, int extraKbps, int maxGroups) {
         IntArrayList open = new IntArrayList(8);
-        long costKbps = extraKbps;
+        long costKbps = costOfRate.applyAsInt(extraKbps);
         if (extraKbps != 0) {
             open.add(extraKbps);
         }
         for (Kind kind : kinds) {
             if (kind.priority <= squeeze.keepThrough() && !open.contains(kind.kbps)) {
                 open.add(kind.kbps);
-                costKbps += kind.kbps;
+                costKbps += costOfRate.applyAsInt(kind.kbps);
             }
         }
         return Math.min(IMPOSSIBLE, costKbps + leastMoreKbps(0, squeeze, open, maxGroups));
@@ -81,7 +87,8 @@ final class ChannelViewers {
                 break;
             }
             open.add(kbps);
-            leastKbps = Math.min(leastKbps, kbps + leastMoreKbps(at + 1, squeeze, open, maxGroups));
+            leastKbps =
+                    Math.min(leastKbps, costOfRate.applyAsInt(kbps) + leastMoreKbps(at + 1, squeeze, open, maxGroups));
             open.popInt();
         }
         return leastKbps;

@@ -18,8 +18,8 @@ final class EndedCuts {
                 continue;
             }
             // A cut that the site fell back for was heard of.
-            // And a site that has forgotten what it installed can raise nobody back without a measurement.
-            if (site.fellBack(outage.fromUs(), atUs) || site.forgotTable(site.unseenSinceUs(outage.fromUs()), atUs)) {
+
+            if (site.fellBack(outage.fromUs(), atUs)) {
                 return OptionalLong.empty();
             }
             long sinceUs = site.outages().decidedAfterUs(outage.fromUs(), outage.fromUs());

@@ -24,17 +24,18 @@ final class HigherClaims {
         long silentSinceUs = site.outages().silentSinceUs(decidedAfterUs, LONGEST_CLAIM_US);
         for (ReplayedViewer viewer : site.table().viewers()) {
             Place place = viewer.committed();
-            if (!place.isMember() || viewer.priority() >= priority) {
+            if (!place.isMember() || state.occupancy().priorityOf(viewer) >= priority) {
                 continue;
             }
-            LinkBounds link = viewer.link().between(decidedAfterUs - Ceilings.DIGEST_US, atUs);
+            LinkBounds link = viewer.link().between(decidedAfterUs - Ceilings.SURVEY_US, atUs);
             // A silent viewer may claim any tier, if its last reports showed room for a better one or it has just been
             // moved.
             boolean unlimited = !(sitesReportsArrived && Ceilings.isMeasured(viewer, decidedAfterUs, atUs))
                     && (place.sinceUs() > silentSinceUs
                             || showedRoom(viewer, state, viewer.link().between(silentSinceUs, atUs)));
             PlayableTiers menu = state.occupancy().menu(viewer, place.channel());
-            double goal = state.occupancy().catalog().minScore(viewer.priority()) + PlayableTiers.SCORE_TOLERANCE;
+            double goal = state.occupancy().catalog().minScore(state.occupancy().priorityOf(viewer))
+                    + PlayableTiers.SCORE_TOLERANCE;
             double lossPpm = link.lossPpm() * PassedOver.LOSS_ROUNDING;
             long besideKbps = state.occupancy().costBesideKbps(state.squeezeFor(viewer), place.channel());
             double present = menu.score(place.kbps(), lossPpm);
@@ -44,8 +45,9 @@ final class HigherClaims {
                 boolean option = tier == 0 || kbps <= link.mostKbps() || unlimited;
                 // Under loss, a lower tier may be the better one.
                 boolean better = kbps > place.kbps() || menu.score(kbps, lossPpm) > present;
-                if (better && option && besideKbps + kbps <= state.budgetKbps()) {
-                    wantedKbps += groups.add((long) place.channel() << 32 | kbps) ? kbps : 0;
+                int costKbps = state.occupancy().catalog().costKbps(place.channel(), kbps);
+                if (better && option && besideKbps + costKbps <= state.budgetKbps()) {
+                    wantedKbps += groups.add((long) place.channel() << 32 | kbps) ? costKbps : 0;
                     reached = menu.score(kbps, lossPpm);
                 }
             }

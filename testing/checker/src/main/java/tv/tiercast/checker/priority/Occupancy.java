@@ -26,12 +26,16 @@ final class Occupancy {
     }
 
     private static final class Entry {
-        final ChannelViewers audience = new ChannelViewers();
+        final ChannelViewers audience;
 
         /** By squeeze; made when it is first needed, since most sites are never squeezed. */
         long @Nullable [] countedKbps;
 
         int staleBits;
+
+        Entry(ChannelViewers audience) {
+            this.audience = audience;
+        }
     }
 
     private final Catalog catalog;
@@ -48,6 +52,14 @@ final class Occupancy {
 
     Place placeOf(ReplayedViewer viewer) {
         return places.apply(viewer);
+    }
+
+    int priorityOf(ReplayedViewer viewer) {
+        return catalog.priority(viewer, placeOf(viewer).channel());
+    }
+
+    int priorityOf(Placement placement) {
+        return catalog.priority(placement.viewer(), placement.to().channel());
     }
 
     Catalog catalog() {
@@ -68,7 +80,8 @@ final class Occupancy {
             return;
         }
         Entry entry = entry(place.channel());
-        entry.audience.count(viewer.priority(), place.kbps(), menu(viewer, place.channel()), viewers);
+        entry.audience.count(
+                catalog.priority(viewer, place.channel()), place.kbps(), menu(viewer, place.channel()), viewers);
         for (int bits = askedBits & ~entry.staleBits; bits != 0; bits &= bits - 1) {
             sum(Integer.numberOfTrailingZeros(bits)).stale.add(entry);
         }
@@ -91,7 +104,7 @@ final class Occupancy {
             entry.staleBits &= ~(1 << index);
         }
         sum.stale.clear();
-        return sum.kbps;
+        return sum.kbps + catalog.reservedKbps();
     }
 
     /** The cost of all channels but one. */
@@ -125,7 +138,7 @@ final class Occupancy {
     private Entry entry(int channel) {
         Entry entry = channels.get(channel);
         if (entry == null) {
-            entry = new Entry();
+            entry = new Entry(new ChannelViewers(kbps -> catalog.costKbps(channel, kbps)));
             channels.put(channel, entry);
         }
         return entry;

@@ -101,19 +101,19 @@ record PassedOver(Occupancy occupancy, long budgetKbps, boolean holdsBack) {
     }
 
     private boolean isShort(ReplayedViewer viewer, PlayableTiers menu, int kbps) {
-        return menu.score(kbps, 0) < occupancy.catalog().minScore(viewer.priority()) - SCORE_TOLERANCE;
+        return menu.score(kbps, 0) < occupancy.catalog().minScore(occupancy.priorityOf(viewer)) - SCORE_TOLERANCE;
     }
 
     Squeeze squeezeFor(ReplayedViewer viewer) {
         return occupancy.placeOf(viewer).isParked()
-                ? Squeeze.toResume(viewer.priority())
-                : Squeeze.below(viewer.priority());
+                ? Squeeze.toResume(occupancy.priorityOf(viewer))
+                : Squeeze.below(occupancy.priorityOf(viewer));
     }
 
     boolean fits(ReplayedViewer viewer, int kbps, Squeeze squeeze) {
         int channel = occupancy.placeOf(viewer).channel();
         long limitKbps = limitKbps(viewer);
-        return occupancy.costBesideKbps(squeeze, channel) + kbps <= limitKbps
+        return occupancy.costBesideKbps(squeeze, channel) + occupancy.catalog().costKbps(channel, kbps) <= limitKbps
                 && occupancy.costWithKbps(squeeze, viewer, channel, kbps) <= limitKbps;
     }
 

@@ -7,12 +7,15 @@ import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.replay.Catalog;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.Commit.Refused;
 import tv.tiercast.checker.replay.DeliveryStep;
+import tv.tiercast.checker.replay.LineMates.Purpose;
+import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.checker.replay.PromiseRule;
 import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedViewer;
@@ -32,6 +35,7 @@ public final class PriorityRule implements PromiseRule {
     private final Refusals refusals;
     private final Raising raising;
     private final Progress progress;
+    private final LinkSampler linkSampler;
     private final ArrayDeque<HeardRefusal> heard = new ArrayDeque<>();
 
     /** Null while the catalog is not known. */
@@ -56,6 +60,7 @@ public final class PriorityRule implements PromiseRule {
         this.refusals = new Refusals(site);
         this.raising = new Raising(site, ceilings);
         this.progress = new Progress(site, ceilings);
+        this.linkSampler = new LinkSampler(site, ceilings);
     }
 
     @Override
@@ -110,6 +115,9 @@ public final class PriorityRule implements PromiseRule {
         checkLowerings(commit, refit ? after.holdingBack() : after);
         if (commit.kind().isOneRecord()) {
             refusals.checkRoomWasKept(commit, after);
+            if (!refit && commit.kind() == Commit.Kind.RECORD) {
+                checkParkings(commit, after.occupancy());
+            }
             if (sameCatalog) {
                 raising.checkRoomWasKept(commit, after);
             }
@@ -135,6 +143,28 @@ public final class PriorityRule implements PromiseRule {
         loweredAnyway.clear();
     }
 
+    /** Without a cut, a viewer is parked only for a higher priority that resumes, or whose requests the policy lets park. */
+    private void checkParkings(Commit commit, Occupancy occupancy) {
+        for (Placement move : commit.placements()) {
+            if (move.isMove() && move.to().isParked() && !move.from().isParked()) {
+                site.judge(Check.PARKING_WITHOUT_A_CUT);
+                if (commit.placements().stream()
+                        .noneMatch(other -> other.to().kbps() > 0
+                                && occupancy.priorityOf(other) < occupancy.priorityOf(move)
+                                && (other.isMove()
+                                        ? other.from().isParked()
+                                        : occupancy.catalog().mayPark(occupancy.priorityOf(other))))) {
+                    site.report(
+                            Promise.NEVER_DROPPED,
+                            move.viewer(),
+                            commit.acceptedUs(),
+                            "it was parked without a cut, and for nobody who has that right");
+                    return;
+                }
+            }
+        }
+    }
+
     /** Whether the site fell back for a cut that no record has carried yet. It counts for the hold all the same. */
     private boolean isOnlyTheSitesCut(Commit fallback) {
         return site.table().fallbackNumber() != 0
@@ -147,7 +177,8 @@ public final class PriorityRule implements PromiseRule {
             return;
         }
         for (Placement move : commit.placements()) {
-            // A mend has not been judged against the tier that was held, and a later record may free the room for it.
+            // A cut or an opening has not been judged against the tier that was held, and a later record may free the
+            // room for it.
             boolean anyway = commit.kind() == Commit.Kind.RECORD
                     ? move.to().kbps() < move.from().kbps()
                     : move.to().kbps() < move.heldKbps()
@@ -204,7 +235,8 @@ public final class PriorityRule implements PromiseRule {
                                 Ceilings.toKeep(
                                                 move.settledKbps(),
                                                 move.viewer().link().between(decidedAfterUs, step.acceptedUs()))
-                                        .atMost(move.viewer().lineShareKbps(decidedAfterUs, step.acceptedUs())))
+                                        .atMost(move.viewer()
+                                                .lineShareKbps(Purpose.KEEP, decidedAfterUs, step.acceptedUs())))
                         != 0)
                 .findFirst()
                 .ifPresent(move -> site.report(
@@ -236,13 +268,21 @@ public final class PriorityRule implements PromiseRule {
             long sentUs = refusal.request.sentUs();
             // A refusal that no record showed is judged on the ledger, if that stood still meanwhile.
             if (now != null && committedUs < sentUs - ReplayedSite.SLACK_US && site.watched(sentUs, atUs)) {
-                refusals.check(new Refused(refusal.viewer, refusal.request.channel()), now, sentUs, atUs);
+                refusals.check(
+                        new Refused(
+                                refusal.viewer,
+                                refusal.request.channel(),
+                                now.occupancy().catalog()),
+                        now,
+                        sentUs,
+                        atUs);
             }
         }
         if (now != null) {
             refusals.forgetBefore(site.outages().decidedAfterUs(atUs, atUs));
             raising.checkWaits(now.holdingBackIfSpent(), committedUs, atUs);
             progress.check(now.occupancy(), atUs);
+            linkSampler.sample(now, atUs);
         }
     }
 
@@ -251,7 +291,7 @@ public final class PriorityRule implements PromiseRule {
         for (Placement placement : commit.placements()) {
             if (!placement.from().sameGroup(placement.to())) {
                 after.occupancy().move(placement.viewer(), placement.from(), placement.to());
-                if (placement.isMove() && (commit.replanned() || commit.kind().startsFromHeld())) {
+                if (placement.isMove() && (commit.carried() || commit.kind() == Commit.Kind.OPENING)) {
                     raising.onPlacedOnPaper(placement.viewer(), after);
                 } else {
                     raising.onPlaced(placement.viewer(), after);
@@ -272,15 +312,11 @@ public final class PriorityRule implements PromiseRule {
 
     /** In the net effect of several records, a fall may be a cut whose recovery is not due yet. A parking may not. */
     private void checkLowerings(Commit commit, PassedOver after) {
-        // A site that has lost its table cannot know which rises it installed, and may give none back unmeasured.
-        boolean forgot = commit.kind().startsFromHeld()
-                && site.forgotTable(
-                        Math.min(site.seenUntilUs(), commit.acceptedUs()) - ReplayedSite.SLACK_US, commit.acceptedUs());
-
+        long forgottenUs =
+                commit.kind() == Commit.Kind.OPENING ? site.forgottenSinceUs(commit.acceptedUs()) : History.NEVER_US;
         for (Placement move : commit.placements()) {
             int presentKbps = commit.presentKbps(move);
             if (!move.isMove()
-                    || (commit.makesHiddenGuess(move) && !move.to().isParked())
                     || !after.occupancy()
                             .menu(move.viewer(), move.to().channel())
                             .lowers(presentKbps, move.to().kbps())
@@ -288,12 +324,7 @@ public final class PriorityRule implements PromiseRule {
                 continue;
             }
             ReplayedViewer viewer = move.viewer();
-            // A tier that was never delivered may have been a rise from one that a snapshot hides.
-            boolean undelivered = move.from().number() > site.table().version();
-            // Whatever guess a snapshot hides, it was a picture.
-            int sureKbps = commit.makesHiddenGuess(move) || (forgot && undelivered)
-                    ? 0
-                    : forgot ? viewer.lowestKbpsOnChannel() : presentKbps;
+            int sureKbps = forgottenUs == History.NEVER_US ? presentKbps : viewer.lowestKbpsSince(forgottenUs);
             Ceiling kept = ceilings.toKeep(move, commit).atMost(sureKbps);
             raising.onLowered(move, kept, after);
             boolean measured = site.outages().reportsReachedPlanner(commit.decidedAfterUs(), commit.acceptedUs());

@@ -102,7 +102,7 @@ final class Raising {
             // A picture comes before any higher priority's shortfall.
             if (kbps != 0 && !viewer.committed().isParked()) {
                 long claimedKbps = claimedAbove.computeIfAbsent(
-                        viewer.priority(),
+                        state.occupancy().priorityOf(viewer),
                         priority -> HigherClaims.mostKbps(site, priority, state, atUs - elapsedUs, atUs));
                 kbps = state.lessKbps(claimedKbps).tierKbps(viewer, ceiling);
             }
@@ -110,7 +110,7 @@ final class Raising {
             if (kbps != 0) {
                 site.judge(Check.WAIT);
             }
-            if (waitedUs > hold.longestWaitUs(viewer)) {
+            if (waitedUs > hold.longestWaitUs(viewer, state.occupancy().priorityOf(viewer))) {
                 waiting.forget(viewer);
                 report(viewer, atUs, "it could have had " + kbps + " for " + waitedUs / 1_000 + " ms", state);
             }
@@ -128,12 +128,13 @@ final class Raising {
             if (!takings.isEmpty()) {
                 site.judge(Check.ROOM_OF_THE_WAITING);
             }
-            Optional<Takings.Loss> loss = takings.isEmpty() ? Optional.empty() : takings.from(claims(priority, commit));
+            Optional<Takings.Loss> loss =
+                    takings.isEmpty() ? Optional.empty() : takings.from(claims(priority, commit, state));
             if (loss.isPresent()) {
                 report(loss.get().viewer(), commit.acceptedUs(), describe(loss.get(), commit), state);
             } else if (orders.canBeTried(shortfalls.size()) && orders.hasRequestBelow(priority)) {
                 site.judge(Check.ORDER_OF_REQUESTS);
-                claims(priority, commit).entrySet().stream()
+                claims(priority, commit, state).entrySet().stream()
                         .filter(claim -> !orders.canSpare(claim.getKey(), claim.getValue()))
                         .findFirst()
                         .ifPresent(claim -> report(
@@ -147,11 +148,11 @@ final class Raising {
     }
 
     /** The ceilings of those of a priority who are short. */
-    private Map<ReplayedViewer, Ceiling> claims(int priority, Commit commit) {
+    private Map<ReplayedViewer, Ceiling> claims(int priority, Commit commit, PassedOver state) {
         boolean measured = site.outages().reportsReachedPlanner(commit.decidedAfterUs(), commit.acceptedUs());
         Map<ReplayedViewer, Ceiling> claims = new LinkedHashMap<>();
         shortfalls.forEach((viewer, shortfall) -> {
-            if (viewer.priority() == priority) {
+            if (state.occupancy().priorityOf(viewer) == priority) {
                 Ceiling now = measured
                         ? ceilings.toRise(viewer, commit.decidedAfterUs(), commit.acceptedUs())
                         : Ceiling.LOWEST;
@@ -174,7 +175,7 @@ final class Raising {
                 Promise.PRIORITY,
                 viewer,
                 atUs,
-                "at priority " + viewer.priority() + " it was left at " + viewer.committed() + ", though " + what + ", "
-                        + state.describeLoad());
+                "at priority " + state.occupancy().priorityOf(viewer) + " it was left at " + viewer.committed()
+                        + ", though " + what + ", " + state.describeLoad());
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import tv.tiercast.checker.replay.Catalog;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
@@ -46,8 +47,8 @@ final class Refusals {
         for (ReplayedViewer viewer : site.table().viewers()) {
             viewer.requests().stream()
                     .filter(request -> !request.isAdmitted() && request.settledUs() >= jump.decidedAfterUs() - KEPT_US)
-                    .forEach(request ->
-                            hidden.add(new Hidden(new Refused(viewer, request.channel()), jump.acceptedUs())));
+                    .forEach(request -> hidden.add(
+                            new Hidden(new Refused(viewer, request.channel(), jump.catalog()), jump.acceptedUs())));
         }
     }
 
@@ -60,12 +61,17 @@ final class Refusals {
         }
     }
 
-    /** The most that the site may keep from this priority's requests, for higher ones that it has refused. */
-    private long keptKbps(int priority, PassedOver state) {
+    private Stream<Refused> keptFrom(int priority) {
         return Stream.concat(
                         claims.stream().map(Claim::request), hidden.stream().map(Hidden::request))
-                .filter(request -> request.viewer().priority() < priority)
-                .mapToLong(request -> lowestKbps(request, state))
+                .filter(request -> request.priority() < priority);
+    }
+
+    /** The most that the site may keep from this priority's requests, for higher ones that it has refused. */
+    private long keptKbps(int priority, PassedOver state) {
+        return keptFrom(priority)
+                .mapToLong(
+                        request -> state.occupancy().catalog().costKbps(request.channel(), lowestKbps(request, state)))
                 .filter(kbps -> kbps <= state.budgetKbps())
                 .sum();
     }
@@ -78,53 +84,63 @@ final class Refusals {
         ReplayedViewer viewer = request.viewer();
         int lowestKbps = lowestKbps(request, state);
         long costKbps = state.occupancy()
-                        .costWithKbps(Squeeze.below(viewer.priority() - 1), viewer, request.channel(), lowestKbps)
-                + keptKbps(viewer.priority(), state);
+                        .costWithKbps(Squeeze.below(request.priority() - 1), viewer, request.channel(), lowestKbps)
+                + keptKbps(request.priority(), state);
         site.judge(Check.REFUSAL);
         if (lowestKbps == 0) {
             return;
         }
+        Catalog catalog = state.occupancy().catalog();
+        if (catalog.tiers().hasEmergency()
+                && WayBackFloor.kbpsWith(site, catalog, request, keptFrom(request.priority()), decidedAfterUs, atUs)
+                        > state.budgetKbps()) {
+            return;
+        }
+        if (request.priority() == 1 && catalog.mayPark(1)) {
+            costKbps = state.occupancy().costWithKbps(Squeeze.toResume(1), viewer, request.channel(), lowestKbps);
+        }
         if (costKbps > state.budgetKbps()) {
-            if (isAmple(viewer, state, decidedAfterUs, atUs)) {
+            if (isAmple(request, state, decidedAfterUs, atUs)) {
                 site.report(
                         Promise.PRIORITY,
                         viewer,
                         atUs,
-                        "at priority " + viewer.priority() + " it was refused channel " + request.channel()
+                        "at priority " + request.priority() + " it was refused channel " + request.channel()
                                 + " for max_groups, though the budget did not bind, " + state.describeLoad());
             }
             return;
         }
-        long wantedKbps = HigherClaims.mostKbps(site, viewer.priority(), state, decidedAfterUs, atUs);
+        long wantedKbps = HigherClaims.mostKbps(site, request.priority(), state, decidedAfterUs, atUs);
         if (wantedKbps == 0 || costKbps + wantedKbps <= state.budgetKbps()) {
             site.report(
                     Promise.PRIORITY,
                     viewer,
                     atUs,
-                    "at priority " + viewer.priority() + " it was refused channel " + request.channel()
+                    "at priority " + request.priority() + " it was refused channel " + request.channel()
                             + ", though its lowest tier and all that higher priorities could use cost "
                             + (costKbps + wantedKbps) + " kbit/s of a budget of " + state.budgetKbps());
         }
     }
 
     /** Only while the budget binds may a request be refused because {@code max_groups} would lower a higher priority. */
-    private boolean isAmple(ReplayedViewer viewer, PassedOver state, long decidedAfterUs, long atUs) {
+    private boolean isAmple(Refused request, PassedOver state, long decidedAfterUs, long atUs) {
         long wantedKbps = state.occupancy().costKbps(Squeeze.NOBODY)
-                + keptKbps(viewer.priority(), state)
+                + keptKbps(request.priority(), state)
                 + state.occupancy().catalog().highestKbps();
         return wantedKbps <= state.usableKbps()
                 && HigherClaims.mostKbps(site, Squeeze.LOWEST + 1, state, decidedAfterUs, atUs) == 0;
     }
 
-    /** No lower priority's request may take room that has come free for a refused request. A resumption may. */
+    /** No lower priority's request may take room that has come free for a refused request. A resumption may, and so may the way back. */
     void checkRoomWasKept(Commit commit, PassedOver state) {
         for (Claim claim : claims) {
             ReplayedViewer viewer = claim.request.viewer();
             List<Placement> lower = stands(claim, commit, state)
                     ? commit.placements().stream()
-                            .filter(taker -> taker.viewer().priority() > viewer.priority()
+                            .filter(taker -> state.occupancy().priorityOf(taker) > claim.request.priority()
                                     && taker.to().isMember()
-                                    && !taker.isMove())
+                                    && !taker.isMove()
+                                    && !taker.isWayBack())
                             .toList()
                     : List.of();
             if (lower.isEmpty()) {
@@ -141,7 +157,8 @@ final class Refusals {
                         Promise.PRIORITY,
                         viewer,
                         commit.acceptedUs(),
-                        "at priority " + viewer.priority() + " its request for channel " + claim.request.channel()
+                        "at priority " + claim.request.priority() + " its request for channel "
+                                + claim.request.channel()
                                 + " had failed under 10 s before, yet record " + commit.version()
                                 + " gave room that had come free to viewer "
                                 + lower.get(0).viewer().id());
@@ -159,7 +176,7 @@ final class Refusals {
 
     private static boolean couldEverFit(Claim claim, PassedOver state) {
         ReplayedViewer viewer = claim.request.viewer();
-        Squeeze lowerOnesGone = new Squeeze(viewer.priority() - 1, viewer.priority());
+        Squeeze lowerOnesGone = new Squeeze(claim.request.priority() - 1, claim.request.priority());
         return state.occupancy()
                         .costWithKbps(lowerOnesGone, viewer, claim.request.channel(), lowestKbps(claim.request, state))
                 <= state.budgetKbps();

@@ -21,23 +21,30 @@ final class RequestOrders {
 
     private final PassedOver state;
     private final List<Placement> requests;
+    private final List<Placement> moves;
 
     RequestOrders(Commit commit, PassedOver state) {
+
         this.state = state;
+        this.moves = commit.placements().stream()
+                .filter(move -> move.isMove()
+                        && !(move.to().isForLink()
+                                && move.to().kbps() <= move.from().kbps()))
+                .toList();
         this.requests = commit.placements().stream()
                 .filter(placement -> !placement.isMove())
                 .toList();
     }
 
     boolean canBeTried(int waiting) {
-        return requests.size() > 1
+        return !requests.isEmpty()
                 && (requests.size() <= ALWAYS_TRIED || waiting * Math.pow(2, requests.size()) <= MOST_TRIES);
     }
 
     boolean hasRequestBelow(int priority) {
         return requests.stream()
-                .anyMatch(request ->
-                        request.viewer().priority() > priority && request.to().isMember());
+                .anyMatch(request -> state.occupancy().priorityOf(request) > priority
+                        && request.to().isMember());
     }
 
     /** Whether some order leaves this viewer's room alone, or no order can be seen to fit at all. */
@@ -46,12 +53,16 @@ final class RequestOrders {
                 || requests.stream().anyMatch(request -> request.viewer().equals(viewer))) {
             return true;
         }
+        // As in Takings, a request that adds nothing to this takes no room.
+        Squeeze floor = Squeeze.below(state.occupancy().priorityOf(viewer));
         long[] tiersKbps = IntStream.range(0, 1 << requests.size())
-                .mapToLong(done -> state.occupancy().without(notIn(done), () -> state.bestKbps(viewer, ceiling)))
+                .mapToLong(done -> state.occupancy().without(notIn(done), () -> claimedKbps(viewer, ceiling)))
                 .toArray();
-        return hasOrder((done, next) -> requests.get(next).viewer().priority() <= viewer.priority()
+        return hasOrder((done, next) -> state.occupancy().priorityOf(requests.get(next))
+                                <= state.occupancy().priorityOf(viewer)
                         || !requests.get(next).to().isMember()
                         || tiersKbps[done] == 0
+                        || costKbps(done | 1 << next, floor) <= costKbps(done, floor)
                         || state.occupancy()
                                         .without(
                                                 notIn(done | 1 << next),
@@ -63,6 +74,14 @@ final class RequestOrders {
                                                         : 0)
                                 == 1)
                 || !hasOrder((done, next) -> true);
+    }
+
+    /** Room that the record's own moves have made for its requests was never the viewer's. What a weak link frees is. */
+    private long claimedKbps(ReplayedViewer viewer, Ceiling ceiling) {
+        int kbps = state.bestKbps(viewer, ceiling);
+        List<Placement> others =
+                moves.stream().filter(move -> !move.viewer().equals(viewer)).toList();
+        return kbps == 0 ? 0 : state.occupancy().without(others, () -> state.bestKbps(viewer, ceiling.atMost(kbps)));
     }
 
     private interface Allowed {
@@ -85,8 +104,11 @@ final class RequestOrders {
     }
 
     private boolean fits(int done) {
-        return state.occupancy().without(notIn(done), () -> state.occupancy().costKbps(Squeeze.EVERYONE))
-                <= state.budgetKbps();
+        return costKbps(done, Squeeze.EVERYONE) <= state.budgetKbps();
+    }
+
+    private long costKbps(int done, Squeeze squeeze) {
+        return state.occupancy().without(notIn(done), () -> state.occupancy().costKbps(squeeze));
     }
 
     private List<Placement> notIn(int done) {

@@ -1,6 +1,7 @@
 package tv.tiercast.checker.priority;
 
 import tv.tiercast.checker.replay.Commit;
+import tv.tiercast.checker.replay.LineMates.Purpose;
 import tv.tiercast.checker.replay.LinkBounds;
 import tv.tiercast.checker.replay.Outages;
 import tv.tiercast.checker.replay.ReplayedViewer;
@@ -31,11 +32,11 @@ final class Shortfall {
         long silentUs = commit.acceptedUs() - lastSureUs - outages.leastUnmeasuredUs(lastSureUs, commit.acceptedUs());
         // A record that was held up may be older than the ceiling.
         LinkBounds link = viewer.link()
-                .between(Math.min(lastSureUs, commit.decidedAfterUs() - Ceilings.DIGEST_US), commit.acceptedUs());
+                .between(Math.min(lastSureUs, commit.decidedAfterUs() - Ceilings.SURVEY_US), commit.acceptedUs());
         return forBudget && silentUs <= SILENT_US && link.lossPpm() == 0
                 ? lastSure.atMost(link.leastKbps() / SURE_HEADROOM)
                         .atMost(viewer.lineShareKbps(
-                                Math.min(lastSureUs, commit.decidedAfterUs()), commit.acceptedUs()))
+                                Purpose.RISE, Math.min(lastSureUs, commit.decidedAfterUs()), commit.acceptedUs()))
                 : Ceiling.LOWEST;
     }
 }

@@ -40,14 +40,11 @@ final class StatedHold {
     }
 
     /** The hold plus 2 s. The parked are not held. */
-    long longestWaitUs(ReplayedViewer viewer) {
+    long longestWaitUs(ReplayedViewer viewer, int priority) {
         if (viewer.committed().isParked()) {
             return GRACE_US;
         }
-        return HOLD_US[relapses]
-                + SITE_SPREAD_US
-                + (viewer.priority() >= FIRST_OF_SECOND_WAVE ? SECOND_WAVE_US : 0)
-                + GRACE_US;
+        return HOLD_US[relapses] + SITE_SPREAD_US + (priority >= FIRST_OF_SECOND_WAVE ? SECOND_WAVE_US : 0) + GRACE_US;
     }
 
     void forgive(long atUs) {

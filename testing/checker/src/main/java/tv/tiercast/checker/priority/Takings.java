@@ -36,8 +36,7 @@ final class Takings {
         this.commit = commit;
         this.state = state;
         this.occupancy = state.occupancy();
-        List<Placement> lower =
-                select(commit.placements(), taker -> taker.viewer().priority() > priority);
+        List<Placement> lower = select(commit.placements(), taker -> occupancy.priorityOf(taker) > priority);
         admissions = select(lower, taker -> !taker.isMove() && taker.to().kbps() > 0);
         gains = select(lower, this::gains);
         Squeeze floor = Squeeze.below(priority);
@@ -98,7 +97,7 @@ final class Takings {
                 .stream()
                 .filter(group -> growthKbps(group, Squeeze.NOBODY) > 0)
                 .mapToInt(group -> group.stream()
-                        .mapToInt(taker -> taker.viewer().priority())
+                        .mapToInt(taker -> occupancy.priorityOf(taker))
                         .min()
                         .orElseThrow())
                 .max()

@@ -3,16 +3,24 @@ package tv.tiercast.checker.replay;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TierConfig;
+import tv.tiercast.protocol.ledger.ReservedTier;
 import tv.tiercast.protocol.ledger.SiteTiers;
+import tv.tiercast.protocol.ledger.TierCharge;
 
 /** The tiers that each device can play, with their scores worked out apart from the product's code. */
 public final class Catalog {
@@ -20,9 +28,13 @@ public final class Catalog {
 
     private final NetworkConfig network;
     private final Map<String, Int2ObjectMap<PlayableTiers>> menus = new HashMap<>();
+    private final Long2IntOpenHashMap charges = new Long2IntOpenHashMap(0);
     private int highestKbps;
+    private long reservedKbps;
 
     private final SiteTiers tiers;
+    private final ReplayedGrant grant;
+    private @Nullable Catalog unshared;
 
     Catalog(NetworkConfig network) {
         this(network, SiteTiers.getDefaultInstance());
@@ -30,7 +42,16 @@ public final class Catalog {
 
     private Catalog(NetworkConfig network, SiteTiers tiers) {
         this.tiers = tiers;
+        this.grant = new ReplayedGrant(tiers);
         this.network = network;
+        for (TierCharge charge : tiers.getChargesList()) {
+            charges.put((long) charge.getChannel() << 32 | charge.getKbps(), charge.getChargedKbps());
+            highestKbps = Math.max(highestKbps, charge.getChargedKbps());
+        }
+        for (ReservedTier tier : tiers.getReservedList()) {
+            reservedKbps += costKbps(tier.getChannel(), tier.getKbps());
+            charges.put((long) tier.getChannel() << 32 | tier.getKbps(), 0);
+        }
         for (ChannelConfig channel : network.getChannelsList()) {
             channel.getTiersList().forEach(tier -> highestKbps = Math.max(highestKbps, tier.getKbps()));
             for (DeviceConfig device : network.getDevicesList()) {
@@ -41,12 +62,64 @@ public final class Catalog {
     }
 
     /** At a site, a tier that is dead or disabled is no option, unless it is a device's lowest. It then shows nothing. */
-    Catalog at(SiteTiers site) {
+    public Catalog at(SiteTiers site) {
         return site.equals(tiers) ? this : new Catalog(network, site);
+    }
+
+    /** As if the site's shared link had closed nothing. */
+    public Catalog unshared() {
+        if (unshared == null) {
+            unshared = at(tiers.toBuilder().clearLink().build());
+        }
+        return unshared;
+    }
+
+    /** Whether the device can be given the channel without any of the site's own room on a shared link. */
+    public boolean isPaidFor(int channel, String device) {
+        PlayableTiers menu = menu(channel, device);
+        return menu.tiers() > 0 && grant.paysFor(channel, menu.lowestKbps());
+    }
+
+    /** Where a viewer comes back to from a broadcast: its lowest tier that is in service, or else its lowest. */
+    public int wayBackKbps(int channel, String device) {
+        PlayableTiers menu = menu(channel, device);
+        return menu.tiers() > 1 && isUnavailable(channel, menu.lowestKbps()) ? menu.kbps(1) : menu.lowestKbps();
+    }
+
+    /** The rates that are some device's lowest on a channel. */
+    public IntStream lowestKbps(int channel) {
+        return menus.keySet().stream()
+                .mapToInt(device -> menu(channel, device).lowestKbps())
+                .distinct();
     }
 
     public SiteTiers tiers() {
         return tiers;
+    }
+
+    public NetworkConfig network() {
+        return network;
+    }
+
+    /** What the site pays for its reserved tiers, with viewers or without. */
+    public long reservedKbps() {
+        return reservedKbps;
+    }
+
+    /** The viewer's own, or that of the channel if it is higher. */
+    public int priority(ReplayedViewer viewer, int channel) {
+        for (int i = 0; i < tiers.getFavouredCount(); i++) {
+            if (tiers.getFavoured(i).getChannel() == channel
+                    && tiers.getFavoured(i).getPriorityValue() != 0) {
+                return Math.min(viewer.priority(), tiers.getFavoured(i).getPriorityValue());
+            }
+        }
+        return viewer.priority();
+    }
+
+    /** What a group adds to the load. That is its rate, unless its stream brings more or it is reserved. */
+    public int costKbps(int channel, int kbps) {
+        return charges.isEmpty() ? kbps : charges.getOrDefault((long) channel << 32 | kbps, kbps);
     }
 
     public boolean isUnavailable(int channel, int kbps) {
@@ -57,6 +130,22 @@ public final class Catalog {
 
     public PlayableTiers menu(int channel, String device) {
         return menus.getOrDefault(device, Int2ObjectMaps.emptyMap()).getOrDefault(channel, PlayableTiers.NOTHING);
+    }
+
+    /** Whether a ticket with these packages may ask for the channel. */
+    public boolean entitles(List<String> packages, int channel) {
+        return packages.isEmpty()
+                || network.getPackagesList().stream()
+                        .anyMatch(each -> packages.contains(each.getName())
+                                && each.getChannelsList().contains(channel));
+    }
+
+    /** The sum of all its tiers' rates. */
+    public long wholeKbps() {
+        return network.getChannelsList().stream()
+                .flatMap(channel -> channel.getTiersList().stream())
+                .mapToLong(TierConfig::getKbps)
+                .sum();
     }
 
     /** The dearest tier of any channel. */
@@ -78,6 +167,11 @@ public final class Catalog {
                 .mapToInt(Map.Entry::getValue);
     }
 
+    /** Whether the policy lets a request of this priority park lower ones. It names priorities from the highest down. */
+    public boolean mayPark(int priority) {
+        return priority <= network.getPolicy().getJoinsMayParkCount();
+    }
+
     public int maxGroups() {
         return network.getPolicy().getMaxGroups();
     }
@@ -90,7 +184,10 @@ public final class Catalog {
         var sameCodec = decoded.stream()
                 .filter(tier -> !oneCodec || hasCodecOfCheapest(tier, decoded))
                 .toList();
-        var playable = sameCodec.stream()
+        var offered = channel.getNumber() == tiers.getEmergency().getChannel() ? forAlert(sameCodec) : sameCodec;
+        Predicate<TierConfig> open = tier -> grant.opens((long) channel.getNumber() << 32 | tier.getKbps());
+        var playable = offered.stream()
+                .filter(tier -> open.test(tier) && open.test(sameCodec.get(0)))
                 .filter(tier -> tier.equals(sameCodec.get(0)) || !isUnavailable(channel.getNumber(), tier.getKbps()))
                 .toList();
         double lossEvents = network.getPolicy().getLossEventsConstant();
@@ -102,6 +199,16 @@ public final class Catalog {
                                 : tier.getScoresOrDefault(device.getName(), score(channel, tier, device)))
                         .toArray(),
                 lossEvents == 0 ? DEFAULT_LOSS_EVENTS : lossEvents);
+    }
+
+    /** An emergency broadcast has only the lowest tier, and the lowest that arrives, with a picture if it can. */
+    private List<TierConfig> forAlert(List<TierConfig> rising) {
+        Optional<TierConfig> shown = rising.stream()
+                .filter(tier -> !isUnavailable(tiers.getEmergency().getChannel(), tier.getKbps()))
+                .min(Comparator.comparing(tier -> tier.getHeight() == 0));
+        return Stream.concat(rising.stream().limit(1), shown.stream())
+                .distinct()
+                .toList();
     }
 
     private static boolean plays(DeviceConfig device, TierConfig tier) {

@@ -11,41 +11,37 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /**
- * Reads the steps of a site that plans: records, cuts and openings. A step is dated by the faults that may have held it up,
+ * Reads a site's steps: records, cuts and openings. A step is dated by the faults that may have held it up,
  * and never by its own time of day.
  */
-final class ChainFeed extends CommitFeed {
+final class ChainFeed {
 
-    private long openingVersion;
+    private final ReplayedSite site;
+    private final CommitFeed commits;
 
-    ChainFeed(ReplayedSite site, List<PromiseRule> rules) {
-        super(site, rules);
+    ChainFeed(ReplayedSite site, CommitFeed commits) {
+        this.site = site;
+        this.commits = commits;
     }
 
-    @Override
+    /** Call before the table changes. {@code held} gives what the forwarder was delivering to a viewer. */
     void readDecisions(Delivery delivery, Function<ReplayedViewer, Place> held) {
 
         for (Decision decision : delivery.getDecisionsList()) {
             SiteRecord record = decision.getRecord();
-            if (decision.getSnapshot().getVersion() > version()) {
-                noteDecidedAfter(undatedAfterUs());
+            if (decision.getSnapshot().getVersion() > commits.version()) {
+                commits.dateByFaults();
                 onSnapshot(decision);
-            } else if (follows(record)) {
-                noteDecidedAfter(undatedAfterUs());
+            } else if (decision.hasRecord() && follows(record)) {
+                commits.dateByFaults();
                 site.endDoubt();
-                onRecord(kindOf(record), decision, held);
+                commits.onRecord(kindOf(record), decision, held);
             }
         }
     }
 
-    @Override
-    boolean isReplanned(long committedVersion) {
-        return committedVersion < openingVersion;
-    }
-
-    /** What stands for a voided version has no parent. */
     private boolean follows(SiteRecord record) {
-        return record.getParent() != 0 && record.getParent() == version() && !isHidden();
+        return !DeliveryStep.isPadding(record) && record.getParent() == commits.version() && !commits.isHidden();
     }
 
     private static Kind kindOf(SiteRecord record) {
@@ -56,16 +52,16 @@ final class ChainFeed extends CommitFeed {
         SiteSnapshot snapshot = decision.getSnapshot();
         List<Decision> log =
                 site.isDoubted() ? site.log().grantedWith(snapshot.getOwner().getEpoch()) : List.of();
-        boolean opens = !site.isInGap() || Openings.isOneAfter(snapshot, version());
+        boolean opens = !site.isInGap() || Openings.isOneAfter(snapshot, commits.version());
         if (opens) {
-            site.outages().onNewOwner(acceptedUs());
+            site.outages().onNewOwner(commits.acceptedUs());
         }
-        if (!opens || log == null || (site.isInGap() && (log.isEmpty() || isHidden()))) {
+        if (!opens || log == null || (site.isInGap() && (log.isEmpty() || commits.isHidden()))) {
             takeFallback();
-            jumpTo(decision);
+            commits.jumpTo(decision);
             return;
         }
-        openingVersion = snapshot.getVersion();
+        commits.expectOpening(snapshot.getVersion());
         log.forEach(this::carry);
         takeFallback();
         if (site.isInGap() && mayHaveCutUnseen(decision.getBudgetKbps())) {
@@ -76,13 +72,13 @@ final class ChainFeed extends CommitFeed {
 
     private void takeLowerings(SiteSnapshot opening) {
         List<Placement> lowered = new ArrayList<>();
-        forEachPlace(opening, (viewer, to) -> {
+        commits.forEachPlace(opening, (viewer, to) -> {
             if (to.channel() == viewer.committed().channel()
                     && to.kbps() < viewer.committed().kbps()) {
-                lowered.add(place(viewer, to, viewer.place(), false));
+                lowered.add(CommitFeed.place(viewer, to, viewer.place(), false));
             }
         });
-        commit(Kind.FALLBACK, lowered, List.of());
+        commits.commit(Kind.FALLBACK, lowered, List.of());
     }
 
     /** The forwarder may have saved a cut in its last moment, which neither a watcher nor the controllers got. */
@@ -90,17 +86,17 @@ final class ChainFeed extends CommitFeed {
         return site.caps().stream()
                 .anyMatch(cap -> cap.kbps() < site.table().assignedKbps()
                         && cap.kbps() != openingKbps // the opening is judged by that one itself
-                        && cap.fromUs() <= acceptedUs()
-                        && cap.untilUs() >= undatedAfterUs()
-                        && cap.untilUs() <= acceptedUs() + ReplayedSite.SETTLE_US);
+                        && cap.fromUs() <= commits.acceptedUs()
+                        && cap.untilUs() >= commits.undatedAfterUs()
+                        && cap.untilUs() <= commits.acceptedUs() + ReplayedSite.SETTLE_US);
     }
 
     /** A step that was stored, and that takes effect only through the opening, is judged as it was planned. */
     private void carry(Decision stored) {
-        if (stored.getSnapshot().getVersion() > version()) {
-            jumpTo(stored);
+        if (stored.getSnapshot().getVersion() > commits.version()) {
+            commits.jumpTo(stored);
         } else if (follows(stored.getRecord())) {
-            onRecord(kindOf(stored.getRecord()), stored, ReplayedViewer::place);
+            commits.onRecord(kindOf(stored.getRecord()), stored, ReplayedViewer::place);
         }
     }
 
@@ -111,24 +107,27 @@ final class ChainFeed extends CommitFeed {
         }
         List<Placement> fallen = new ArrayList<>();
         for (ReplayedViewer viewer : site.table().viewers()) {
-            if (hasFallen(viewer)) {
-                fallen.add(place(viewer, viewer.place(), viewer.place(), false));
+            Place place = viewer.place();
+            if (place.number() > site.table().version()
+                    && place.channel() == viewer.committed().channel()
+                    && place.kbps() < viewer.committed().kbps()) {
+                fallen.add(CommitFeed.place(viewer, place, place, false));
             }
         }
-        commit(Kind.FALLBACK, fallen, List.of());
+        commits.commit(Kind.FALLBACK, fallen, List.of());
     }
 
     private void open(Decision opening) {
         List<Placement> placements = new ArrayList<>();
-        readSnapshot(opening, (viewer, to) -> {
+        commits.readSnapshot(opening, (viewer, to) -> {
             Place from = viewer.committed();
             if (!to.sameGroup(from)) {
-                placements.add(place(viewer, to, viewer.place(), false));
+                placements.add(CommitFeed.place(viewer, to, viewer.place(), false));
             } else if (to.isMember()) {
                 // A new number alone is no move, so it ends no wait and excuses nothing.
                 viewer.commit(new Place(to.number(), to.channel(), to.kbps(), from.reason(), from.sinceUs()), false);
             }
         });
-        commit(Kind.OPENING, placements, List.of());
+        commits.commit(Kind.OPENING, placements, List.of());
     }
 }

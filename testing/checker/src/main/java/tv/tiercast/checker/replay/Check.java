@@ -1,8 +1,6 @@
 package tv.tiercast.checker.replay;
 
-import java.util.EnumSet;
 import java.util.Locale;
-import java.util.Set;
 
 /** One thing that a rule judges. Cases are counted for each, since a check that has met none proves nothing. */
 public enum Check {
@@ -14,24 +12,33 @@ public enum Check {
     EARLY_CUT(Promise.DURABLE),
     EARLY_CUT_STORED(Promise.DURABLE),
     STORED_FIRST(Promise.DURABLE),
+    SAMPLED_LEDGER(Promise.DURABLE),
     PARENT(Promise.DURABLE),
     VOID(Promise.DURABLE),
     RENUMBERING(Promise.DURABLE),
 
     LOAD(Promise.BUDGET),
+    CHARGED_LOAD(Promise.BUDGET),
     COUNTERS(Promise.BUDGET),
     SAVED_BUDGET(Promise.BUDGET),
     SETTLED_BUDGET(Promise.BUDGET),
     RETURNED_BUDGET(Promise.BUDGET),
     PENDING_DECLARATION(Promise.BUDGET),
     RISE_UNDER_A_READING(Promise.BUDGET),
+    SHARED_LINK(Promise.BUDGET),
+    GRANTED_TIER(Promise.BUDGET),
+    SPENT_LINK(Promise.BUDGET),
+    WAIT_FOR_A_LINK(Promise.PRIORITY),
 
     HANDOFF(Promise.HANDOFF),
 
     ADMISSION(Promise.NEVER_DROPPED),
 
+    ENTITLEMENT(Promise.NEVER_DROPPED),
+    STOP(Promise.DURABLE),
     UNAVAILABLE_TIER(Promise.NEVER_DROPPED),
     ENCODERS(Promise.NEVER_DROPPED),
+    PARKING_WITHOUT_A_CUT(Promise.NEVER_DROPPED),
     LOWERING(Promise.PRIORITY),
     LOWERING_BY_FALLBACK(Promise.PRIORITY),
     LOWERING_BY_CUT(Promise.PRIORITY),
@@ -43,6 +50,8 @@ public enum Check {
     ORDER_OF_REQUESTS(Promise.PRIORITY),
     WAIT(Promise.PRIORITY),
     STEADY_STATE(Promise.PRIORITY),
+    FAVOURED_CHANNELS(Promise.PRIORITY),
+    OWED_RESERVE(Promise.PRIORITY),
 
     PLANNED_MOVE(Promise.FRESH),
     DELIVERED_MOVE(Promise.FRESH),
@@ -50,6 +59,9 @@ public enum Check {
     REFILL(Promise.FRESH),
     UNMEASURED_OPENING(Promise.FRESH),
 
+    ALERT(Promise.NEVER_DROPPED),
+    WAY_BACK(Promise.DURABLE),
+    UNHEARD_WAY_BACK(Promise.CUT_OFF),
     STANDSTILL(Promise.CUT_OFF),
     ANSWER_WHILE_CUT_OFF(Promise.CUT_OFF),
     LEASE(Promise.CUT_OFF);
@@ -58,23 +70,6 @@ public enum Check {
 
     Check(Promise promise) {
         this.promise = promise;
-    }
-
-    /** Those that have no case where the controllers plan. */
-    public static Set<Check> ofChains() {
-        return EnumSet.of(
-                EARLY_CUT,
-                EARLY_CUT_STORED,
-                STORED_FIRST,
-                PARENT,
-                VOID,
-                RENUMBERING,
-                RETURNED_BUDGET,
-                PENDING_DECLARATION,
-                RISE_UNDER_A_READING,
-                LOWERING_BY_CUT,
-                OPENING,
-                UNMEASURED_OPENING);
     }
 
     public Promise promise() {

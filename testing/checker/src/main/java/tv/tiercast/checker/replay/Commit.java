@@ -2,15 +2,13 @@ package tv.tiercast.checker.replay;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.protocol.ledger.Reason;
 
 /**
  * One change of a site's committed ledger, already applied. An install may deliver several as one {@link DeliveryStep}.
  *
  * @param catalog the one that it was planned with; null if the history does not say
  * @param decidedAfterUs it was planned between this time and {@code acceptedUs}, when the forwarder took it
- * @param endsInstall no later record of its install can have taken it back
- * @param replanned a later mend or opening of its install has planned it again
+ * @param carried it was stored, and takes effect only through an opening
  */
 public record Commit(
         Kind kind,
@@ -19,32 +17,24 @@ public record Commit(
         @Nullable Catalog catalog,
         long decidedAfterUs,
         long acceptedUs,
-        boolean endsInstall,
-        boolean replanned,
+        boolean carried,
         List<Placement> placements,
         List<Refused> refusals) {
     public enum Kind {
         RECORD,
-        /** A record that plans again what expired on its way. */
-        MEND,
+
         /** A record that only lowers or parks, without measurements. */
         CUT,
         /** The snapshot with which an owner starts. It too is planned without measurements. */
         OPENING,
-        /** No record: what a fallback had done before the mend or opening that follows, which starts from there. */
+        /** No record: what a fallback had done before the opening that follows, which starts from there. */
         FALLBACK,
-        /** The net effect of an install whose records are not shown. */
-        INSTALL,
+
         /** The net effect of a snapshot, or of a time in which the forwarder was not watched. */
         JUMP;
 
         public boolean isOneRecord() {
-            return this == RECORD || this == CUT || startsFromHeld();
-        }
-
-        /** Whether it plans again what was committed and not delivered. */
-        public boolean startsFromHeld() {
-            return this == MEND || this == OPENING;
+            return this == RECORD || this == CUT || this == OPENING;
         }
 
         /** Each viewer's ceiling is then the tier that it had, whatever it has reported. */
@@ -78,6 +68,11 @@ public record Commit(
             return !requested && staysOnChannel();
         }
 
+        /** It returns from an emergency broadcast, to a channel that it had been admitted to. */
+        public boolean isWayBack() {
+            return !requested && from.channel() == viewer.place().channel() && viewer.isAlert(viewer.place());
+        }
+
         /** A net effect that ends on another channel hides a move down on the first, of which the viewer was told. */
         public boolean heardOfDropBeforeChange() {
             return to.isMember()
@@ -94,42 +89,19 @@ public record Commit(
     }
 
     /** A request that was refused for budget. */
-    public record Refused(ReplayedViewer viewer, int channel) {}
+    public record Refused(ReplayedViewer viewer, int channel, int priority) {
+        public Refused(ReplayedViewer viewer, int channel, @Nullable Catalog catalog) {
+            this(viewer, channel, catalog == null ? viewer.priority() : catalog.priority(viewer, channel));
+        }
+    }
 
     /** The tier that the viewer had when this was planned. */
     public int presentKbps(Placement move) {
-        return kind.startsFromHeld() ? move.leastKbps() : move.from.kbps();
+        return kind == Kind.OPENING ? move.leastKbps() : move.from.kbps();
     }
 
-    /** Only a tier above this is a gain. A mend may take back a lowering that was never delivered. */
+    /** Only a tier above this is a gain. An opening may take back a lowering that was never delivered. */
     public int mostHadKbps(Placement move) {
-        return kind.startsFromHeld()
-                ? Math.max(move.from.kbps(), Math.max(move.heldKbps, heldWhenPlannedKbps(move)))
-                : move.from.kbps();
-    }
-
-    /**
-     * Whether a mend places a viewer that holds nothing of the channel that it asked for, after a snapshot that hides which
-     * guess the request was given.
-     */
-    public boolean makesHiddenGuess(Placement move) {
-        return kind == Kind.MEND
-                && move.heldKbps == Placement.NOT_HELD
-                && move.settledKbps != Placement.NOT_HELD
-                && (move.from.reason() == Reason.REASON_UNSPECIFIED || move.viewer.awaitsHiddenGuess());
-    }
-
-    /** A mend that was overtaken on its way started from what the viewer held then, which is at most this. Otherwise 0. */
-    public int heldWhenPlannedKbps(Placement move) {
-        if (kind != Kind.MEND || !replanned) {
-            return 0;
-        }
-        List<Place> places = move.viewer.delivered();
-        int kbps = 0;
-        for (int i = places.size() - 1; i > 0 && places.get(i).sinceUs() >= decidedAfterUs; i--) {
-            Place before = places.get(i - 1);
-            kbps = before.channel() == move.to.channel() ? Math.max(kbps, before.kbps()) : kbps;
-        }
-        return kbps;
+        return kind == Kind.OPENING ? Math.max(move.from.kbps(), move.heldKbps) : move.from.kbps();
     }
 }

@@ -21,8 +21,8 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.ledger.SiteTiers;
 
 /** Follows a site's committed ledger, record by record where the forwarder shows them, and else by net effects. */
-abstract sealed class CommitFeed permits ChainFeed, MendFeed {
-    final ReplayedSite site;
+final class CommitFeed {
+    private final ReplayedSite site;
     private final List<PromiseRule> rules;
     private long version;
     private long configVersion;
@@ -34,7 +34,7 @@ abstract sealed class CommitFeed permits ChainFeed, MendFeed {
     private long undatedAfterUs;
     private long acceptedUs;
     private long atUs;
-    private long lastVersion;
+    private long openingVersion;
 
     /** The next record may not follow what is known. A table that is first seen under a fallback hides the committed one. */
     private boolean hidden;
@@ -44,19 +44,12 @@ abstract sealed class CommitFeed permits ChainFeed, MendFeed {
         this.rules = rules;
     }
 
-    /** Makes commits of the decisions that a delivery shows. */
-    abstract void readDecisions(Delivery delivery, Function<ReplayedViewer, Place> held);
-
-    /** Whether a later decision of the same delivery has planned this version again. */
-    abstract boolean isReplanned(long committedVersion);
-
-    /** Call before the table changes. {@code held} gives what the forwarder was delivering to a viewer. */
-    void beforeDelivery(Delivery delivery, long deliveredUs, Function<ReplayedViewer, Place> held) {
+    /** Call before the table changes. */
+    void beginDelivery(Delivery delivery, long deliveredUs) {
         atUs = deliveredUs;
         acceptedUs = deliveredUs - delivery.getSavingUs();
-        lastVersion = delivery.getVersion();
+
         undatedAfterUs = site.outages().decidedAfterUs(Math.min(acceptedUs, site.gapSinceUs()), acceptedUs);
-        readDecisions(delivery, held);
     }
 
     long version() {
@@ -72,13 +65,14 @@ abstract sealed class CommitFeed permits ChainFeed, MendFeed {
         return undatedAfterUs;
     }
 
-    long decidedAfterUs() {
-        return decidedAfterUs;
+    /** Dates the next commit, and all that follow, by the faults. */
+    void dateByFaults() {
+        decidedAfterUs = Math.max(decidedAfterUs, undatedAfterUs);
     }
 
-    /** The next commit was planned after this time, and so are all that follow. */
-    void noteDecidedAfter(long afterUs) {
-        decidedAfterUs = Math.max(decidedAfterUs, afterUs);
+    /** The commits up to this version take effect only through that opening. */
+    void expectOpening(long opening) {
+        openingVersion = opening;
     }
 
     boolean isHidden() {
@@ -91,66 +85,47 @@ abstract sealed class CommitFeed permits ChainFeed, MendFeed {
     }
 
     /** Catches up with whatever the table has gained that was not shown. */
-    void afterStep(Delivery delivery, DeliveryStep step) {
+    void afterStep(Delivery delivery) {
         if (delivery.getVersion() <= version) {
             return;
         }
-        noteDecidedAfter(undatedAfterUs);
-        boolean inStep = !step.afterGap() && step.versionBefore() == version && !hidden;
+        dateByFaults();
+
         hidden = delivery.getFallbackNumber() != 0;
-        Kind kind = !inStep ? Kind.JUMP : delivery.getVersion() == version + 1 ? Kind.RECORD : Kind.INSTALL;
+
         List<Placement> placements = new ArrayList<>();
-        List<ReplayedViewer> touched = inStep
-                ? step.moves().stream().map(DeliveryStep.Move::viewer).toList()
-                : site.table().viewers();
-        touched.forEach(viewer -> placeIfNew(kind, viewer, viewer.place(), placements));
+        site.table().viewers().forEach(viewer -> placeIfNew(viewer, viewer.place(), placements));
         version = delivery.getVersion();
         configVersion = delivery.getConfigVersion();
         tiers = delivery.getTiers();
         budgetKbps = delivery.getBudgetKbps();
-        commit(kind, placements, List.of());
-    }
-
-    /** Whether the fallback that stands has put the viewer below its committed tier. */
-    boolean hasFallen(ReplayedViewer viewer) {
-        Place place = viewer.place();
-        return place.number() > site.table().version()
-                && place.channel() == viewer.committed().channel()
-                && place.kbps() < viewer.committed().kbps();
-    }
-
-    static boolean isWithdrawn(SiteRecord record, Change change) {
-        return record.getWithdrawnList().contains(change.getViewer());
-    }
-
-    static int channelOf(Change change) {
-        return change.getGone() ? 0 : change.getChannel();
+        commit(Kind.JUMP, placements, List.of());
     }
 
     void onRecord(Kind kind, Decision decision, Function<ReplayedViewer, Place> held) {
         SiteRecord record = decision.getRecord();
         budgetKbps = decision.getBudgetKbps();
         version = record.getVersion();
-        if (record.hasOwner()) {
-            site.outages().onNewOwner(acceptedUs);
-        }
+
         configVersion = record.getConfigVersion() == 0 ? configVersion : record.getConfigVersion();
         tiers = record.hasBudget() ? record.getBudget().getTiers() : tiers;
         List<Placement> placements = new ArrayList<>(record.getChangesCount());
         for (Change change : record.getChangesList()) {
             ReplayedViewer viewer = site.table().viewer(change.getViewer());
-            int channel = channelOf(change);
+            int channel = change.getGone() ? 0 : change.getChannel();
             Place to = new Place(version, channel, channel == 0 ? 0 : change.getKbps(), change.getReason(), atUs);
-            boolean requested =
-                    change.getRequestKey() != 0 && !isWithdrawn(record, change) && noteRequest(viewer, channel);
+            boolean requested = change.getRequestKey() != 0
+                    && noteRequest(viewer, change.getOwnChannel() == 0 ? channel : change.getOwnChannel());
             placements.add(place(viewer, to, held.apply(viewer), requested));
         }
         List<Refused> refusals = new ArrayList<>(0);
         for (Refusal refusal : record.getRefusalsList()) {
             ReplayedViewer viewer = site.table().viewer(refusal.getViewer());
             noteRequest(viewer, refusal.getChannel());
-            if (refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY) {
-                refusals.add(new Refused(viewer, refusal.getChannel()));
+            boolean byLink = refusal.getOnSharedLink()
+                    && !new ReplayedGrant(tiers).paysFor(refusal.getChannel(), refusal.getNeededKbps());
+            if (!byLink && (refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY)) {
+                refusals.add(new Refused(viewer, refusal.getChannel(), catalog()));
             }
         }
         commit(kind, placements, refusals);
@@ -162,7 +137,6 @@ abstract sealed class CommitFeed permits ChainFeed, MendFeed {
         readSnapshot(
                 decision,
                 (viewer, to) -> placeIfNew(
-                        Kind.JUMP,
                         viewer,
                         new Place(to.number(), to.channel(), to.kbps(), Reason.REASON_UNSPECIFIED, to.sinceUs()),
                         placements));
@@ -200,12 +174,12 @@ abstract sealed class CommitFeed permits ChainFeed, MendFeed {
         }
     }
 
-    private void placeIfNew(Kind kind, ReplayedViewer viewer, Place to, List<Placement> placements) {
+    private void placeIfNew(ReplayedViewer viewer, Place to, List<Placement> placements) {
         Place from = viewer.committed();
         if (!to.sameGroup(from) || (to.isMember() && to.number() != from.number())) {
-            boolean mayBeRequested = kind == Kind.JUMP || to.reason() == Reason.REQUESTED;
+
             boolean asked = viewer.firstSentUs(to.channel(), decidedAfterUs) <= acceptedUs + ReplayedSite.SLACK_US;
-            placements.add(place(viewer, to, from, mayBeRequested && asked));
+            placements.add(place(viewer, to, from, asked));
         }
     }
 
@@ -249,8 +223,7 @@ abstract sealed class CommitFeed permits ChainFeed, MendFeed {
                 catalog(),
                 decidedAfterUs,
                 acceptedUs,
-                version == lastVersion,
-                isReplanned(version),
+                version < openingVersion,
                 placements,
                 refusals);
         rules.forEach(rule -> rule.onCommit(commit));

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tv.tiercast.checker.history.DeclarationAnswered;
+import tv.tiercast.checker.history.DeclarationSent;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.protocol.ledger.Declaration;
 
@@ -16,11 +18,13 @@ public final class Declarations {
     private static final class Sent {
         final Declaration declaration;
         final long sentUs;
+        final long startUs;
         long committedUs = History.NEVER_US;
         long inForceUs = History.NEVER_US;
 
-        Sent(Declaration declaration, long sentUs) {
-            this.declaration = declaration;
+        Sent(DeclarationSent sent, long sentUs) {
+            this.declaration = sent.getDeclaration();
+            this.startUs = sent.getStartsUs();
             this.sentUs = sentUs;
         }
     }
@@ -36,9 +40,9 @@ public final class Declarations {
         this.uplinkKbps = Math.max(this.uplinkKbps, uplinkKbps);
     }
 
-    void onSent(Declaration declaration, long atUs) {
-        bySource.computeIfAbsent(declaration.getSource(), source -> new ArrayList<>())
-                .add(new Sent(declaration, atUs));
+    void onSent(DeclarationSent sent, long atUs) {
+        bySource.computeIfAbsent(sent.getDeclaration().getSource(), source -> new ArrayList<>())
+                .add(new Sent(sent, atUs));
     }
 
     void onAnswered(DeclarationAnswered answer, long atUs) {
@@ -66,13 +70,37 @@ public final class Declarations {
         return mostKbps(answeredByUs, sentByUs, false);
     }
 
+    public Stream<PlannedCut> planned() {
+        return bySource.values().stream()
+                .flatMap(List::stream)
+                .filter(sent -> sent.declaration.hasStart())
+                .map(sent -> new PlannedCut(
+                        sent.declaration.getKbps(),
+                        sent.sentUs,
+                        sent.committedUs,
+                        sent.startUs,
+                        sent.declaration.getLastsMs() == 0
+                                ? History.NEVER_US
+                                : sent.startUs + sent.declaration.getLastsMs() * 1_000));
+    }
+
+    /** When each was first answered, and first answered {@code in_force}. */
+    public LongStream answersUs() {
+        return bySource.values().stream()
+                .flatMap(List::stream)
+                .flatMapToLong(sent -> LongStream.of(sent.committedUs, sent.inForceUs))
+                .filter(atUs -> atUs != History.NEVER_US);
+    }
+
     /** Each declared figure, and the lowest base. */
-    Stream<Cap> caps() {
+    public Stream<Cap> caps() {
         Stream<Cap> declared = bySource.values().stream()
                 .flatMap(source -> source.stream()
                         .filter(sent -> !sent.declaration.getWithdrawn())
                         .map(sent -> new Cap(sent.declaration.getKbps(), sent.sentUs, replacedUs(sent, source))));
-        return Stream.concat(declared, Stream.of(new Cap(leastBaseKbps, Long.MIN_VALUE, History.NEVER_US)));
+        Stream<Cap> planned = planned().map(cut -> new Cap(cut.kbps(), cut.fitsFromUs(), cut.endUs()));
+        return Stream.concat(
+                Stream.concat(declared, planned), Stream.of(new Cap(leastBaseKbps, Long.MIN_VALUE, History.NEVER_US)));
     }
 
     private static long replacedUs(Sent sent, List<Sent> source) {

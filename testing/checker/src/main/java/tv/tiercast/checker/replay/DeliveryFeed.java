@@ -1,5 +1,6 @@
 package tv.tiercast.checker.replay;
 
+import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,7 +12,7 @@ import tv.tiercast.protocol.forwarder.Holding;
 
 /**
  * Turns a forwarder's stream into steps of one table that only moves forward. A forwarder that
- * returns with an older table counts as still down until it has been mended.
+ * returns with an older table counts as still down until it has been refilled.
  */
 final class DeliveryFeed {
     private final ReplayedSite site;
@@ -19,8 +20,9 @@ final class DeliveryFeed {
     private final List<PromiseRule> rules;
     private final ForwarderClock clock;
     private final CommitFeed commits;
+    private final ChainFeed chain;
     private int life;
-    private @Nullable Long2ObjectOpenHashMap<Holding> mending;
+    private @Nullable Long2ObjectOpenHashMap<Holding> refilling;
     private boolean afterGap = true;
 
     DeliveryFeed(ReplayedSite site, ForwarderClock clock, List<PromiseRule> rules) {
@@ -28,7 +30,8 @@ final class DeliveryFeed {
         this.site = site;
         this.table = site.table();
         this.rules = rules;
-        this.commits = site.sitesPlan() ? new ChainFeed(site, rules) : new MendFeed(site, rules);
+        this.commits = new CommitFeed(site, rules);
+        this.chain = new ChainFeed(site, commits);
     }
 
     void onLost(long seenUs) {
@@ -56,8 +59,11 @@ final class DeliveryFeed {
                 table.dropFallback(atUs);
             }
         }
+        if (delivery.getWhole() && life > 0) {
+            rules.forEach(rule -> rule.onReturn(delivery, atUs));
+        }
         boolean older = table.isAheadOf(delivery);
-        if (older && (delivery.getWhole() || mending == null)) {
+        if (older && (delivery.getWhole() || refilling == null)) {
             afterGap = true;
             site.beginGap();
             rules.forEach(rule -> rule.onOlderTable(delivery, atUs));
@@ -65,11 +71,12 @@ final class DeliveryFeed {
         if (!afterGap) {
             passTime(atUs);
         }
-        commits.beforeDelivery(delivery, atUs, this::held);
-        if (delivery.getWhole() || (older && mending == null)) {
-            mending = new Long2ObjectOpenHashMap<>();
+        commits.beginDelivery(delivery, atUs);
+        chain.readDecisions(delivery, this::held);
+        if (delivery.getWhole() || (older && refilling == null)) {
+            refilling = new Long2ObjectOpenHashMap<>();
         }
-        Long2ObjectOpenHashMap<Holding> whole = mending;
+        Long2ObjectOpenHashMap<Holding> whole = refilling;
         if (whole == null) {
             step(delivery, delivery.getHoldingsList(), atUs);
             return;
@@ -83,7 +90,7 @@ final class DeliveryFeed {
                     whole.put(viewer.id(), gone.build());
                 }
             }
-            mending = null;
+            refilling = null;
             step(delivery, whole.values(), atUs);
         }
     }
@@ -117,6 +124,11 @@ final class DeliveryFeed {
             if (to.sameGroup(from) && (to.number() == from.number() || !to.isMember())) {
                 to = from;
             }
+            if (to.isMember()
+                    && (to.channel() == delivery.getTiers().getEmergency().getChannel()
+                            || waitsForLink(viewer, to, delivery))) {
+                viewer.noteAlert(to);
+            }
             int settledKbps = viewer.settledKbps(to.channel());
             table.place(viewer, to, holding.getHandoffKbpsCount() == 0 ? 0 : holding.getHandoffKbps(0));
             moves.add(new DeliveryStep.Move(
@@ -124,18 +136,29 @@ final class DeliveryFeed {
         }
         afterGap = false;
         rules.forEach(rule -> rule.onStep(step));
-        commits.afterStep(delivery, step);
+        commits.afterStep(delivery);
     }
 
     /** What the forwarder really delivers to a viewer, even from an older table. */
     private Place held(ReplayedViewer viewer) {
-        return mending == null
+        return refilling == null
                 ? viewer.place()
-                : Place.of(mending.getOrDefault(viewer.id(), Holding.getDefaultInstance()), 0);
+                : Place.of(refilling.getOrDefault(viewer.id(), Holding.getDefaultInstance()), 0);
     }
 
     private void passTime(long atUs) {
         site.seenAt(atUs);
         rules.forEach(rule -> rule.onTime(atUs));
+    }
+
+    /** A viewer stays on an ended broadcast's channel until its shared link has opened its own. */
+    private static boolean waitsForLink(ReplayedViewer viewer, Place to, Delivery delivery) {
+        return delivery.getTiers().hasLink()
+                && viewer.isAlert(viewer.place())
+                && to.channel() == viewer.place().channel()
+                && Lists.reverse(viewer.requests()).stream()
+                        .filter(Request::isAdmitted)
+                        .limit(1)
+                        .noneMatch(last -> last.channel() == to.channel());
     }
 }

@@ -3,13 +3,14 @@ package tv.tiercast.checker.replay;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.forwarder.Delivery;
+import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
  * One change of a site's table, already applied.
  *
  * @param atUs when it was delivered, on the lab's clock
  * @param acceptedUs when the forwarder took it from the agent
- * @param afterGap it sums up a time when the forwarder was down, unwatched or being mended
+ * @param afterGap it sums up a time when the forwarder was down, unwatched or being refilled
  * @param installed it was seen as it was installed, and not found in a whole table
  * @param fellBack it brings a fallback that is new
  */
@@ -22,10 +23,25 @@ public record DeliveryStep(
         boolean installed,
         boolean fellBack,
         List<Move> moves) {
+    /** Whether a record only stands for a voided version. */
+    public static boolean isPadding(SiteRecord record) {
+        return record.getParent() == 0
+                && record.equals(SiteRecord.newBuilder()
+                        .setSite(record.getSite())
+                        .setVersion(record.getVersion())
+                        .build());
+    }
+
     /** Whether it brings a cut that did not wait to be stored. */
     public boolean cutEarly() {
         return delivery.getDecisionsList().stream()
                 .anyMatch(decision -> decision.getRecord().getEarly());
+    }
+
+    /** Whether a cut-off site ends an emergency broadcast with it. */
+    public boolean endsUnheard() {
+        return delivery.getDecisionsList().stream()
+                .anyMatch(decision -> decision.getRecord().getUnheard());
     }
 
     /** Whether it brings a snapshot that is newer than the table was. */

@@ -15,6 +15,18 @@ public final class LineMates {
     /** Of a viewer with a line of its own. */
     public static final int ALL = Integer.MAX_VALUE;
 
+    /** Raises stop short of a port's rate, but tiers are kept up to all of it. */
+    public enum Purpose {
+        KEEP(1),
+        RISE(0.95);
+
+        private final double ratedShare;
+
+        Purpose(double ratedShare) {
+            this.ratedShare = ratedShare;
+        }
+    }
+
     /** A division may be this much older than the record that it leads to. */
     private static final long DIVIDED_US = 1_000_000;
 
@@ -23,8 +35,6 @@ public final class LineMates {
     // A shared line whose reports differ by more than the first needs more headroom in proportion, up to the second.
     private static final double STEADY_SWING = 1.15;
     private static final double MOST_EXTRA_HEADROOM = 1.5;
-
-    private static final double RATED_SHARE_FOR_RAISES = 0.95;
 
     private final List<ReplayedViewer> members = new ArrayList<>(2);
     private final Map<Catalog, IntSummaryStatistics> ratesByCatalog = new HashMap<>(2);
@@ -74,8 +84,8 @@ public final class LineMates {
     }
 
     /** It has a right to the tier of its goal by its priority, and to a dearer one only out of an equal part of the rest. */
-    int shareKbps(ReplayedViewer viewer, long fromUs, long untilUs) {
-        int leftKbps = leftKbps(viewer, fromUs, untilUs, true);
+    int shareKbps(ReplayedViewer viewer, Purpose purpose, long fromUs, long untilUs) {
+        int leftKbps = leftKbps(viewer, purpose, fromUs, untilUs, true);
         if (leftKbps == ALL) {
             return ALL;
         }
@@ -84,13 +94,13 @@ public final class LineMates {
                         .cheapestKbps(catalog.minScore(viewer.priority())))
                 .min()
                 .orElseThrow();
-        int restKbps =
-                leftKbps(viewer, fromUs, untilUs, false) - takenKbps(viewer, fromUs - DIVIDED_US, untilUs, false);
+        int restKbps = leftKbps(viewer, purpose, fromUs, untilUs, false)
+                - takenKbps(viewer, fromUs - DIVIDED_US, untilUs, false);
         return Math.min(leftKbps, Math.max(goalKbps, restKbps / members.size()));
     }
 
     /** With {@code byPriority}, lower priorities count as on their lowest tiers, if their reports allow moving them. */
-    int leftKbps(ReplayedViewer viewer, long fromUs, long untilUs, boolean byPriority) {
+    int leftKbps(ReplayedViewer viewer, Purpose purpose, long fromUs, long untilUs, boolean byPriority) {
         int ratedKbps = site.catalogsBy(untilUs).stream()
                 .mapToInt(catalog -> ratesIn(catalog).getMin())
                 .min()
@@ -111,7 +121,7 @@ public final class LineMates {
             }
         }
         if (ratedKbps != ALL) {
-            return (int) Math.max(0, ratedKbps * RATED_SHARE_FOR_RAISES - takenKbps);
+            return (int) Math.max(0, ratedKbps * purpose.ratedShare - takenKbps);
         }
         if (takenKbps == 0 || link.paced()) {
             // A paced viewer's own loss shows an overflow, but only others can say what it has a share of.

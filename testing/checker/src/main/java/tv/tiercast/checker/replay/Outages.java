@@ -83,6 +83,7 @@ public final class Outages {
 
     /** A failed owner's successor may come well after the fault has ended, and viewers can find it only then. */
     void onNewOwner(long atUs) {
+
         if (any(atUs - REFILL_US, atUs, span -> span.hits(Fault.Target.AGENT))) {
             takeoversUs.add(atUs);
         }
@@ -140,8 +141,12 @@ public final class Outages {
                         span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk());
     }
 
+    /** The agent plans, so the controllers' faults keep no report from it. */
     public boolean reportsReachedPlanner(long fromUs, long untilUs) {
-        return served(fromUs, untilUs) && reportsReachedAgent(fromUs, untilUs);
+
+        boolean stayedOpen = locallyCalm(fromUs - FAILOVER_US, untilUs)
+                && !any(fromUs - FAILOVER_US, untilUs, FaultSpan::losesHistory);
+        return (stayedOpen || served(fromUs, untilUs)) && reportsReachedAgent(fromUs, untilUs);
     }
 
     /** For how long, at least, no planner had a fresh measurement of the site between these times. */

@@ -10,7 +10,7 @@ import tv.tiercast.protocol.ledger.Reason;
  * @param kbps 0 on the slate
  */
 public record Place(long number, int channel, int kbps, Reason reason, long sinceUs) {
-    static final Place NOWHERE = new Place(0, 0, 0, Reason.REASON_UNSPECIFIED, Long.MIN_VALUE / 2);
+    public static final Place NOWHERE = new Place(0, 0, 0, Reason.REASON_UNSPECIFIED, Long.MIN_VALUE / 2);
 
     static Place of(Holding holding, long sinceUs) {
         return new Place(holding.getNumber(), holding.getChannel(), holding.getKbps(), holding.getReason(), sinceUs);
@@ -26,11 +26,6 @@ public record Place(long number, int channel, int kbps, Reason reason, long sinc
 
     public boolean sameGroup(Place other) {
         return channel == other.channel && kbps == other.kbps;
-    }
-
-    /** Put here for want of budget. */
-    public boolean isForBudget() {
-        return reason == Reason.BUDGET || reason == Reason.PRIORITY;
     }
 
     /** Put here on account of its own measurements. */

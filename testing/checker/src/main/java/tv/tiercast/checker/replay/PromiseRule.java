@@ -31,4 +31,7 @@ public interface PromiseRule {
 
     /** The history ends. */
     default void onEnd(long atUs) {}
+
+    /** The first table after a time in which the forwarder was not seen, older or not. */
+    default void onReturn(Delivery table, long atUs) {}
 }

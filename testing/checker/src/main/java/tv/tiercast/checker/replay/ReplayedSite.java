@@ -1,9 +1,11 @@
 package tv.tiercast.checker.replay;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.TreeSet;
@@ -11,10 +13,12 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.history.EmergencyOrder;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.RunEvent;
+import tv.tiercast.protocol.config.SiteConfig;
 
 /** What is known of one site so far in a replay, and where its rules report. */
 public final class ReplayedSite {
@@ -63,6 +67,10 @@ public final class ReplayedSite {
         this.table = new ReplayedTable(unread);
     }
 
+    public int id() {
+        return id;
+    }
+
     public ReplayedTable table() {
         return table;
     }
@@ -78,16 +86,31 @@ public final class ReplayedSite {
                 .anyMatch(catalog -> catalog.menu(place.channel(), device).lowestKbps() == place.kbps());
     }
 
-    List<Catalog> catalogsBy(long atUs) {
+    public List<Catalog> catalogsBy(long atUs) {
         return run.catalogsBy(atUs + SLACK_US).toList();
+    }
+
+    /** As that version of the network has it. */
+    public String region(Catalog catalog) {
+        return catalog.network().getSitesList().stream()
+                .filter(site -> site.getId() == id)
+                .map(SiteConfig::getRegion)
+                .findFirst()
+                .orElse("");
     }
 
     public Outages outages() {
         return run.outages(id);
     }
 
-    public boolean sitesPlan() {
-        return run.sitesPlan();
+    /** When the operator asked to stop the viewer, or else when that was confirmed; never, if it was not. */
+    public long stoppedUs(ReplayedViewer viewer, boolean confirmed) {
+        return run.stoppedUs(viewer.id(), confirmed);
+    }
+
+    /** By when they were asked for. */
+    public NavigableMap<Long, EmergencyOrder> emergencies() {
+        return run.emergencies();
     }
 
     public StoredLog log() {
@@ -207,7 +230,7 @@ public final class ReplayedSite {
     }
 
     /** Whether the forwarder's disk was spoiled between these times, and no agent was free of faults to put its table back. */
-    public boolean forgotTable(long fromUs, long untilUs) {
+    private boolean forgotTable(long fromUs, long untilUs) {
         List<FaultSpan> faults = outages().during(fromUs, untilUs).stream()
                 .filter(span -> span.hits(Fault.Target.FORWARDER))
                 .toList();
@@ -215,6 +238,28 @@ public final class ReplayedSite {
         return faults.stream().anyMatch(FaultSpan::spoiledDisk)
                 && outages()
                         .lostAgents(run.agentsPerSite(), fromUs, Math.min(untilUs - PUT_BACK_US, backUs) + PUT_BACK_US);
+    }
+
+    /** If the site has just forgotten its table, the controllers may not know of what was delivered after this. Otherwise never. */
+    public long forgottenSinceUs(long atUs) {
+        long lostUs = Math.min(seenUntilUs, atUs) - SLACK_US;
+        if (!forgotTable(lostUs, atUs)) {
+            return History.NEVER_US;
+        }
+        long unreportedUs = outages().decidedAfterUs(lostUs, atUs);
+        return outages().any(unreportedUs, atUs, FaultSpan::losesHistory) ? Long.MIN_VALUE : unreportedUs;
+    }
+
+    public boolean isBehindLink() {
+        return run.links().stream().anyMatch(link -> link.getSitesList().contains(id));
+    }
+
+    public void noteLinkUse(long atUs, LongSet joined, LongSet left, long sharedKbps, long roomKbps) {
+        findings.linkUses().add(new LinkUse(id, atUs, joined, left, sharedKbps, roomKbps));
+    }
+
+    public void noteLinkSample(LinkSample sample) {
+        findings.linkSamples().add(sample);
     }
 
     /** Counts a case that could have been a violation. */

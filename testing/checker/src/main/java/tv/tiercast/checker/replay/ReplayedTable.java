@@ -1,10 +1,16 @@
 package tv.tiercast.checker.replay;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.protocol.forwarder.Delivery;
+import tv.tiercast.protocol.ledger.ReservedTier;
+import tv.tiercast.protocol.ledger.SiteTiers;
+import tv.tiercast.protocol.ledger.TierCharge;
 
 /** A site's viewers and the groups that its forwarder delivers to them. */
 public final class ReplayedTable {
@@ -19,6 +25,7 @@ public final class ReplayedTable {
     private long uncutVersion;
 
     private long budgetKbps;
+    private SiteTiers tiers = SiteTiers.getDefaultInstance();
     private final UnreadSpans unread;
 
     ReplayedTable(UnreadSpans unread) {
@@ -64,14 +71,47 @@ public final class ReplayedTable {
         return budgetKbps;
     }
 
-    /** The rates of the groups that viewers are assigned to, each once. */
+    /** What the table charges for the groups that viewers are assigned to or that are reserved, each once. */
     public long assignedKbps() {
-        return assigned.kbps;
+        return assignedKbps(tiers);
     }
 
-    /** The same with the groups that only handoffs keep open. */
+    public long assignedKbps(SiteTiers charged) {
+        long kbps = assigned.kbps + reservedBesideKbps(assigned);
+        for (TierCharge charge : charged.getChargesList()) {
+            kbps += assigned.has(charge.getChannel(), charge.getKbps())
+                            || tiers.getReservedList().stream()
+                                    .anyMatch(tier -> tier.getChannel() == charge.getChannel()
+                                            && tier.getKbps() == charge.getKbps())
+                    ? charge.getChargedKbps() - charge.getKbps()
+                    : 0;
+        }
+        return kbps;
+    }
+
+    /** The declared rates of those groups, and of any that only handoffs keep open. */
     public long loadKbps() {
         return withHandoffs.kbps;
+    }
+
+    /** The rates of the reserved groups that nobody receives. */
+    public long idleKbps() {
+        return reservedBesideKbps(withHandoffs);
+    }
+
+    private long reservedBesideKbps(Load load) {
+        long kbps = 0;
+        for (ReservedTier tier : tiers.getReservedList()) {
+            kbps += load.has(tier.getChannel(), tier.getKbps()) ? 0 : tier.getKbps();
+        }
+        return kbps;
+    }
+
+    /** Those groups, each as its channel << 32 | its rate. */
+    public LongSet groups() {
+        return LongOpenHashSet.toSet(withHandoffs.membersByGroup.long2IntEntrySet().stream()
+                .filter(group -> group.getIntValue() > 0)
+                .mapToLong(Long2IntMap.Entry::getLongKey));
     }
 
     /** Whether nothing that the controllers must have stored has been delivered since the last early cut. */
@@ -85,6 +125,7 @@ public final class ReplayedTable {
         version = delivery.getVersion();
         fallbackNumber = delivery.getFallbackNumber();
         budgetKbps = delivery.getBudgetKbps();
+        tiers = delivery.getTiers();
     }
 
     /** Puts those that fell back where the ledger has them. One that was first seen on its channel fallen stays. */
@@ -106,12 +147,17 @@ public final class ReplayedTable {
                         .filter(place -> place.number() <= keptVersion)
                         .reduce((first, second) -> second)
                         .filter(place -> place.channel() == viewer.place().channel())
-                        .ifPresent(place -> place(
-                                viewer,
-                                new Place(place.number(), place.channel(), place.kbps(), place.reason(), atUs),
-                                0));
+                        .ifPresent(place -> putBack(viewer, place, atUs));
             }
         }
+    }
+
+    private void putBack(ReplayedViewer viewer, Place earlier, long atUs) {
+        Place again = new Place(earlier.number(), earlier.channel(), earlier.kbps(), earlier.reason(), atUs);
+        if (viewer.isAlert(earlier)) {
+            viewer.noteAlert(again);
+        }
+        place(viewer, again, 0);
     }
 
     void place(ReplayedViewer viewer, Place next, int handoffKbps) {
@@ -130,6 +176,10 @@ public final class ReplayedTable {
     private static final class Load {
         final Long2IntOpenHashMap membersByGroup = new Long2IntOpenHashMap();
         long kbps;
+
+        boolean has(int channel, int rateKbps) {
+            return membersByGroup.get((long) channel << 32 | rateKbps) > 0;
+        }
 
         void add(int channel, int rateKbps, int members) {
             if (rateKbps != 0) {

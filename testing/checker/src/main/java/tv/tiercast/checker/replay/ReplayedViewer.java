@@ -6,7 +6,6 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.RecentReports;
-import tv.tiercast.protocol.ledger.Reason;
 
 /** All that was seen of one viewer. */
 public final class ReplayedViewer {
@@ -18,6 +17,7 @@ public final class ReplayedViewer {
     private final List<Request> requests = new ArrayList<>(1);
     private final List<Place> delivered = new ArrayList<>(1);
     private final List<Place> heard = new ArrayList<>(1);
+    private final List<Place> alerts = new ArrayList<>(0);
     private final LinkLog link;
     private Place place = Place.NOWHERE;
     private Place committed = Place.NOWHERE;
@@ -69,13 +69,13 @@ public final class ReplayedViewer {
     }
 
     /** How much of its line it surely had a right to between these times; {@link LineMates#ALL} of a line of its own. */
-    public int lineShareKbps(long fromUs, long untilUs) {
-        return leastOfLines(line -> line.shareKbps(this, fromUs, untilUs));
+    public int lineShareKbps(LineMates.Purpose purpose, long fromUs, long untilUs) {
+        return leastOfLines(line -> line.shareKbps(this, purpose, fromUs, untilUs));
     }
 
     /** How much of its line no other screen, of whatever priority, can have wanted between these times. */
     public int lineSpareKbps(long fromUs, long untilUs) {
-        return leastOfLines(line -> line.leftKbps(this, fromUs, untilUs, false));
+        return leastOfLines(line -> line.leftKbps(this, LineMates.Purpose.KEEP, fromUs, untilUs, false));
     }
 
     /** Its port, and those around that. */
@@ -105,16 +105,6 @@ public final class ReplayedViewer {
         List<Place> places = new ArrayList<>(delivered.subList(Math.max(0, first), delivered.size()));
         places.add(committed);
         return places;
-    }
-
-    /** What it held in that version of the table, or at that time if this is later. */
-    Place heldIn(long version, long atUs) {
-        for (int i = delivered.size() - 1; i >= 0; i--) {
-            if (delivered.get(i).number() <= version || delivered.get(i).sinceUs() < atUs) {
-                return delivered.get(i);
-            }
-        }
-        return Place.NOWHERE;
     }
 
     /** Whether it was waiting for an answer at some time between these. */
@@ -149,9 +139,8 @@ public final class ReplayedViewer {
      * request of its own was given. {@link Commit.Placement#NOT_HELD} if that was on another channel.
      */
     int settledKbps(int channel) {
-        // A fallback's number may be above that of a request which was held back.
-        Place settled =
-                requested.number() > place.number() || requested.sinceUs() > place.sinceUs() ? requested : place;
+
+        Place settled = requested.number() > place.number() ? requested : place;
         // A request that was repeated, or that a snapshot hides, may show a later cut. What the viewer holds still
         // counts.
         return settled.channel() == channel
@@ -162,11 +151,6 @@ public final class ReplayedViewer {
     /** It has then stopped reporting, whatever became of that request. */
     public boolean hasAskedToLeave() {
         return !requests().isEmpty() && requests().get(requests().size() - 1).channel() == 0;
-    }
-
-    /** Whether its last request was carried out inside a snapshot, and has not been delivered. */
-    boolean awaitsHiddenGuess() {
-        return requested.reason() == Reason.REASON_UNSPECIFIED && requested.channel() != place.channel();
     }
 
     void commit(Place next, boolean byRequest) {
@@ -190,13 +174,31 @@ public final class ReplayedViewer {
         return delivered;
     }
 
-    /** The lowest tier that it has held since it came to the channel that it is committed to, or that its request was given. */
-    public int lowestKbpsOnChannel() {
-        int kbps = requested.channel() == committed.channel() ? requested.kbps() : Integer.MAX_VALUE;
+    /** The lowest tier of its committed channel that it has held since then, or that a request has since been given. */
+    public int lowestKbpsSince(long fromUs) {
+        int kbps = requested.channel() == committed.channel() && requested.sinceUs() >= fromUs
+                ? requested.kbps()
+                : Integer.MAX_VALUE;
         for (int i = delivered.size() - 1; i >= 0 && delivered.get(i).channel() == committed.channel(); i--) {
             kbps = Math.min(kbps, delivered.get(i).kbps());
+            if (delivered.get(i).sinceUs() < fromUs) {
+                break;
+            }
         }
         return kbps;
+    }
+
+    /** Whether it held this place as that of an emergency broadcast. */
+    public boolean isAlert(Place held) {
+        return alerts.contains(held);
+    }
+
+    public boolean hasHadAlertOn(int channel) {
+        return alerts.stream().anyMatch(held -> held.channel() == channel);
+    }
+
+    void noteAlert(Place held) {
+        alerts.add(held);
     }
 
     /** Every assignment that it heard. */

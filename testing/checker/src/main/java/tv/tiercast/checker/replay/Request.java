@@ -1,5 +1,6 @@
 package tv.tiercast.checker.replay;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.RequestSent;
@@ -13,6 +14,7 @@ public final class Request {
     private final long id;
     private final int channel;
     private final long sentUs;
+    private final List<String> packages;
     private long firstAnswerUs = History.NEVER_US;
     private long settledUs = History.NEVER_US;
     private @Nullable Outcome outcome;
@@ -23,11 +25,17 @@ public final class Request {
         this.id = sent.getId();
         this.channel = sent.getChannel();
         this.sentUs = sentUs;
+        this.packages = List.copyOf(sent.getPackagesList());
     }
 
     /** 0 for a leave. */
     public int channel() {
         return channel;
+    }
+
+    /** Those of its ticket. */
+    public List<String> packages() {
+        return packages;
     }
 
     public long sentUs() {

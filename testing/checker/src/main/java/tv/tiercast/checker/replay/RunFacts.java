@@ -8,10 +8,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.history.DeclarationAnswered;
+import tv.tiercast.checker.history.DeclarationSent;
+import tv.tiercast.checker.history.EmergencyOrder;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.RunEvent;
+import tv.tiercast.checker.history.ViewerStop;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 
@@ -23,11 +28,14 @@ public final class RunFacts {
     private final History history;
     private final Catalog catalog;
     private final Map<Integer, Declarations> declarations = new TreeMap<>();
+    private final Map<String, Declarations> linkDeclarations = new HashMap<>();
     private final Map<Integer, Outages> outages = new HashMap<>();
     private final Map<Integer, StoredLog> logs = new HashMap<>();
     private final Map<Integer, RunEvent> ledgers = new HashMap<>();
     private final NavigableMap<Long, Catalog> laterCatalogs = new TreeMap<>();
     private final Map<Long, Catalog> byVersion = new HashMap<>();
+    private final Map<ViewerStop, Long> stopsUs = new HashMap<>();
+    private final NavigableMap<Long, EmergencyOrder> emergencies = new TreeMap<>();
     private int faults;
 
     public RunFacts(History history) {
@@ -37,7 +45,7 @@ public final class RunFacts {
         for (SiteConfig site : history.header().getNetwork().getSitesList()) {
             declarations.put(site.getId(), new Declarations());
             // A site's own record goes to the controllers before it comes back.
-            outages.put(site.getId(), new Outages(sitesPlan() ? roundTripUs() / 2 : 0));
+            outages.put(site.getId(), new Outages(roundTripUs() / 2));
             logs.put(site.getId(), new StoredLog());
         }
         allowBases(history.header().getNetwork());
@@ -47,13 +55,19 @@ public final class RunFacts {
             switch (event.getBodyCase()) {
                 case DECLARATION_SENT ->
                     declarations(event.getDeclarationSent().getSite())
-                            .onSent(event.getDeclarationSent().getDeclaration(), event.getAtUs());
+                            .onSent(event.getDeclarationSent(), event.getAtUs());
                 case DECLARATION_ANSWERED ->
                     declarations(event.getDeclarationAnswered().getSite())
                             .onAnswered(event.getDeclarationAnswered(), event.getAtUs());
+                case LINK_DECLARATION_SENT -> onSentForLink(event.getLinkDeclarationSent(), event.getAtUs());
+                case LINK_DECLARATION_ANSWERED ->
+                    onAnsweredForLink(event.getLinkDeclarationAnswered(), event.getAtUs());
                 case LEDGER -> ledgers.put(event.getLedger().getSite(), event);
                 case STORED -> log(event.getStored().getSite()).add(event.getStored(), event.getAtUs());
+                case LEDGER_SAMPLE -> log(event.getLedgerSample().getSite()).add(event.getLedgerSample());
                 case GRANTED -> log(event.getGranted().getSite()).add(event.getGranted());
+                case EMERGENCY -> emergencies.put(event.getAtUs(), event.getEmergency());
+                case STOP -> stopsUs.putIfAbsent(event.getStop(), event.getAtUs());
                 case NETWORK -> {
                     allowBases(event.getNetwork());
                     Catalog later = new Catalog(event.getNetwork());
@@ -67,10 +81,6 @@ public final class RunFacts {
 
     public Set<Integer> sites() {
         return declarations.keySet();
-    }
-
-    public boolean sitesPlan() {
-        return history.header().getSitesPlan();
     }
 
     public int faults() {
@@ -105,8 +115,32 @@ public final class RunFacts {
         return declarations.getOrDefault(site, new Declarations());
     }
 
+    /** As the run began. */
+    public List<LinkConfig> links() {
+        return history.header().getNetwork().getLinksList();
+    }
+
+    public Declarations linkDeclarations(String link) {
+        return linkDeclarations.getOrDefault(link, new Declarations());
+    }
+
     public Outages outages(int site) {
         return outages.getOrDefault(site, new Outages(0));
+    }
+
+    long stoppedUs(long viewer, boolean confirmed) {
+        return stopsUs.isEmpty()
+                ? History.NEVER_US
+                : stopsUs.getOrDefault(
+                        ViewerStop.newBuilder()
+                                .setViewer(viewer)
+                                .setConfirmed(confirmed)
+                                .build(),
+                        History.NEVER_US);
+    }
+
+    NavigableMap<Long, EmergencyOrder> emergencies() {
+        return emergencies;
     }
 
     StoredLog log(int site) {
@@ -119,11 +153,39 @@ public final class RunFacts {
     }
 
     /** The first catalog, and each that the operator had asked for by then. */
-    Stream<Catalog> catalogsBy(long atUs) {
+    public Stream<Catalog> catalogsBy(long atUs) {
         return Stream.concat(Stream.of(catalog), laterCatalogs.headMap(atUs, true).values().stream());
     }
 
+    /** A link's budget also binds each of its sites alone. */
+    private void onSentForLink(DeclarationSent sent, long atUs) {
+        linkDeclarations(sent.getLink())
+                .onSent(
+                        sent.toBuilder()
+                                .setDeclaration(
+                                        sent.getDeclaration().toBuilder().clearLinkReading())
+                                .build(),
+                        atUs);
+        sitesBehind(sent.getLink()).forEach(site -> declarations(site).onSent(sent, atUs));
+    }
+
+    private void onAnsweredForLink(DeclarationAnswered answer, long atUs) {
+        linkDeclarations(answer.getLink()).onAnswered(answer, atUs);
+        sitesBehind(answer.getLink()).forEach(site -> declarations(site).onAnswered(answer, atUs));
+    }
+
+    private Stream<Integer> sitesBehind(String name) {
+        return links().stream()
+                .filter(link -> link.getName().equals(name))
+                .flatMap(link -> link.getSitesList().stream());
+    }
+
     private void allowBases(NetworkConfig network) {
+        for (LinkConfig link : network.getLinksList()) {
+            linkDeclarations
+                    .computeIfAbsent(link.getName(), name -> new Declarations())
+                    .allow((long) Math.ceil(link.getKbps() * link.getTvShare()), link.getKbps());
+        }
         for (SiteConfig site : network.getSitesList()) {
             declarations(site.getId())
                     .allow((long) Math.ceil(site.getUplinkKbps() * site.getTvShare()), site.getUplinkKbps());

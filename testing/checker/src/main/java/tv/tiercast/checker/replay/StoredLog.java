@@ -1,5 +1,6 @@
 package tv.tiercast.checker.replay;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,13 +9,19 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.Granted;
 import tv.tiercast.checker.history.History;
+import tv.tiercast.checker.history.LedgerSample;
 import tv.tiercast.checker.history.Stored;
 import tv.tiercast.protocol.forwarder.Decision;
 
-/** What the controllers said they had stored of one site's chain. Only a simulation's history shows it. */
+/** What the controllers said they had stored of one site's chain. A simulation shows receipts, and a real run samples. */
 public final class StoredLog {
     private final NavigableMap<Long, Long> storedUs = new TreeMap<>();
     private final Map<Long, List<Decision>> byEpoch = new HashMap<>();
+    private final List<LedgerSample> samples = new ArrayList<>(0);
+
+    void add(LedgerSample sample) {
+        samples.add(sample);
+    }
 
     void add(Stored stored, long atUs) {
         storedUs.putIfAbsent(stored.getVersion(), atUs);
@@ -24,6 +31,10 @@ public final class StoredLog {
         if (granted.getLogCount() > 0 || !byEpoch.containsKey(granted.getEpoch())) {
             byEpoch.put(granted.getEpoch(), granted.getLogList());
         }
+    }
+
+    public List<LedgerSample> samples() {
+        return samples;
     }
 
     public boolean isShown() {

@@ -19,6 +19,7 @@ final class BudgetRule implements PromiseRule {
     private static final long KBPS_MICROS_PER_BYTE = 8_000;
 
     private final ReplayedSite site;
+    private final CarriedLimit carried;
     private final ReplayedTable table;
     private @Nullable Counters lastCounters;
     private long mostSinceCountersKbps;
@@ -26,6 +27,7 @@ final class BudgetRule implements PromiseRule {
 
     BudgetRule(ReplayedSite site) {
         this.site = site;
+        this.carried = new CarriedLimit(site);
         this.table = site.table();
     }
 
@@ -48,7 +50,7 @@ final class BudgetRule implements PromiseRule {
     @Override
     public void onStep(DeliveryStep step) {
         site.judge(Check.LOAD);
-        mostSinceCountersKbps = Math.max(mostSinceCountersKbps, table.budgetKbps());
+        mostSinceCountersKbps = Math.max(mostSinceCountersKbps, carried.kbpsAt(step.atUs()));
         if (table.assignedKbps() > table.budgetKbps()) {
             report(
                     step.atUs(),
@@ -76,7 +78,7 @@ final class BudgetRule implements PromiseRule {
             }
         }
         lastCounters = counters;
-        mostSinceCountersKbps = table.budgetKbps();
+        mostSinceCountersKbps = carried.kbpsAt(atUs);
     }
 
     @Override
@@ -86,7 +88,7 @@ final class BudgetRule implements PromiseRule {
 
     /** What was answered in_force is saved, so only a spoiled disk can bring back a higher budget. */
     @Override
-    public void onOlderTable(Delivery older, long atUs) {
+    public void onReturn(Delivery found, long atUs) {
         if (site.outages()
                 .any(
                         site.seenUntilUs() - SLACK_US,
@@ -96,10 +98,10 @@ final class BudgetRule implements PromiseRule {
         }
         site.judge(Check.SAVED_BUDGET);
         long mostKbps = site.declarations().mostInForceKbps(atUs - SLACK_US, atUs + SLACK_US);
-        if (older.getBudgetKbps() > mostKbps) {
+        if (found.getBudgetKbps() > mostKbps) {
             report(
                     atUs,
-                    "its forwarder came back under a budget of " + older.getBudgetKbps()
+                    "its forwarder came back under a budget of " + found.getBudgetKbps()
                             + " kbit/s, though the declarations answered in_force allow " + mostKbps);
         }
     }

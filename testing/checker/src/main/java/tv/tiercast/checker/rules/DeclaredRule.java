@@ -42,7 +42,7 @@ final class DeclaredRule implements PromiseRule {
             checkReading(step);
         }
         assignedKbps = table.assignedKbps();
-        if (step.afterGap() || step.cutEarly() || table.version() == step.versionBefore()) {
+        if (step.afterGap() || step.cutEarly() || step.endsUnheard() || table.version() == step.versionBefore()) {
             return;
         }
         long answeredByUs = decidedAfterUs - SLACK_US;

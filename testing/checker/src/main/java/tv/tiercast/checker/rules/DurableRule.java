@@ -39,8 +39,7 @@ final class DurableRule implements PromiseRule {
                 continue;
             }
             site.judge(Check.NUMBERING);
-            // A record that a fallback held back may be numbered below it, but not for a viewer that the fallback
-            // moved.
+
             if (move.to().number() <= step.versionBefore()
                     || move.to().number() > site.table().number()
                     || (move.to().number() <= move.from().number()

@@ -5,6 +5,7 @@ import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
@@ -28,8 +29,9 @@ final class FreshRule implements PromiseRule {
     /** No filter moves a viewer off a tier that its link could carry this many times over. */
     private static final int AMPLE_HEADROOM = 2;
 
+    private static final long UNSURE_US = 60_000_000;
+
     private final ReplayedSite site;
-    private final MendTimes mends = new MendTimes();
 
     FreshRule(ReplayedSite site) {
         this.site = site;
@@ -38,7 +40,7 @@ final class FreshRule implements PromiseRule {
     /** Judges each record against the last committed assignment, however it reached the forwarder. */
     @Override
     public void onCommit(Commit commit) {
-        mends.onCommit(commit);
+
         for (Placement move : commit.placements()) {
             String flaw = move.isMove() ? flaw(commit, move) : null;
             if (flaw != null) {
@@ -53,12 +55,12 @@ final class FreshRule implements PromiseRule {
 
     private @Nullable String flaw(Commit commit, Placement move) {
         Place to = move.to();
-        // A cut that the site never installed may be taken back, and by a mend so may a lowering for the link.
-        boolean takenBack = (!move.from().isForLink() || commit.kind() == Commit.Kind.MEND)
-                && to.kbps() <= Math.max(move.settledKbps(), commit.heldWhenPlannedKbps(move));
+        // An opening may leave out a cut that was never delivered. If one was lost with every copy, it shows as a jump.
+        boolean takenBack = (commit.kind() == Commit.Kind.OPENING || mayHaveLostCut(commit))
+                && !move.from().isForLink()
+                && to.kbps() <= move.settledKbps();
         boolean up = to.kbps() > move.from().kbps()
                 && !takenBack
-                && !commit.makesHiddenGuess(move)
                 && !site.mayBeLowestTier(to, move.viewer().device());
         if (!up
                 && !(to.kbps() < commit.presentKbps(move)
@@ -67,11 +69,7 @@ final class FreshRule implements PromiseRule {
             return null;
         }
         site.judge(Check.PLANNED_MOVE);
-        // A record that expired is installed all the same if a mend follows it, or if it leaves the viewer as it is.
-        boolean inEffect = commit.kind().isOneRecord()
-                && commit.endsInstall()
-                && (commit.kind() == Commit.Kind.MEND
-                        || move.heldKbps() == move.from().kbps());
+        boolean inEffect = commit.kind().isOneRecord() && !commit.carried();
         long fromUs = (inEffect ? commit.acceptedUs() : commit.decidedAfterUs()) - SLACK_US;
         LinkBounds link = move.viewer().link().between(fromUs, commit.acceptedUs());
         if (!link.mayBeMeasured()) {
@@ -85,12 +83,21 @@ final class FreshRule implements PromiseRule {
         return up && !carried ? "no report of the last 5 s shows more than " + link.mostKbps() + " kbit/s" : null;
     }
 
+    private boolean mayHaveLostCut(Commit commit) {
+        return commit.kind() == Commit.Kind.JUMP
+                && site.outages()
+                        .any(
+                                commit.decidedAfterUs() - UNSURE_US,
+                                commit.acceptedUs(),
+                                span -> span.hits(Fault.Target.FORWARDER) && span.spoiledDisk());
+    }
+
     /** Judges what viewers are really given. */
     @Override
     public void onStep(DeliveryStep step) {
         if (step.afterGap()) {
             if (step.installed()) {
-                step.moves().forEach(move -> checkMended(move, step));
+                step.moves().forEach(move -> checkRefill(move, step));
             }
             return;
         }
@@ -116,8 +123,8 @@ final class FreshRule implements PromiseRule {
         }
     }
 
-    /** A lost table is mended no higher than what was installed. A viewer is told only of what was. */
-    private void checkMended(DeliveryStep.Move move, DeliveryStep step) {
+    /** A lost table is refilled no higher than what was installed. A viewer is told only of what was. */
+    private void checkRefill(DeliveryStep.Move move, DeliveryStep step) {
         site.judge(Check.REFILL);
         ReplayedViewer viewer = move.viewer();
         Place to = move.to();
@@ -138,7 +145,7 @@ final class FreshRule implements PromiseRule {
                     FRESH,
                     viewer,
                     step.atUs(),
-                    "a lost table was mended to " + to + ", above " + move.from()
+                    "a lost table was refilled with " + to + ", above " + move.from()
                             + " as last installed, but no report of the last 5 s shows room for that");
         }
     }
@@ -147,11 +154,9 @@ final class FreshRule implements PromiseRule {
         Place to = move.to();
         if (move.isDown()) {
             // An opening keeps a stored lowering if the forwarder may have delivered it and lost it.
-            boolean unsure = (site.sitesPlan()
-                            && step.bringsSnapshot()
-                            && site.isDoubted()
-                            && !site.outages().locallyCalm(step.acceptedUs() - MendTimes.UNSURE_US, step.acceptedUs()))
-                    || mends.isUnsureMend(step, site.outages());
+            boolean unsure = step.bringsSnapshot()
+                    && site.isDoubted()
+                    && !site.outages().locallyCalm(step.acceptedUs() - UNSURE_US, step.acceptedUs());
             return to.isForLink() && !unsure;
         }
         return move.isUp()

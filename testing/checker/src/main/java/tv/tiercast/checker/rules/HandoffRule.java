@@ -21,10 +21,12 @@ final class HandoffRule implements PromiseRule {
     private static final long LONGEST_US = 2_000_000;
 
     private final ReplayedSite site;
+    private final CarriedLimit carried;
     private final Map<ReplayedViewer, Long> sinceUs = new LinkedHashMap<>();
 
     HandoffRule(ReplayedSite site) {
         this.site = site;
+        this.carried = new CarriedLimit(site);
     }
 
     @Override
@@ -65,7 +67,8 @@ final class HandoffRule implements PromiseRule {
         }
         reportOverdue(step.atUs(), fromUs -> step.atUs() - fromUs);
         ReplayedTable table = site.table();
-        if (table.loadKbps() > table.budgetKbps() && table.assignedKbps() <= table.budgetKbps()) {
+        if (table.loadKbps() + table.idleKbps() > carried.kbpsAt(step.atUs())
+                && table.assignedKbps() <= table.budgetKbps()) {
             site.report(
                     HANDOFF,
                     sinceUs.keySet().stream().findFirst().orElse(null),

@@ -25,7 +25,7 @@ final class LineRule implements PromiseRule {
 
     @Override
     public void onCommit(Commit commit) {
-        if (!commit.kind().isOneRecord() || commit.kind() == Commit.Kind.MEND) {
+        if (!commit.kind().isOneRecord()) {
             return;
         }
         Map<LineMates, ReplayedViewer> raisedByLine = new LinkedHashMap<>();

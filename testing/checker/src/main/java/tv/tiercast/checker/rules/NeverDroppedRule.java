@@ -48,7 +48,9 @@ final class NeverDroppedRule implements PromiseRule {
     public void onEnd(long atUs) {
         for (ReplayedViewer viewer : site.table().viewers()) {
             for (Place place : RequestEffects.unrequested(viewer)) {
-                if (!place.isMember() && !mayHaveExpired(viewer, place)) {
+                if (!place.isMember()
+                        && !mayHaveExpired(viewer, place)
+                        && place.sinceUs() < site.stoppedUs(viewer, false)) {
                     site.report(NEVER_DROPPED, viewer, place.sinceUs(), "it lost its group without leaving");
                 } else if (place.isMember() && RequestEffects.wasRefused(viewer, place)) {
                     site.report(NEVER_DROPPED, viewer, place.sinceUs(), "a refused request took effect: " + place);

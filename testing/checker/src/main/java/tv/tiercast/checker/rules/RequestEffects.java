@@ -22,17 +22,19 @@ final class RequestEffects {
         int next = 0;
         int channel = 0;
         for (Place place : viewer.delivered()) {
-            if (place.channel() == channel) {
+            // Behind an emergency broadcast a viewer may change channel unseen. Only its join shows.
+            if (viewer.isAlert(place) ? channel != 0 : place.channel() == channel) {
                 continue;
             }
             channel = place.channel();
             int match = next;
             while (match < requests.size()
-                    && (requests.get(match).isRefused() || !asksFor(requests.get(match), place))) {
+                    && (requests.get(match).isRefused() || !asksFor(requests.get(match), place, viewer))) {
                 match++;
             }
             if (match < requests.size()) {
                 next = match + 1;
+                channel = requests.get(match).channel();
             } else {
                 unrequested.add(place);
             }
@@ -41,23 +43,27 @@ final class RequestEffects {
     }
 
     static boolean wasRefused(ReplayedViewer viewer, Place place) {
-        return viewer.requests().stream().anyMatch(request -> request.isRefused() && asksFor(request, place));
+        return viewer.requests().stream().anyMatch(request -> request.isRefused() && asksFor(request, place, viewer));
     }
 
     /** Whether the viewer held the request's channel at some time between sending it and hearing the answer. */
     static boolean heldWhenAnswered(ReplayedViewer viewer, Request request) {
-        int channelWhenSent = 0;
+        Place whenSent = Place.NOWHERE;
         for (Place place : viewer.delivered()) {
             if (place.sinceUs() < request.sentUs() - SLACK_US) {
-                channelWhenSent = place.channel();
-            } else if (place.sinceUs() <= request.settledUs() + SLACK_US && place.channel() == request.channel()) {
+                whenSent = place;
+            } else if (place.sinceUs() <= request.settledUs() + SLACK_US && serves(place, request, viewer)) {
                 return true;
             }
         }
-        return channelWhenSent == request.channel();
+        return serves(whenSent, request, viewer);
     }
 
-    private static boolean asksFor(Request request, Place place) {
-        return request.channel() == place.channel() && request.sentUs() <= place.sinceUs() + SLACK_US;
+    private static boolean serves(Place place, Request request, ReplayedViewer viewer) {
+        return request.channel() == place.channel() || (request.channel() != 0 && viewer.isAlert(place));
+    }
+
+    private static boolean asksFor(Request request, Place place, ReplayedViewer viewer) {
+        return serves(place, request, viewer) && request.sentUs() <= place.sinceUs() + SLACK_US;
     }
 }

@@ -1,6 +1,5 @@
 package tv.tiercast.checker.rules;
 
-import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.checker.priority.PriorityRule;
 import tv.tiercast.checker.replay.PromiseRule;
@@ -11,21 +10,26 @@ public final class Rules {
     private Rules() {}
 
     public static List<PromiseRule> of(ReplayedSite site) {
-        List<PromiseRule> rules = new ArrayList<>(List.of(
+        return List.of(
                 new DurableRule(site),
                 new BudgetRule(site),
+                new PlannedRule(site),
                 new HandoffRule(site),
                 new NeverDroppedRule(site),
+                new EntitlementRule(site),
+                new EmergencyRule(site),
                 new PriorityRule(site),
                 new FreshRule(site),
                 new TierRule(site),
+                new GrantRule(site),
+                new FavourRule(site),
                 new LineRule(site),
                 new CutOffRule(site),
-                new FallbackRule(site)));
-        if (site.sitesPlan()) {
-            rules.addAll(
-                    List.of(new VoidRule(site), new StorageRule(site), new OpeningRule(site), new DeclaredRule(site)));
-        }
-        return rules;
+                new FallbackRule(site),
+                new VoidRule(site),
+                new StorageRule(site),
+                new SampleRule(site),
+                new OpeningRule(site),
+                new DeclaredRule(site));
     }
 }

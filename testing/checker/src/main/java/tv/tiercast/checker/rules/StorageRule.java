@@ -13,7 +13,7 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
  * A step is stored before the forwarder takes it. An early cut is stored once the site has been served for 5 s. Where a history
- * does not show the controllers' receipts, only {@link LedgerComparison} and {@link CutOffRule} can tell.
+ * does not show the controllers' receipts, {@link SampleRule} takes its place.
  */
 final class StorageRule implements PromiseRule {
     private record EarlyCut(long version, long atUs) {}
@@ -34,7 +34,7 @@ final class StorageRule implements PromiseRule {
             SiteRecord record = decision.getRecord();
             if (record.getEarly()) {
                 unstored.add(new EarlyCut(record.getVersion(), step.atUs()));
-            } else if (decision.hasRecord() && !VoidRule.isPadding(record)) {
+            } else if (decision.hasRecord() && !DeliveryStep.isPadding(record) && !record.getUnheard()) {
                 requireStored(record.getVersion(), step);
             } else if (decision.hasSnapshot() && step.bringsSnapshot() && !step.afterGap()) {
                 requireStored(decision.getSnapshot().getVersion(), step);

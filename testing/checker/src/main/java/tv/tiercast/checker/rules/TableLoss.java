@@ -15,7 +15,7 @@ import tv.tiercast.checker.replay.ReplayedTable;
 
 /**
  * A forwarder may come back with an older table only if its disk was spoiled, or was full when another fault
- * struck it, and then it must be mended. While the site is cut off a failure here breaks {@code cut_off}, otherwise {@code durable}.
+ * struck it, and then it must be put back. While the site is cut off a failure here breaks {@code cut_off}, otherwise {@code durable}.
  */
 final class TableLoss {
     private final ReplayedSite site;
@@ -75,11 +75,11 @@ final class TableLoss {
         if (atUs - sinceUs <= SETTLE_US) {
             return;
         }
-        // An agent that has stood by all along mends it alone. Any other needs the controllers.
+        // An agent that has stood by all along refills it alone. Any other needs the controllers.
         boolean agentKnew = !site.outages().any(lostAtUs - SETTLE_US, atUs, span -> span.hits(Fault.Target.AGENT))
                 && site.outages().locallyCalm(sinceUs + SETTLE_US / 5, atUs);
         if (agentKnew || site.outages().calm(atUs - SETTLE_US, atUs)) {
-            report(sinceUs, "its forwarder's lost table went unmended for " + (atUs - sinceUs) / 1_000 + " ms");
+            report(sinceUs, "its forwarder's lost table was not put back for " + (atUs - sinceUs) / 1_000 + " ms");
         }
     }
 

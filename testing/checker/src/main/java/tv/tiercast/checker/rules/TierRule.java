@@ -14,13 +14,16 @@ import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedViewer;
 import tv.tiercast.protocol.ledger.DeadTier;
 import tv.tiercast.protocol.ledger.SiteTiers;
+import tv.tiercast.protocol.ledger.TierCharge;
 
 /**
- * A group that brings nothing is as good as none. So the ledger must soon list the dead tiers, and keep viewers off them.
- * The other rules take its word for which tiers are unavailable, so it may list no others. */
+ * A group that brings nothing is as good as none. So the ledger must soon list the dead tiers, and keep viewers off them. It
+ * must also charge a stream what it really brings. The other rules take its word for both, so it may list nothing else.
+ */
 final class TierRule implements PromiseRule {
     private final ReplayedSite site;
     private final Set<DeadTier> everStopped = new HashSet<>();
+    private final Set<TierCharge> everBrought = new HashSet<>();
     private @Nullable Catalog planned;
     private @Nullable SiteTiers real;
     private long realSinceUs;
@@ -33,6 +36,7 @@ final class TierRule implements PromiseRule {
     public void onEncoders(SiteTiers tiers, long atUs) {
         real = tiers;
         everStopped.addAll(tiers.getDeadList());
+        everBrought.addAll(tiers.getChargesList());
         realSinceUs = atUs;
     }
 
@@ -63,8 +67,18 @@ final class TierRule implements PromiseRule {
                 || !site.outages().calm(fromUs, atUs)) {
             return;
         }
+        if (real.getChargesCount() > 0) {
+            checkRealLoad(real, atUs);
+        }
         site.judge(Check.ENCODERS);
-        if (!planned.tiers().toBuilder().clearDisabled().build().equals(real)) {
+        if (!planned.tiers().toBuilder()
+                .clearDisabled()
+                .clearEmergency()
+                .clearLink()
+                .clearFavoured()
+                .clearReserved()
+                .build()
+                .equals(real)) {
             site.report(
                     Promise.NEVER_DROPPED,
                     null,
@@ -76,11 +90,27 @@ final class TierRule implements PromiseRule {
         }
     }
 
+    private void checkRealLoad(SiteTiers streams, long atUs) {
+        site.judge(Check.CHARGED_LOAD);
+        long kbps = site.table().assignedKbps(streams);
+        if (kbps > site.table().budgetKbps()) {
+            site.report(
+                    Promise.BUDGET,
+                    null,
+                    atUs,
+                    "its groups really bring " + kbps + " kbit/s, over a budget of "
+                            + site.table().budgetKbps());
+        }
+    }
+
     /** No scenario disables a tier. */
     private void checkListed(SiteTiers listed, long atUs) {
         if (!everStopped.containsAll(listed.getDeadList()) || listed.getDisabledCount() > 0) {
             site.report(
                     Promise.PRIORITY, null, atUs, "the ledger withholds a tier that was neither stopped nor disabled");
+        }
+        if (!everBrought.containsAll(listed.getChargesList())) {
+            site.report(Promise.PRIORITY, null, atUs, "the ledger charges a rate that the stream never brought");
         }
     }
 

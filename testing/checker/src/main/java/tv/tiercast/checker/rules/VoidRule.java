@@ -31,7 +31,7 @@ final class VoidRule implements PromiseRule {
         long delivered = step.afterGap() ? 0 : lastNumber;
         for (Decision decision : step.delivery().getDecisionsList()) {
             SiteRecord record = decision.getRecord();
-            if (decision.hasFallback() || (decision.hasRecord() && isPadding(record))) {
+            if (decision.hasFallback() || (decision.hasRecord() && DeliveryStep.isPadding(record))) {
                 continue;
             }
             long version = Math.max(record.getVersion(), decision.getSnapshot().getVersion());
@@ -51,14 +51,6 @@ final class VoidRule implements PromiseRule {
                     "its table ends on version " + site.table().version() + ", which is void");
         }
         lastNumber = site.table().number();
-    }
-
-    static boolean isPadding(SiteRecord record) {
-        return record.getParent() == 0
-                && record.equals(SiteRecord.newBuilder()
-                        .setSite(record.getSite())
-                        .setVersion(record.getVersion())
-                        .build());
     }
 
     private void checkParent(SiteRecord record, long delivered, DeliveryStep step) {

@@ -37,6 +37,10 @@ final class Agenda {
         return tasks == null ? null : tasks.poll();
     }
 
+    boolean hasTasksAt(long ms) {
+        return tasksByMs.containsKey(ms);
+    }
+
     void advance() {
         tasksByMs.remove(presentMs++);
     }

@@ -103,11 +103,11 @@ final class AgentPort {
         }
         int delayMs = leastDelayMs;
         if (fate < reports.lost() + reports.late()) {
-            delayMs += (int) (lane.random.nextDouble() * reports.lateMaxS() * Pacer.MS_PER_SECOND);
+            delayMs += lane.beat.delayMs((int) (lane.random.nextDouble() * reports.lateMaxS() * Pacer.MS_PER_SECOND));
         }
         sendCopy(to, length, measuredUs, delayMs);
         if (lane.random.nextDouble() < reports.duplicated()) {
-            sendCopy(to, length, measuredUs, delayMs + lane.random.nextInt(LONGEST_ECHO_MS));
+            sendCopy(to, length, measuredUs, delayMs + lane.beat.delayMs(lane.random.nextInt(LONGEST_ECHO_MS)));
         }
         return delayMs;
     }

@@ -21,7 +21,6 @@ import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
-import tv.tiercast.runtime.Network;
 import tv.tiercast.runtime.Platform;
 
 /**
@@ -39,7 +38,6 @@ public final class AudienceCoordinator {
     private final int expected;
     private final Listener listener;
     private final ChunkFiles files;
-    private final Network.Listener socket;
     private final Map<Link, Share> shares = new LinkedHashMap<>();
     private final Map<Integer, Long> needKbpsBySite = new TreeMap<>();
 
@@ -83,12 +81,8 @@ public final class AudienceCoordinator {
         this.expected = shares;
         this.listener = listener;
         this.files = new ChunkFiles(store, platform.newLoop("history"));
-        this.socket = platform.network().listen(listen, () -> loop, new Handler());
+        platform.network().listen(listen, () -> loop, new Handler());
         loop.every(PROGRESS_EVERY_MS, MILLISECONDS, this::tellProgress);
-    }
-
-    public Address address() {
-        return socket.address();
     }
 
     /** Sets the start of measuring. Leave the shares a moment to hear of it. */

@@ -68,6 +68,11 @@ final class AudienceInbox {
         return handling ? Math.max(0, latestUs - cameUs) : 0;
     }
 
+    /** While an arrival is handled: for how long it has been on this machine by now. */
+    long behindUs() {
+        return handling ? clockUs() - latestUs + waitedUs() : 0;
+    }
+
     /** Any thread may hand over what it has received. */
     void post(Runnable task, long cameUs) {
         loop.execute(() -> add(task, cameUs));

@@ -31,6 +31,7 @@ final class AudienceLane {
     final Gauges gauges = new Gauges();
     final byte[] buffer = new byte[Datagrams.MAX_BYTES];
     final ColdStart coldStart;
+    final ReportBeat beat;
 
     private final Loop loop;
     private final Recorder recorder;
@@ -66,13 +67,19 @@ final class AudienceLane {
         this.events = population.scenario().events();
         this.loop = platform.newLoop("audience");
         this.inbox = new AudienceInbox(loop, clock);
-        this.pacer = new Pacer(loop, inbox);
         this.nonce = platform.randomLong();
         int firstSite = routes.stream()
                 .flatMapToInt(route -> route.sites().stream())
                 .findFirst()
                 .orElse(0);
         this.random = population.random("lane", firstSite);
+        this.beat = new ReportBeat(
+                routes.stream()
+                        .flatMapToInt(route -> route.sites().stream())
+                        .mapToLong(population::viewerCount)
+                        .sum(),
+                random);
+        this.pacer = new Pacer(loop, inbox, beat.periodMs());
         this.coldStart = new ColdStart(pacer, this::onJoined);
         this.uplinks = new UplinkScript(loop, inbox);
         Map<Address, ForwarderWatch> byForwarder = new LinkedHashMap<>();

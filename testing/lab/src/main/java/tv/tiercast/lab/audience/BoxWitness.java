@@ -4,15 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.RecentReports;
 import tv.tiercast.checker.history.ReportBounds;
 import tv.tiercast.checker.history.RequestSent;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.lab.population.ViewerProfile;
+import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
@@ -26,8 +30,9 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Network;
 
 /**
- * Stands between a real relay and its site's agent, and records what the relay says and hears for each box, as a {@link
- * Requester} does for a simulated viewer. The checker then judges boxes like anyone else.
+ * Stands between a real relay and its site's agents, and records what the relay says and hears for each box, as a {@link
+ * Requester} does for a simulated viewer. The checker then judges boxes like anyone else. Where an agent names
+ * another, the relay is given a port of the witness, so that it is still heard after a takeover.
  */
 public final class BoxWitness {
     /** Where the relay is told that the agent is. A run with video has a network to itself. */
@@ -38,16 +43,19 @@ public final class BoxWitness {
     private record SeenReport(long atUs, Report report) {}
 
     private final SimSite site;
-    private final DatagramPort towardsRelay;
-    private final DatagramPort towardsAgent;
+    /** In the order in which they were first named. Each has the tap of the same index. */
+    private final List<InetSocketAddress> agents = new ArrayList<>();
+
+    private final List<Tap> taps;
     private final Map<Long, WatchedBox> boxes = new HashMap<>();
-    private @Nullable InetSocketAddress relay;
 
     BoxWitness(SimSite site, Network network, Loop loop) {
         this.site = site;
         site.lane.population.boxes().forEach(profile -> boxes.put(profile.id(), new WatchedBox(profile)));
-        towardsRelay = network.bind(ADDRESS, loop, this::fromRelay);
-        towardsAgent = network.bind(Address.loopback(0), loop, (agent, data, length) -> fromAgent(data, length));
+        agents.add(site.agents.agent());
+        taps = IntStream.range(0, site.lane.population.scenario().agentsPerSite())
+                .mapToObj(index -> new Tap(index, network, loop))
+                .toList();
     }
 
     /** Call just before a move is recorded. */
@@ -63,29 +71,87 @@ public final class BoxWitness {
         }
     }
 
-    private void fromRelay(InetSocketAddress from, byte[] data, int length) {
-        if (!site.lane.habitsRun()) {
-            return; // the history has yet to begin, and the relay will ask again
+    private String standIn(String agent) {
+        if (agent.isEmpty()) {
+            return agent;
         }
-        relay = from;
-        FromViewer message = requireNonNull(Datagrams.readFromViewer(data, length));
-        WatchedBox box = requireNonNull(boxes.get(Datagrams.viewer(data)));
-        site.lane.inbox.add(() -> box.onSent(message));
-        towardsAgent.send(site.agents.agent(), data, length);
+        InetSocketAddress real = Address.parse(agent).resolve();
+        if (!agents.contains(real)) {
+            agents.add(real);
+        }
+        return taps.get(agents.indexOf(real)).towardsRelay.address().toString();
     }
 
-    private void fromAgent(byte[] data, int length) {
-        ToViewer message = Datagrams.readToViewer(data, length);
-        WatchedBox box = boxes.get(Datagrams.viewer(data));
-        if (message != null && box != null) {
-            site.lane.inbox.add(() -> box.onHeard(message));
+    /** The way to one agent. */
+    private final class Tap {
+        final int index;
+        final DatagramPort towardsRelay;
+        final DatagramPort towardsAgent;
+
+        @Nullable
+        InetSocketAddress relay;
+
+        Tap(int index, Network network, Loop loop) {
+            this.index = index;
+            towardsAgent = network.bind(Address.loopback(0), loop, (from, data, length) -> fromAgent(data, length));
+            towardsRelay = network.bind(index == 0 ? ADDRESS : Address.loopback(0), loop, this::fromRelay);
         }
-        towardsRelay.send(requireNonNull(relay), data, length);
+
+        private void fromRelay(InetSocketAddress from, byte[] data, int length) {
+            if (!site.lane.habitsRun()) {
+                return; // the history has yet to begin, and the relay will ask again
+            }
+            relay = from;
+            FromViewer message = requireNonNull(Datagrams.readFromViewer(data, length));
+            WatchedBox box = requireNonNull(boxes.get(Datagrams.viewer(data)));
+            site.lane.inbox.add(() -> box.onSent(message));
+            if (message.hasHello()) {
+                box.key = site.keyFor(message.getHello().getClaims());
+            }
+            towardsAgent.send(agents.get(index), data, length);
+        }
+
+        private void fromAgent(byte[] data, int length) {
+            ToViewer message = Datagrams.readToViewer(data, length);
+            WatchedBox box = boxes.get(Datagrams.viewer(data));
+            if (message != null && box != null) {
+                site.lane.inbox.add(() -> box.onHeard(message));
+            }
+            if (message == null || box == null || box.key == null || !(message.hasRedirect() || message.hasStandby())) {
+                towardsRelay.send(requireNonNull(relay), data, length);
+                return;
+            }
+            byte[] copy = new byte[Datagrams.MAX_BYTES];
+            towardsRelay.send(
+                    requireNonNull(relay),
+                    copy,
+                    Datagrams.write(copy, site.number, box.profile.id(), withStandIns(message), box.key));
+        }
+    }
+
+    private ToViewer withStandIns(ToViewer message) {
+        ToViewer.Builder edited = message.toBuilder();
+        if (message.hasRedirect()) {
+            edited.getRedirectBuilder().setAddress(standIn(message.getRedirect().getAddress()));
+        }
+        if (message.hasStandby()) {
+            edited.getStandbyBuilder()
+                    .setAddress(standIn(message.getStandby().getAddress()))
+                    .clearOthers()
+                    .addAllOthers(message.getStandby().getOthersList().stream()
+                            .map(this::standIn)
+                            .toList());
+        }
+        return edited.build();
     }
 
     private final class WatchedBox {
         final ViewerProfile profile;
         final Deque<SeenReport> reports = new ArrayDeque<>();
+
+        @Nullable
+        DatagramKey key;
+
         long requestId;
         Answer answer = Answer.getDefaultInstance();
         Assignment assignment = Assignment.getDefaultInstance();

@@ -10,7 +10,7 @@ import tv.tiercast.lab.scenario.Action.Budget.By;
 import tv.tiercast.lab.scenario.Event;
 import tv.tiercast.lab.scenario.Scenario;
 
-/** What each source says of a site's uplink over a scenario. Of its events that are not undone, the latest holds. */
+/** What each source says of a site's uplink over a scenario. Of its events that are not undone, the latest holds, or of plans the lowest. */
 public final class BudgetSchedule {
     private BudgetSchedule() {}
 
@@ -66,11 +66,16 @@ public final class BudgetSchedule {
             if (event.action() instanceof Action.Budget budget
                     && micros(event.atS()) <= atUs
                     && atUs < micros(event.untilS())) {
-                long unitKbps = budget.unit() == Action.Budget.Unit.MBPS ? 1_000 : needKbps;
-                kbps = OptionalLong.of(Math.round(budget.amount() * unitKbps));
+
+                long mostKbps = budget.by() == By.PLAN ? kbps.orElse(Long.MAX_VALUE) : Long.MAX_VALUE;
+                kbps = OptionalLong.of(Math.min(mostKbps, kbpsOf(budget, needKbps)));
             }
         }
         return kbps;
+    }
+
+    public static long kbpsOf(Action.Budget budget, long needKbps) {
+        return Math.round(budget.amount() * (budget.unit() == Action.Budget.Unit.MBPS ? 1_000 : needKbps));
     }
 
     /** Infinity becomes the largest value. */

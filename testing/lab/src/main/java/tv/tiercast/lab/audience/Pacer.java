@@ -24,10 +24,12 @@ final class Pacer {
 
     private final Loop loop;
     private final AudienceInbox inbox;
+    private final int beatMs;
     private final Agenda agenda = new Agenda();
     private final List<List<SimViewer>> viewersByPhase = new ArrayList<>();
     private final Runnable turn = this::turn;
     private final Waits lag = new Waits();
+    private final Waits requestLag = new Waits();
     private final LongList worstLagUsBySecond = new LongArrayList();
     private long firstMs;
     private int nextViewer;
@@ -42,7 +44,9 @@ final class Pacer {
     private volatile long reachedUs;
     private boolean stopped;
 
-    Pacer(Loop loop, AudienceInbox inbox) {
+    /** @param beatMs viewers are enrolled only at its multiples */
+    Pacer(Loop loop, AudienceInbox inbox, int beatMs) {
+        this.beatMs = beatMs;
         this.loop = loop;
         this.inbox = inbox;
         for (int phase = 0; phase < MS_PER_SECOND; phase++) {
@@ -107,8 +111,16 @@ final class Pacer {
         windowEndUs = endUs;
     }
 
+    /** A request that was due then has been held up by the lab for so long. */
+    void onRequest(long dueUs, long lateUs) {
+        if (windowStartUs <= dueUs && dueUs < windowEndUs) {
+            requestLag.record(lateUs);
+        }
+    }
+
     Tally.Builder addLagTo(Tally.Builder tally) {
         return tally.setGeneratorLagUs(lag.encode())
+                .setRequestLagUs(requestLag.encode())
                 .addAllWorstLagUs(worstLagUsBySecond)
                 .setColdStartLagUs(coldStartLagUs);
     }
@@ -144,8 +156,17 @@ final class Pacer {
             }
         }
         if (!stopped) {
-            loop.schedule(dueUs() - atUs, MICROSECONDS, turn);
+            loop.schedule(nextBusyMs() * 1_000 - atUs, MICROSECONDS, turn);
         }
+    }
+
+    /** A timer that is set meanwhile, for an earlier millisecond, waits for this one, and counts as late. */
+    private long nextBusyMs() {
+        long ms = agenda.presentMs();
+        while (ms % beatMs != 0 && !agenda.hasTasksAt(ms)) {
+            ms++;
+        }
+        return ms;
     }
 
     /** A late lane that went on sending while answers piled up would repeat what has been answered, and fall further behind. */

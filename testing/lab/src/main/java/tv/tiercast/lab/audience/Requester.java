@@ -41,7 +41,7 @@ final class Requester implements SessionHost, Runnable {
     private long lastAnswerId;
     private int lastOutcome;
 
-    private record Wish(int channel, long dueUs) {}
+    private record Wish(int channel, long dueUs, long lateUs) {}
 
     /** The latest time, on the viewer's own clock, for which its session has set a timer. */
     private long lastTimerUs = Long.MIN_VALUE;
@@ -67,18 +67,18 @@ final class Requester implements SessionHost, Runnable {
 
     void join(long dueUs, boolean ofFirstAudience) {
         inColdStart = ofFirstAudience;
-        ask(new Wish(wantedChannel, dueUs));
+        ask(wantedChannel, dueUs);
     }
 
     void tune(int channel, long dueUs) {
         if (lane().mayAsk(dueUs) && (waiting == null || waiting.size() < MOST_WAITING)) {
             wantedChannel = channel;
-            ask(new Wish(channel, dueUs));
+            ask(channel, dueUs);
         }
     }
 
     void leave(long dueUs) {
-        ask(new Wish(LEAVE, dueUs));
+        ask(LEAVE, dueUs);
     }
 
     void recordUnsent() {
@@ -151,6 +151,8 @@ final class Requester implements SessionHost, Runnable {
         lane().coldStart.onWelcomed();
         if (open != null) {
             sent = true;
+            // It may also have waited for the lane to get round to a Welcome, or to the answer before it.
+            lane().pacer.onRequest(open.dueUs, open.lateUs + lane().inbox.behindUs());
             record(
                     open,
                     RequestSent.newBuilder()
@@ -182,6 +184,7 @@ final class Requester implements SessionHost, Runnable {
         lane().gauges.admitted += Integer.signum(assignment.getChannel()) - Integer.signum(heardChannel);
         heardChannel = assignment.getChannel();
         heardKbps = assignment.getKbps();
+        viewer.onTold(assignment);
         if (heardChannel == 0 && open == null) {
             reconsider();
         }
@@ -229,13 +232,14 @@ final class Requester implements SessionHost, Runnable {
             return;
         }
         if (lane().mayAsk(dueUs)) {
-            ask(new Wish(viewer.present() ? wantedChannel : LEAVE, dueUs));
+            ask(viewer.present() ? wantedChannel : LEAVE, dueUs);
         } else {
             reconsider();
         }
     }
 
-    private void ask(Wish wish) {
+    private void ask(int channel, long dueUs) {
+        Wish wish = new Wish(channel, dueUs, lane().inbox.clockUs() - dueUs);
         lane().gauges.pending++;
         if (open == null) {
             begin(wish);
@@ -259,6 +263,7 @@ final class Requester implements SessionHost, Runnable {
                         .setPriority(Priorities.ofRank(viewer.rank))
                         .setDevice(device)
                         .setPort(lane().population.port(viewer.id))
+                        .addAllPackages(lane().population.packages(Priorities.ofRank(viewer.rank)))
                         .setJoin(heardChannel == 0 && wish.channel != LEAVE)));
     }
 

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.audience;
 
+import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.lab.population.LastMileEvents;
 import tv.tiercast.lab.population.ViewerProfile;
 import tv.tiercast.lab.summary.DeliveryTable;
+import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.ledger.Priority;
@@ -120,6 +122,10 @@ final class SimSite {
         recordUplink(dueUs);
     }
 
+    DatagramKey keyFor(ByteString claims) {
+        return DatagramKey.of(key.secretFor(claims));
+    }
+
     void encode(SiteTiers next) {
         tiers = next;
         record(event().setTiers(next));
@@ -184,7 +190,7 @@ final class SimSite {
     }
 
     private Ticket ticket(long id, Priority priority, TicketTerm term) {
-        return key.issue(id, priority, term, lane.population.port(id));
+        return key.issue(id, priority, term, lane.population.port(id), lane.population.packages(priority));
     }
 
     private SimViewer add(ViewerProfile profile) {

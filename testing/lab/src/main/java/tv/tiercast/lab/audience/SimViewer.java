@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.client.KnownAgents;
 import tv.tiercast.client.Measurement;
@@ -12,6 +13,7 @@ import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.lab.audience.Counts.Picture;
+import tv.tiercast.lab.link.ProbedLine;
 import tv.tiercast.lab.link.ViewerLink;
 import tv.tiercast.lab.optimum.Demand;
 import tv.tiercast.lab.population.Habits;
@@ -20,6 +22,7 @@ import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.population.ViewerProfile;
 import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.runtime.Address;
 
@@ -44,6 +47,7 @@ final class SimViewer {
     private final boolean paced;
     private final boolean sharesLine;
     private final ViewerLink link;
+    private final @Nullable ProbedLine probe;
     private final Requester requester;
     private ViewerSession session;
     private final long[] trail = ReportTrail.create();
@@ -74,6 +78,8 @@ final class SimViewer {
         this.paced = profile.paced();
         this.sharesLine = site.lane.population.scenario().sites().screensPerLine() > 1;
         this.link = profile.link();
+        this.probe =
+                paced && site.lane.population.scenario().reports().probing() ? new ProbedLine(site.lane.random) : null;
         this.agents = site.agents;
         this.requester = new Requester(this, ticket, profile);
         this.session = requester.session();
@@ -91,7 +97,7 @@ final class SimViewer {
 
     void arrive(long dueUs, boolean ofFirstAudience) {
         Pacer pacer = site.lane.pacer;
-        long lastUs = pacer.enrol(this, site.lane.random.nextInt(Pacer.MS_PER_SECOND));
+        long lastUs = pacer.enrol(this, site.lane.beat.nextPhaseMs());
         measure(lastUs, pacer.second(lastUs), false);
         requester.join(dueUs, ofFirstAudience);
     }
@@ -121,6 +127,12 @@ final class SimViewer {
         site.lane.gauges.viewers--;
         requester.leave(dueUs);
         return true;
+    }
+
+    void onTold(Assignment assignment) {
+        if (probe != null) {
+            probe.onAssignment(assignment.getKbps(), assignment.getReason());
+        }
     }
 
     /** What the forwarder delivers from now on. */
@@ -302,6 +314,10 @@ final class SimViewer {
             dropped = true;
         }
         int reportedKbps = paced ? Measurement.UNKNOWN : bandwidthKbps;
+        if (probe != null) {
+            Measurement seen = new Measurement(reportedKbps, receivedKbps, lossPpm, link.burstPackets());
+            reportedKbps = probe.report(seen, bandwidthKbps).bandwidthKbps();
+        }
         measuredUs = atUs;
         session.measured(atUs - sleptUs, reportedKbps, receivedKbps, lossPpm, link.burstPackets());
         int delayMs = AgentPort.LOST;

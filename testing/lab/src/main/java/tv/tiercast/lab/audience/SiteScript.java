@@ -37,7 +37,7 @@ final class SiteScript implements AudienceScript.Stage<SimViewer> {
                 at(event.atS(), () -> putToSleep(sleep.share(), event.untilS()));
             } else if (action instanceof Action.Renew renew) {
                 at(event.atS(), () -> renewTickets(renew.share()));
-            } else if (action instanceof Action.StopTier) {
+            } else if (action instanceof Action.StopTier || action instanceof Action.OverrunTier) {
                 for (double atS : List.of(event.atS(), event.untilS())) {
                     at(atS, () -> site.encode(EncoderFaults.at(events, lane.population.lineup(), site.number, atS)));
                 }

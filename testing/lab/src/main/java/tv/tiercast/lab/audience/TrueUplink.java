@@ -18,6 +18,7 @@ final class TrueUplink {
     private final Deque<Overload> overloads = new ArrayDeque<>(0);
 
     private OptionalLong declaredKbps = OptionalLong.empty();
+    private OptionalLong plannedKbps = OptionalLong.empty();
     private OptionalLong readingKbps = OptionalLong.empty();
     private long overloadedUntilUs = Long.MIN_VALUE;
 
@@ -37,7 +38,8 @@ final class TrueUplink {
     }
 
     long capacityKbps() {
-        return Math.min(declaredKbps.orElse(baseKbps), readingKbps.orElse(Long.MAX_VALUE));
+        long kbps = Math.min(declaredKbps.orElse(plannedKbps.orElse(baseKbps)), plannedKbps.orElse(Long.MAX_VALUE));
+        return Math.min(kbps, readingKbps.orElse(Long.MAX_VALUE));
     }
 
     OptionalLong readingKbps() {
@@ -47,6 +49,8 @@ final class TrueUplink {
     void apply(BudgetSchedule.Step step, long nowUs) {
         if (step.by() == Action.Budget.By.LINK) {
             readingKbps = step.kbps();
+        } else if (step.by() == Action.Budget.By.PLAN) {
+            plannedKbps = step.kbps();
         } else {
             declaredKbps = step.kbps();
         }

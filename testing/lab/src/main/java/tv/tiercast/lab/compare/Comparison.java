@@ -9,10 +9,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.lab.compare.rules.ComparedViewer;
 import tv.tiercast.lab.compare.rules.Contender;
+import tv.tiercast.lab.compare.rules.GroupingRule;
 import tv.tiercast.lab.compare.rules.Load;
 import tv.tiercast.lab.optimum.Demand;
 import tv.tiercast.lab.optimum.LineOptimum;
@@ -53,13 +55,19 @@ public final class Comparison {
 
     /** Plays only these rules, and tells {@code progress} how many sites are done. */
     public static Comparison run(Scenario scenario, Set<Contender> contenders, IntConsumer progress) {
+        return run(scenario, contenders, progress, UnaryOperator.identity());
+    }
+
+    /** The same with a variant of each rule. */
+    static Comparison run(
+            Scenario scenario, Set<Contender> contenders, IntConsumer progress, UnaryOperator<GroupingRule> variant) {
         Comparison comparison = new Comparison(scenario, contenders);
         int count = scenario.sites().count();
         for (int first = 0; first < count; first += BATCH_SITES) {
             int end = Math.min(count, first + BATCH_SITES);
             IntStream.range(first, end)
                     .parallel()
-                    .mapToObj(comparison::play)
+                    .mapToObj(site -> comparison.play(site, variant))
                     .toList()
                     .forEach(comparison::add);
             IntStream.range(first, end).forEach(comparison::addBudget);
@@ -94,11 +102,11 @@ public final class Comparison {
         return budgetMbps.clone();
     }
 
-    private SiteResult play(int site) {
+    private SiteResult play(int site, UnaryOperator<GroupingRule> variant) {
         Map<Contender, RuleOutcome> played = new EnumMap<>(Contender.class);
         Picture best = new Picture(population.lineup().deviceCount(), timeline.samples(), 1);
         for (Contender contender : outcomes.keySet()) {
-            SiteRun run = new SiteRun(population, timeline, site, contender);
+            SiteRun run = new SiteRun(population, timeline, site, variant.apply(contender.start(population, site)));
             played.put(contender, run.play(played.isEmpty() ? sample -> solve(run, sample, best) : sample -> {}));
         }
         return new SiteResult(played, best);

@@ -79,13 +79,10 @@ public final class ComparisonTimeline {
     /** A site's budget at each tick: the lower of the operator's figure and the link's, each the latest that holds. */
     long[] budgetKbps(int site) {
         long[] declared = kbpsBy(Action.Budget.By.OPERATOR, site, population.uplinkKbps(site));
-        long[] link = linkKbps(site);
-        Arrays.setAll(declared, tick -> Math.min(declared[tick], link[tick]));
+        long[] link = kbpsBy(Action.Budget.By.LINK, site, Long.MAX_VALUE);
+        long[] planned = kbpsBy(Action.Budget.By.PLAN, site, Long.MAX_VALUE);
+        Arrays.setAll(declared, tick -> Math.min(Math.min(declared[tick], planned[tick]), link[tick]));
         return declared;
-    }
-
-    long[] linkKbps(int site) {
-        return kbpsBy(Action.Budget.By.LINK, site, Long.MAX_VALUE);
     }
 
     private long[] kbpsBy(Action.Budget.By by, int site, long uncutKbps) {

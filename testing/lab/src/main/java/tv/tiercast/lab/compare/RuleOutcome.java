@@ -57,7 +57,7 @@ public final class RuleOutcome {
         return trainDatagrams;
     }
 
-    /** Entries in digests; only Tiercast has any. */
+    /** Entries in surveys; only Tiercast has any. */
     public long linkChanges() {
         return linkChanges;
     }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.lab.compare.rules.ComparedViewer;
-import tv.tiercast.lab.compare.rules.Contender;
 import tv.tiercast.lab.compare.rules.GroupingRule;
 import tv.tiercast.lab.compare.rules.Load;
 import tv.tiercast.lab.optimum.Demand;
@@ -30,7 +29,6 @@ final class SiteRun implements SiteAudience.Listener {
     private final ComparisonTimeline timeline;
     private final List<Event> events;
     private final long[] budgetKbps;
-    private final long[] linkKbps;
     private final long uplinkKbps;
     private final GroupingRule rule;
     private final SiteAudience audience;
@@ -42,15 +40,14 @@ final class SiteRun implements SiteAudience.Listener {
     private int stragglersAllowed;
     private int tick = -ComparisonTimeline.WARM_UP_TICKS;
 
-    SiteRun(Population population, ComparisonTimeline timeline, int site, Contender contender) {
+    SiteRun(Population population, ComparisonTimeline timeline, int site, GroupingRule rule) {
         this.lineup = population.lineup();
         this.site = site;
         this.timeline = timeline;
         events = timeline.eventsAt(site);
         budgetKbps = timeline.budgetKbps(site);
-        linkKbps = timeline.linkKbps(site);
         uplinkKbps = population.uplinkKbps(site);
-        rule = contender.start(population, site);
+        this.rule = rule;
         outcome = new RuleOutcome(lineup.deviceCount(), timeline, 1);
         lastMileByDevice = new LastMileEvents[lineup.deviceCount()];
         int rise = budgetKbps.length - 1;
@@ -73,7 +70,7 @@ final class SiteRun implements SiteAudience.Listener {
                     asks(viewer);
                 }
             }
-            rule.readLink(tick < 0 ? Long.MAX_VALUE : linkKbps[tick], nowMs());
+            rule.cut(budgetKbps(), nowMs());
             rule.decide(viewers(), budgetKbps(), nowMs());
             if (tick >= 0) {
                 look();

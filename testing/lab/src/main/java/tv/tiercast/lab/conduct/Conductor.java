@@ -4,12 +4,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntUnaryOperator;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.RunHeader;
 import tv.tiercast.checker.history.Window;
 import tv.tiercast.lab.scenario.Scenario;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
 
 /**
@@ -36,14 +34,8 @@ public final class Conductor {
     private final RunLog log;
     private final LeaderWatch watch;
 
-    public Conductor(
-            Scenario scenario,
-            NetworkConfig network,
-            Planning planning,
-            int shards,
-            Stage stage,
-            OperatorSeat seat,
-            RunLog log) {
+    public Conductor(Scenario scenario, NetworkConfig network, int shards, Stage stage, OperatorSeat seat, RunLog log) {
+
         this.scenario = scenario;
         this.stage = stage;
         this.seat = seat;
@@ -54,15 +46,15 @@ public final class Conductor {
                         .setSeed(scenario.seed())
                         .setNetwork(network)
                         .setControllers(scenario.controllers())
-                        .setSitesPlan(planning == Planning.AT_SITES)
                         .setAgentsPerSite(scenario.agentsPerSite())
                         .setExpectedFaults(FaultPlayer.faultsOf(scenario).size())
                         .setRoundTripMs(scenario.roundTripMs())));
         this.watch = new LeaderWatch(scenario, shards, seat, log);
     }
 
-    public IntUnaryOperator leaderOfSite() {
-        return watch.leaderOfSite();
+    /** For a run whose receipts cannot be seen. */
+    public void sampleLedgers(long startUs) {
+        LedgerSampler.start(scenario, seat, log, startUs);
     }
 
     /** For a run whose faults someone else fires: a controller that stops answering is written down as one. */

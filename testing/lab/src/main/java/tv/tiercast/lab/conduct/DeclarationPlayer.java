@@ -12,9 +12,11 @@ import tv.tiercast.checker.history.DeclarationSent;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.SiteDeclaration;
+import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.lab.audience.BudgetSchedule;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Action;
+import tv.tiercast.lab.scenario.Event;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.protocol.ledger.Declaration;
 
@@ -27,12 +29,29 @@ final class DeclarationPlayer {
     private final OperatorSeat seat;
     private final RunLog log;
     private final Map<Long, List<SiteDeclaration>> byOffsetUs = new TreeMap<>();
+    private final List<Plan> plans = new ArrayList<>();
     private int unsettled;
+
+    /** A budget that is announced when the run begins, and each site's figure. */
+    private record Plan(Event event, Map<Integer, Long> kbps) {}
 
     DeclarationPlayer(Scenario scenario, Map<Integer, Long> needKbps, OperatorSeat seat, RunLog log) {
         this.seat = seat;
         this.log = log;
         Population population = new Population(scenario);
+        for (Event event : scenario.events()) {
+            if (event.action() instanceof Action.Budget budget && budget.by() == Action.Budget.By.PLAN) {
+                Map<Integer, Long> kbps = new TreeMap<>();
+                scenario.allSites().stream()
+                        .filter(budget.sites()::contains)
+                        .forEach(site -> kbps.put(
+                                site,
+                                Math.min(
+                                        BudgetSchedule.kbpsOf(budget, needKbps.getOrDefault(site, 0L)),
+                                        population.uplinkKbps(site))));
+                plans.add(new Plan(event, kbps));
+            }
+        }
         scenario.allSites().stream().forEach(site -> {
             for (BudgetSchedule.Step step : BudgetSchedule.of(scenario, site, needKbps.getOrDefault(site, 0L))) {
                 if (step.by() == Action.Budget.By.OPERATOR && step.atUs() <= scenario.durationS() * 1e6) {
@@ -54,20 +73,43 @@ final class DeclarationPlayer {
     }
 
     void play(long startUs) {
-        unsettled = byOffsetUs.size();
-        byOffsetUs.forEach((offsetUs, batch) -> log.at(startUs + offsetUs, () -> {
-            long sentUs = log.nowUs();
-            send(batch);
-            for (SiteDeclaration each : batch) {
-                log.write(
-                        sentUs,
-                        RunEvent.newBuilder()
-                                .setDeclarationSent(DeclarationSent.newBuilder()
-                                        .setSite(each.getSite())
-                                        .setDeclaration(each.getDeclaration())
-                                        .setDueUs(startUs + offsetUs)));
-            }
-        }));
+        unsettled = byOffsetUs.size() + plans.size();
+        byOffsetUs.forEach((offsetUs, batch) -> log.at(
+                startUs + offsetUs,
+                () -> declare(batch, DeclarationSent.newBuilder().setDueUs(startUs + offsetUs))));
+        for (int i = 0; i < plans.size(); i++) {
+            Plan plan = plans.get(i);
+            String source = SOURCE + "-plan-" + i;
+            log.at(startUs, () -> announce(plan, source, startUs));
+        }
+    }
+
+    private void announce(Plan plan, String source, long runStartUs) {
+        long startsUs = runStartUs + Math.round(plan.event.atS() * 1e6);
+        long startsWallMs = seat.wallMs() + (startsUs - log.nowUs()) / 1_000;
+        Declaration.Builder common = Declaration.newBuilder()
+                .setSource(source)
+                .setSequence(1)
+                // The API takes whole seconds.
+                .setLastsMs(plan.event.isUndone() ? 1_000 * (long) Math.ceil(plan.event.forS()) : 0);
+        List<SiteDeclaration> batch = new ArrayList<>();
+        plan.kbps.forEach((site, kbps) -> batch.add(SiteDeclaration.newBuilder()
+                .setSite(site)
+                .setDeclaration(PlannedBudgets.startingAt(
+                        startsWallMs, common.setKbps(kbps).build()))
+                .build()));
+        declare(batch, DeclarationSent.newBuilder().setDueUs(runStartUs).setStartsUs(startsUs));
+    }
+
+    private void declare(List<SiteDeclaration> batch, DeclarationSent.Builder sent) {
+        long sentUs = log.nowUs();
+        send(batch);
+        for (SiteDeclaration each : batch) {
+            log.write(
+                    sentUs,
+                    RunEvent.newBuilder()
+                            .setDeclarationSent(sent.setSite(each.getSite()).setDeclaration(each.getDeclaration())));
+        }
     }
 
     boolean settled() {
@@ -88,7 +130,7 @@ final class DeclarationPlayer {
                 log.write(RunEvent.newBuilder()
                         .setDeclarationAnswered(DeclarationAnswered.newBuilder()
                                 .setSite(outcome.getSite())
-                                .setSource(SOURCE)
+                                .setSource(batch.get(0).getDeclaration().getSource())
                                 .setSequence(batch.get(0).getDeclaration().getSequence())
                                 .setOutcome(
                                         switch (outcome.getState()) {

@@ -79,7 +79,11 @@ public final class FaultPlayer {
         if (fault != null) {
             long beforeUs = log.nowUs();
             fault.undo().run();
-            noteUndone(id, fault, beforeUs);
+            FaultUndone.Builder undone = FaultUndone.newBuilder().setId(id);
+            if (fault.fault() instanceof Action.Kill) {
+                undone.setRestartedUs(beforeUs);
+            }
+            noteUndone(undone.build(), fault, beforeUs);
         }
     }
 
@@ -87,18 +91,18 @@ public final class FaultPlayer {
      * The record errs towards what is certain: killed controllers were down until the last look at which
      * none listened, and a killed agent or forwarder is serving from the first look at which it was ready.
      */
-    private void noteUndone(int id, Active fault, long lastLookUs) {
+    private void noteUndone(FaultUndone undone, Active fault, long lastLookUs) {
         long nowUs = log.nowUs();
         boolean killed = fault.fault() instanceof Action.Kill;
         if (killed && fault.nodes().stream().noneMatch(stage::isBack)) {
-            log.at(nowUs + LOOK_US, () -> noteUndone(id, fault, nowUs));
+            log.at(nowUs + LOOK_US, () -> noteUndone(undone, fault, nowUs));
             return;
         }
-        active.remove(id);
+        active.remove(undone.getId());
         fault.nodes().forEach(node -> healedUs.put(node, nowUs));
         log.write(
                 killed && fault.nodes().get(0).kind() != Node.Kind.CONTROLLER ? nowUs : lastLookUs,
-                RunEvent.newBuilder().setFaultUndone(FaultUndone.newBuilder().setId(id)));
+                RunEvent.newBuilder().setFaultUndone(undone));
     }
 
     private List<Node> resolve(NodeName name) {
@@ -162,6 +166,7 @@ public final class FaultPlayer {
         } else {
             stage.hostedSites().get(first.index() % stage.hostedSites().size()).stream()
                     .forEach(record::addSites);
+            record.setStandby(((Action.OnNode) fault).node().kind() == NodeName.Kind.STANDBY_OF_SITE);
             record.setCovered(
                     first.kind() == Node.Kind.AGENT && !(fault instanceof Action.Degrade) && hasWarmStandby(first));
         }

@@ -16,4 +16,7 @@ public interface OperatorSeat {
 
     /** Each shard's leader, or {@link Leaders#NONE}, as that controller sees it. */
     CompletableFuture<int[]> leaders(int controller);
+
+    /** The true time of day. */
+    long wallMs();
 }

@@ -41,6 +41,7 @@ public final class ProcessStage implements Stage {
     private final ActiveAgents agents;
     private final Multiset<Node> paused = HashMultiset.create();
     private final Multiset<Node> asleep = HashMultiset.create();
+    private final RemoteRestarts remoteRestarts = new RemoteRestarts();
     private final Map<Node, Throttle> throttles = new HashMap<>();
     private final List<Slowed> slowed = new CopyOnWriteArrayList<>();
 
@@ -96,6 +97,9 @@ public final class ProcessStage implements Stage {
     public Optional<Runnable> strike(Action fault, List<Node> nodes) {
         // A node on another machine is struck there.
         List<Node> here = nodes.stream().filter(fleet.nodes()::containsKey).toList();
+        if (fault instanceof Action.Kill) {
+            nodes.stream().filter(node -> !here.contains(node)).forEach(remoteRestarts::onKill);
+        }
         if (fault instanceof Action.Kill || fault instanceof Action.Pause) {
             List<Runnable> undo = here.stream()
                     .filter(node -> child(node).isUp())
@@ -129,8 +133,11 @@ public final class ProcessStage implements Stage {
                     || child(node).hasSaid(node.kind().name().toLowerCase(Locale.ROOT) + " ready");
         }
         // A controller serves sites before its API is up, which is when it says that it is ready.
-        return listens(
-                fleet.nodes().get(node), layout.controllers().get(node.index()).siteAddress());
+        return remoteRestarts.isBack(
+                node,
+                listens(
+                        fleet.nodes().get(node),
+                        layout.controllers().get(node.index()).siteAddress()));
     }
 
     /** @param child null if it runs on another machine */

@@ -21,6 +21,7 @@ public record Sizing(
     private static final int SMALL_MACHINE_CORES = 4;
     private static final long CROWDED_VIEWERS_PER_CORE = 10_000;
     private static final long VIEWERS_OF_A_LARGE_NODE = 3_000;
+    private static final long MEASURED_FLEET = 8_000;
     private static final long LARGE_FLEET = 200_000;
     private static final double VIEWERS_PER_LANE = 125_000;
 
@@ -101,7 +102,15 @@ public record Sizing(
     }
 
     String[] viewersOptions(boolean sharesMachine) {
-        return options(256 + viewers / hosts / 125, sharesMachine);
+        long heapMb = 256 + viewers / (spread || viewersPerHost() ? hosts : 1) / 125;
+        List<String> options = new ArrayList<>(List.of(options(heapMb, sharesMachine)));
+        if (viewers > MEASURED_FLEET && viewers <= LARGE_FLEET && !isCrowded()) {
+            // New memory can stall the viewers for a second. The limit is soft, since a scenario may multiply a small
+            // audience.
+            options.addAll(
+                    List.of("-Xms" + heapMb + "m", "-XX:SoftMaxHeapSize=" + heapMb + "m", "-XX:+AlwaysPreTouch"));
+        }
+        return options.toArray(String[]::new);
     }
 
     private String[] options(long heapMb, boolean sharesMachine) {

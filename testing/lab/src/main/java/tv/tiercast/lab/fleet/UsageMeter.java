@@ -1,10 +1,12 @@
 package tv.tiercast.lab.fleet;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -17,27 +19,25 @@ public final class UsageMeter {
     private final Children children;
     private final Path folder;
     private final long createdNanos = System.nanoTime();
-    private long startNanos = createdNanos;
-    private final Map<String, Long> firstCpuNanos = new HashMap<>();
+    private final CpuTimeline timeline = new CpuTimeline();
     private final Map<String, Long> lastCpuNanos = new HashMap<>();
-    private long lastNanos = startNanos;
-    private long memoryReadNanos = startNanos;
+    private long lastNanos = createdNanos;
+    private long memoryReadNanos = createdNanos;
     private double peakControllerMb;
 
     /** Starts measuring. */
     public UsageMeter(Children children, Path runFolder) {
         this.children = children;
         this.folder = runFolder;
-        children.all().forEach(child -> firstCpuNanos.put(child.name(), child.cpuNanos()));
-        lastCpuNanos.putAll(firstCpuNanos);
+        children.all().forEach(child -> lastCpuNanos.put(child.name(), child.cpuNanos()));
+        extendTimeline();
         append("time_s,process,cores,resident_mb,disk_mb\n");
     }
 
     /** Makes {@link #usage} count from the last sample. */
     public void countFromNow() {
         sample(false);
-        firstCpuNanos.putAll(lastCpuNanos);
-        startNanos = lastNanos;
+        timeline.keepOnlyLast();
     }
 
     /** Reads the CPU and disk, and once a minute the memory. */
@@ -54,8 +54,11 @@ public final class UsageMeter {
         long now = System.nanoTime();
         StringBuilder rows = new StringBuilder();
         double controllerMb = 0;
-        for (Child child : children.all()) {
-            long cpuNanos = child.cpuNanos();
+        // Memory is slow to read, so every CPU time is read first.
+        for (Map.Entry<Child, Long> reading :
+                Maps.toMap(children.all(), Child::cpuNanos).entrySet()) {
+            Child child = reading.getKey();
+            long cpuNanos = reading.getValue();
             double residentMb = withMemory ? child.residentMb() : 0;
             rows.append(String.format(
                     Locale.ROOT,
@@ -70,37 +73,25 @@ public final class UsageMeter {
         }
         peakControllerMb = Math.max(peakControllerMb, controllerMb);
         lastNanos = now;
+        extendTimeline();
         memoryReadNanos = withMemory ? now : memoryReadNanos;
         append(rows);
     }
 
-    public static Usage sum(Usage one, Usage other) {
-        return Usage.newBuilder()
-                .setControllerCores(one.getControllerCores() + other.getControllerCores())
-                .setControllerRssMb(one.getControllerRssMb() + other.getControllerRssMb())
-                .setAgentCores(one.getAgentCores() + other.getAgentCores())
-                .setForwarderCores(one.getForwarderCores() + other.getForwarderCores())
-                .setAudienceCores(one.getAudienceCores() + other.getAudienceCores())
-                .build();
-    }
-
-    /** Mean cores, and the controllers' peak memory, up to the last sample. */
+    /** Cores, and the controllers' peak memory, up to the last sample. */
     public Usage usage() {
-        return Usage.newBuilder()
-                .setControllerCores(cores("controller"))
-                .setControllerRssMb(peakControllerMb)
-                .setAgentCores(cores("agent"))
-                .setForwarderCores(cores("forwarder"))
-                .setAudienceCores(cores("viewers"))
-                .build();
+        return timeline.usage().setControllerRssMb(peakControllerMb).build();
     }
 
-    private double cores(String kind) {
-        return lastCpuNanos.entrySet().stream()
-                        .filter(child -> child.getKey().startsWith(kind))
-                        .mapToDouble(child -> child.getValue() - firstCpuNanos.getOrDefault(child.getKey(), 0L))
-                        .sum()
-                / Math.max(1, lastNanos - startNanos);
+    private void extendTimeline() {
+        lastCpuNanos.put(
+                CpuTimeline.RUNNER,
+                ProcessHandle.current()
+                        .info()
+                        .totalCpuDuration()
+                        .map(Duration::toNanos)
+                        .orElse(0L));
+        timeline.add(lastNanos, lastCpuNanos);
     }
 
     private void append(CharSequence rows) {

@@ -26,6 +26,7 @@ import tv.tiercast.protocol.ledger.Priority;
 public final class Population {
     private static final int MAX_VIEWERS_PER_SITE = 100_000;
     private static final int FIRST_BOX = 9_000_000;
+    private static final String BASIC_PACKAGE = "lab.basic";
 
     // Sizes and uplinks step through their distributions by irrational strides, so that a small fleet is a fair sample.
     private static final double SIZE_STRIDE = (Math.sqrt(5) - 1) / 2;
@@ -65,6 +66,15 @@ public final class Population {
         NetworkConfig.Builder network = lineup.config().toBuilder().clearSites();
         if (scenario.sites().linesPerPort() > 0) {
             network.getPolicyBuilder().putPortKbps("pon*", scenario.sites().portKbps());
+        }
+        if (scenario.channels().basicPackage() > 0) {
+            network.addPackagesBuilder()
+                    .setName(BASIC_PACKAGE)
+                    .addAllChannels(lineup.ladders().stream()
+                            .map(Ladder::number)
+                            .sorted()
+                            .limit(scenario.channels().basicPackage())
+                            .toList());
         }
         for (int site = 0; site < scenario.sites().count(); site++) {
             network.addSites(SiteConfig.newBuilder()
@@ -121,6 +131,13 @@ public final class Population {
             return "pon" + first / sites.screensPerLine() / sites.linesPerPort() + "/line" + first;
         }
         return sites.screensPerLine() == 1 ? "" : "line" + first;
+    }
+
+    /** What the tickets of this priority name. */
+    public List<String> packages(Priority priority) {
+        return priority == Priority.BASIC && scenario.channels().basicPackage() > 0
+                ? List.of(BASIC_PACKAGE)
+                : List.of();
     }
 
     /** Basic TVs at site 0, each on a channel of its own. Their indexes are beyond those of any audience. */

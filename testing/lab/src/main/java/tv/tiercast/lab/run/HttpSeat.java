@@ -7,6 +7,7 @@ import tv.tiercast.api.model.BudgetOutcome;
 import tv.tiercast.api.model.BudgetRequest;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.SiteDeclaration;
+import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.lab.conduct.OperatorSeat;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -21,10 +22,13 @@ record HttpSeat(OperatorClient operator, OperatorClient observer) implements Ope
     @Override
     public CompletableFuture<List<DeclarationOutcome>> declare(List<SiteDeclaration> declarations) {
         Declaration first = declarations.get(0).getDeclaration();
-        BudgetRequest.Builder request =
-                BudgetRequest.newBuilder().setSource(first.getSource()).setSequence(first.getSequence());
+        BudgetRequest.Builder request = BudgetRequest.newBuilder()
+                .setSource(first.getSource())
+                .setSequence(first.getSequence())
+                .setStartsWallMs(first.getStart().getWallMs())
+                .setExpiresInS(first.getLastsMs() / 1_000);
         for (SiteDeclaration each : declarations) {
-            if (each.getDeclaration().getWithdrawn()) {
+            if (PlannedBudgets.isOver(each.getDeclaration())) {
                 request.addBudgetsBuilder().setSite(each.getSite()).setWithdraw(true);
             } else {
                 request.addBudgetsBuilder()
@@ -41,10 +45,12 @@ record HttpSeat(OperatorClient operator, OperatorClient observer) implements Ope
         return DeclarationOutcome.newBuilder()
                 .setSite(site.getSite())
                 .setState(
-                        site.getState() == BudgetOutcome.State.REFUSED
-                                ? DeclarationOutcome.State.ERROR
-                                : DeclarationOutcome.State.valueOf(
-                                        site.getState().name()))
+                        switch (site.getState()) {
+                            case REFUSED -> DeclarationOutcome.State.ERROR;
+                            case DUE -> DeclarationOutcome.State.PENDING;
+                            default ->
+                                DeclarationOutcome.State.valueOf(site.getState().name());
+                        })
                 .build();
     }
 
@@ -56,5 +62,10 @@ record HttpSeat(OperatorClient operator, OperatorClient observer) implements Ope
     @Override
     public CompletableFuture<int[]> leaders(int controller) {
         return observer.leaders(controller);
+    }
+
+    @Override
+    public long wallMs() {
+        return System.currentTimeMillis();
     }
 }

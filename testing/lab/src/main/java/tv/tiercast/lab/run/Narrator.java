@@ -47,7 +47,9 @@ public final class Narrator {
                         + faults.remove(event.getFaultUndone().getId()));
             case DECLARATION_SENT -> {
                 DeclarationSent sent = event.getDeclarationSent();
-                String news = sent.getDeclaration().getWithdrawn() ? "withdraws the budget" : "declares a budget";
+                String news = sent.getDeclaration().hasStart()
+                        ? "plans a budget"
+                        : sent.getDeclaration().getWithdrawn() ? "withdraws the budget" : "declares a budget";
                 sitesByNews.merge(stamp(sent.getDueUs()) + "the operator " + news + " for", 1, Integer::sum);
             }
             case LEADER_CHANGE ->

@@ -23,11 +23,11 @@ import tv.tiercast.lab.audience.AudienceProgress;
 import tv.tiercast.lab.conduct.Conductor;
 import tv.tiercast.lab.conduct.RunLog;
 import tv.tiercast.lab.fleet.Child;
+import tv.tiercast.lab.fleet.CpuTimeline;
 import tv.tiercast.lab.fleet.UsageMeter;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.lab.video.VideoNetwork;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
@@ -132,15 +132,19 @@ public final class Run implements AutoCloseable {
                 bed.children.revive(bed.nodes(), news -> narrator.say("%s", news));
             }
             onServing.run();
+            RestartWatch restarts =
+                    new RestartWatch(scenario.controllers(), observer::ready, new RunLog(loop, history::write));
             RunLog log = new RunLog(loop, event -> {
                 history.write(event);
+                restarts.note(event);
                 narrator.note(event);
             });
             HttpSeat seat = new HttpSeat(operator, observer);
-            Conductor conductor = onLoop(() -> new Conductor(
-                    scenario, network, Planning.usual(), plan.sizing().shards(), bed.stage, seat, log));
+            Conductor conductor =
+                    onLoop(() -> new Conductor(scenario, network, plan.sizing().shards(), bed.stage, seat, log));
             seatAudience();
             conduct(conductor, coordinator, log);
+            loop.execute(restarts::finish);
             loop.execute(() -> coordinator.finish(keepPlaying));
             await("the viewers' histories", START_LIMIT_S, audience::finished);
         }
@@ -168,6 +172,7 @@ public final class Run implements AutoCloseable {
         CompletableFuture<Conductor.Ending> played = onLoop(() -> {
             cues.start(startUs, conductor);
             coordinator.start(startUs);
+            conductor.sampleLedgers(startUs);
             return conductor.play(startUs, audience.needKbpsBySite(), audience::quiet, audience::draining);
         });
         awaitTime(startUs);
@@ -181,7 +186,10 @@ public final class Run implements AutoCloseable {
         // A machine that someone has switched off, or started again, never reports.
         long lastCallUs = nowUs() + USAGE_WITHIN_US;
         await("the machines' usage", START_LIMIT_S, () -> cues.hasAllUsage() || nowUs() > lastCallUs);
-        Usage used = UsageMeter.sum(meter.usage(), cues.usage());
+        boolean partial = !cues.hasAllUsage();
+        Usage used = CpuTimeline.sum(meter.usage(), cues.usage()).toBuilder()
+                .setPartial(partial)
+                .build();
         loop.execute(() -> log.write(RunEvent.newBuilder().setUsage(used)));
         await("the system to settle", START_LIMIT_S, played::isDone);
         Conductor.Ending ending = played.join();

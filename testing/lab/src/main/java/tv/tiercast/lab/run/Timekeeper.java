@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import tv.tiercast.checker.history.Usage;
+import tv.tiercast.lab.fleet.CpuTimeline;
 import tv.tiercast.lab.fleet.Machines;
-import tv.tiercast.lab.fleet.UsageMeter;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
@@ -62,7 +62,7 @@ final class Timekeeper implements LinkHandler {
 
     /** That of the other machines together. */
     Usage usage() {
-        return usageByMachine.values().stream().reduce(Usage.getDefaultInstance(), UsageMeter::sum);
+        return usageByMachine.values().stream().reduce(Usage.getDefaultInstance(), CpuTimeline::sum);
     }
 
     private static Usage usageIn(byte[] question) {

@@ -19,6 +19,9 @@ public sealed interface Action {
 
     sealed interface OnNode extends Action {
         NodeName node();
+
+        /** The same fault of another node. */
+        OnNode on(NodeName other);
     }
 
     /** The uplink becomes {@code amount} Mbit/s, or that share of each site's need. */
@@ -30,7 +33,9 @@ public sealed interface Action {
 
         public enum By {
             OPERATOR,
-            LINK
+            LINK,
+            /** The operator announces it when the run begins. */
+            PLAN
         }
 
         @Override
@@ -64,6 +69,14 @@ public sealed interface Action {
         @Override
         public StopTier at(SiteSet others) {
             return new StopTier(others, channel, kbps);
+        }
+    }
+
+    /** The streams of that rate bring {@code toKbps}, and are charged for it. */
+    record OverrunTier(SiteSet sites, int channel, int kbps, int toKbps) implements OnSites {
+        @Override
+        public OverrunTier at(SiteSet others) {
+            return new OverrunTier(others, channel, kbps, toKbps);
         }
     }
 
@@ -138,10 +151,20 @@ public sealed interface Action {
             EMPTY,
             OLD
         }
+
+        @Override
+        public Kill on(NodeName other) {
+            return new Kill(other, disk, silent);
+        }
     }
 
     /** With {@code clockStops}, it is the machine that sleeps. */
-    record Pause(NodeName node, boolean clockStops) implements OnNode {}
+    record Pause(NodeName node, boolean clockStops) implements OnNode {
+        @Override
+        public Pause on(NodeName other) {
+            return new Pause(other, clockStops);
+        }
+    }
 
     /** With {@code oneWay}, only what the node sends is dropped; with {@code deaf}, only what it is sent. */
     record Isolate(NodeName node, From from, boolean oneWay, boolean deaf) implements OnNode {
@@ -149,6 +172,11 @@ public sealed interface Action {
             ALL,
             CONTROLLERS,
             SITES
+        }
+
+        @Override
+        public Isolate on(NodeName other) {
+            return new Isolate(other, from, oneWay, deaf);
         }
     }
 
@@ -161,5 +189,10 @@ public sealed interface Action {
             double clockRatePpm,
             boolean diskFull,
             double cpuShare)
-            implements OnNode {}
+            implements OnNode {
+        @Override
+        public Degrade on(NodeName other) {
+            return new Degrade(other, delayMs, jitterMs, fsyncMs, clockOffsetS, clockRatePpm, diskFull, cpuShare);
+        }
+    }
 }

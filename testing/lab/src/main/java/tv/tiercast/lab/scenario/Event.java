@@ -22,12 +22,17 @@ public record Event(double atS, double forS, Action action) {
         return atS <= nowS && nowS < untilS();
     }
 
-    /** How many sites it acts on, in a fleet of this size. An event on a node counts as one, if that is there. */
-    int reach(int siteCount) {
-        return clip(siteCount)
-                .map(event ->
-                        event.action instanceof Action.OnSites on ? on.sites().size() : 1)
-                .orElse(0);
+    /** The same event in a fleet of another size. */
+    Event scale(int fromCount, int toCount) {
+        FleetScale scale = new FleetScale(fromCount, toCount);
+        if (action instanceof Action.OnSites onSites) {
+            return new Event(atS, forS, onSites.at(scale.sites(onSites.sites())));
+        } else if (action instanceof Action.OnNode onNode
+                && onNode.node().kind().namesSite()) {
+            NodeName node = onNode.node();
+            return new Event(atS, forS, onNode.on(new NodeName(node.kind(), scale.site(node.number()))));
+        }
+        return this;
     }
 
     Optional<Event> clip(int siteCount) {
@@ -35,9 +40,6 @@ public record Event(double atS, double forS, Action action) {
             Action.OnSites clipped = onSites.at(onSites.sites().clip(siteCount));
             return clipped.sites().size() == 0 ? Optional.empty() : Optional.of(new Event(atS, forS, clipped));
         }
-        boolean gone = action instanceof Action.OnNode onNode
-                && onNode.node().kind().namesSite()
-                && onNode.node().number() >= siteCount;
-        return gone ? Optional.empty() : Optional.of(this);
+        return Optional.of(this);
     }
 }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.config.yaml.YamlValue;
@@ -17,6 +18,7 @@ import tv.tiercast.lab.scenario.Action.Flow.Way;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.runtime.SiteSet;
 
@@ -47,6 +49,7 @@ final class EventReader {
                 network.getDevicesList().stream().map(DeviceConfig::getName).toList();
         kind("budget", EventReader::budget, "sites", "to_mbps", "to_share_of_need", "by");
         kind("last_mile", this::lastMile, "sites", "devices", "scale", "loss_percent");
+        kind("overrun_tier", this::overrunTier, "sites", "channel", "kbps", "to_kbps");
         kind("stop_tier", this::stopTier, "sites", "channel", "kbps");
         kind("upstream_loss", this::upstreamLoss, "sites", "channel", "loss_percent");
         kind("tune", this::tune, "sites", "share", "channel", "over_s");
@@ -138,13 +141,26 @@ final class EventReader {
         return new Action.StopTier(sites(event), channel(event), tierKbps(event));
     }
 
+    private Action overrunTier(YamlMap event) {
+        int channel = channel(event);
+        int kbps = tierKbps(event);
+        // A real forwarder would charge the next tier too, to keep the ladder in order.
+        int nextKbps = ratesOf(channel).filter(rate -> rate > kbps).min().orElse(Ladder.MAX_KBPS);
+        return new Action.OverrunTier(
+                sites(event), channel, kbps, event.require("to_kbps").integer(kbps + 1, nextKbps - 1));
+    }
+
+    private IntStream ratesOf(int channel) {
+        return network.getChannelsList().stream()
+                .filter(each -> channel == Action.ANY_CHANNEL || each.getNumber() == channel)
+                .flatMap(each -> each.getTiersList().stream())
+                .mapToInt(TierConfig::getKbps);
+    }
+
     private int tierKbps(YamlMap event) {
         int channel = channel(event);
         int kbps = event.require("kbps").integer(1, Ladder.MAX_KBPS);
-        if (network.getChannelsList().stream()
-                .filter(each -> channel == Action.ANY_CHANNEL || each.getNumber() == channel)
-                .flatMap(each -> each.getTiersList().stream())
-                .noneMatch(tier -> tier.getKbps() == kbps)) {
+        if (ratesOf(channel).noneMatch(rate -> rate == kbps)) {
             throw event.require("kbps").error("there is no tier of " + kbps + " kbit/s");
         }
         return kbps;

@@ -6,9 +6,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.config.yaml.YamlMap;
 import tv.tiercast.lab.link.LinkModel;
@@ -66,16 +64,23 @@ public record Scenario(
             int portKbps) {}
 
     /** Channel n, from 1, draws viewers in proportion to n to the power of minus {@code zipf}. */
-    public record Channels(int count, double zipf) {}
+    public record Channels(int count, double zipf, int basicPackage) {}
 
     /**
      * Shares of reports, but for {@code paced}.
      *
      * @param paced the share of viewers that cannot measure their link, and report only the rate that they receive
+     * @param probing whether those time trains of datagrams after a move down, as the Java client does
      * @param bundled whether many viewers' datagrams go through the kernel together, which real viewers' cannot
      */
     public record Reports(
-            double lost, double duplicated, double late, double lateMaxS, double paced, boolean bundled) {}
+            double lost,
+            double duplicated,
+            double late,
+            double lateMaxS,
+            double paced,
+            boolean probing,
+            boolean bundled) {}
 
     /** Real video, with this many IGMP boxes at site 0 beside its audience. */
     public record Video(double keyFrameS, int boxes) {}
@@ -117,7 +122,7 @@ public record Scenario(
         return SiteSet.ALL.clip(sites.count);
     }
 
-    /** Shrinks or grows the fleet. The sites that remain keep their audiences. */
+    /** Shrinks or grows the fleet. The sites that remain keep their audiences, and each event its share of the fleet. */
     public Scenario withSites(int count) {
         if (count < 1 || count > SiteSet.MAX_SITE + 1) {
             throw new BadInputException(
@@ -132,32 +137,9 @@ public record Scenario(
                 sites.screensPerLine,
                 sites.linesPerPort,
                 sites.portKbps);
-        return with(seed, durationS, fleet, links, script);
-    }
-
-    /** Says how {@link #withSites} would change the events, which keep their site numbers; empty if it would not. */
-    public Optional<String> describeClipping(int count) {
-        List<Event> changed = script.stream()
-                .filter(event -> event.atS() < durationS && !keepsItsShare(event, count))
-                .toList();
-        return changed.stream()
-                .findFirst()
-                .map(first -> String.format(
-                        Locale.ROOT,
-                        "Events keep their site numbers, so %d of them now reach another share of the fleet."
-                                + " The one at %s s reaches %d of %d sites, in place of %d of %d.",
-                        changed.size(),
-                        first.atS(),
-                        first.reach(count),
-                        count,
-                        first.reach(sites.count),
-                        sites.count));
-    }
-
-    private boolean keepsItsShare(Event event, int count) {
-        return event.action() instanceof Action.OnSites
-                ? (long) event.reach(count) * sites.count == (long) event.reach(sites.count) * count
-                : event.reach(count) == event.reach(sites.count);
+        List<Event> scaled =
+                script.stream().map(event -> event.scale(sites.count, count)).toList();
+        return with(seed, durationS, fleet, links, scaled);
     }
 
     public Scenario withSeed(long newSeed) {

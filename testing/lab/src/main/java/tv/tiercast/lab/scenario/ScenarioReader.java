@@ -61,7 +61,7 @@ final class ScenarioReader {
         int controllers = file.integer("controllers", 3, 1, 64);
         int agentsPerSite = file.integer("agents_per_site", 2, 1, 4);
         Scenario.Sites sites = sites(file.map("sites"));
-        YamlMap channels = file.map("channels").allow("count", "zipf");
+        YamlMap channels = file.map("channels").allow("count", "zipf", "basic_package");
         NetworkConfig network = network(file, channels);
         List<String> devices =
                 network.getDevicesList().stream().map(DeviceConfig::getName).toList();
@@ -81,7 +81,10 @@ final class ScenarioReader {
                 file.number("round_trip_ms", 0, 0, 10_000),
                 file.number("controller_round_trip_ms", 0, 0, 10_000),
                 sites,
-                new Scenario.Channels(network.getChannelsCount(), channels.number("zipf", 1, 0, 10)),
+                new Scenario.Channels(
+                        network.getChannelsCount(),
+                        channels.number("zipf", 1, 0, 10),
+                        channels.integer("basic_package", 0, 1, network.getChannelsCount())),
                 network,
                 shares(deviceMix),
                 priorities((file.has("priorities") ? file : DEFAULTS).map("priorities")),
@@ -90,19 +93,15 @@ final class ScenarioReader {
                 file.number("turnover_per_hour", 1, 0, 3_600),
                 reports(file.map("reports")),
                 file.number("messages_lost", 0.002, 0, 1),
-                video(file, agentsPerSite, network.getChannelsCount()),
+                video(file, network.getChannelsCount()),
                 new EventReader(sites.count(), controllers, agentsPerSite, network).read(file.list("events")));
     }
 
-    private static Scenario.@Nullable Video video(YamlMap file, int agentsPerSite, int channels) {
+    private static Scenario.@Nullable Video video(YamlMap file, int channels) {
         String plane = file.text("data_plane", "counters");
         if (plane.equals("linux")) {
             int boxes = file.integer("boxes", 0, 0, Math.min(8, channels));
-            if (boxes > 0 && agentsPerSite > 1) {
-                throw file.require("boxes")
-                        .error(
-                                "'boxes' needs 'agents_per_site: 1', since the lab records only what passes to one agent");
-            }
+
             return new Scenario.Video(file.number("key_frame_s", 1, 0.2, 10), boxes);
         } else if (!plane.equals("counters")) {
             throw file.require("data_plane").error("'data_plane' must be counters or linux");
@@ -156,13 +155,14 @@ final class ScenarioReader {
     }
 
     private static Scenario.Reports reports(YamlMap reports) {
-        reports.allow("lost", "duplicated", "late", "late_max_s", "paced", "bundled");
+        reports.allow("lost", "duplicated", "late", "late_max_s", "paced", "probing", "bundled");
         return new Scenario.Reports(
                 reports.number("lost", 0.01, 0, 1),
                 reports.number("duplicated", 0.01, 0, 1),
                 reports.number("late", 0.02, 0, 1),
                 reports.number("late_max_s", 12, 0, 3_600),
                 reports.number("paced", 0, 0, 1),
+                reports.bool("probing", false),
                 reports.bool("bundled", true));
     }
 

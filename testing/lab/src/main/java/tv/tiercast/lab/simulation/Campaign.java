@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import tv.tiercast.checker.Verdict;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Promise;
-import tv.tiercast.protocol.Planning;
 
 /** Runs many seeds, one per thread at a time, and adds up what they showed. */
 public final class Campaign {
@@ -36,18 +35,14 @@ public final class Campaign {
 
     /** {@code onOutcome} is called for one seed at a time, with the number of seeds done. */
     public static Campaign run(
-            Mix mix,
-            Planning planning,
-            long firstSeed,
-            long count,
-            int threads,
-            BiConsumer<SeedOutcome, Long> onOutcome) {
+            Mix mix, long firstSeed, long count, int threads, BiConsumer<SeedOutcome, Long> onOutcome) {
+
         Campaign campaign = new Campaign();
-        campaign.aims.addAll(MixAims.of(mix, planning));
+        campaign.aims.addAll(MixAims.of(mix));
         AtomicLong taken = new AtomicLong();
         Runnable work = () -> {
             for (long next = taken.getAndIncrement(); next < count; next = taken.getAndIncrement()) {
-                SeedOutcome outcome = Simulation.run(firstSeed + next, mix, planning);
+                SeedOutcome outcome = Simulation.run(firstSeed + next, mix);
                 synchronized (campaign) {
                     campaign.add(outcome);
                     onOutcome.accept(outcome, campaign.seeds);

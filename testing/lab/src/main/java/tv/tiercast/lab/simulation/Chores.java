@@ -8,7 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import tv.tiercast.checker.history.RunEvent;
+import tv.tiercast.checker.history.ViewerStop;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.Settings;
@@ -16,9 +18,11 @@ import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.lab.conduct.RunLog;
+import tv.tiercast.lab.population.ViewerProfile;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
 
@@ -88,9 +92,32 @@ final class Chores {
     }
 
     void changeConfig(int pick) {
-        network = edit(network, pick);
+        changeConfig(present -> edit(present, pick));
+    }
+
+    void changeConfig(UnaryOperator<NetworkConfig> edit) {
+        network = edit.apply(network);
         changedConfig = true;
         repeatConfigChange();
+    }
+
+    /** Stops one of the first six viewers of some site. */
+    void stopViewer(int pick) {
+        int site = pick % network.getSitesCount();
+        long viewer = ViewerProfile.id(site, pick / 100 % 6);
+        ViewerStop.Builder stop = ViewerStop.newBuilder().setViewer(viewer);
+        log.write(RunEvent.newBuilder().setStop(stop));
+        insist(
+                "stopping viewer " + viewer,
+                node -> {
+                    Settings now = node.operator().settings();
+                    return now.getRevision() == 0
+                            ? CompletableFuture.completedFuture(false)
+                            : node.operator()
+                                    .updateSettings(
+                                            SettingsEdits.withOverride(now, site, viewer, PriorityOverrides.STOPPED));
+                },
+                () -> log.write(RunEvent.newBuilder().setStop(stop.setConfirmed(true))));
     }
 
     /** Has the network applied after each loss, as soon as the API would take it. */

@@ -1,6 +1,6 @@
 package tv.tiercast.lab.simulation;
 
-/** Cuts, each with the faults of one hard case of docs/fallback.md timed against the fallback that it sets off. */
+/** Cuts, each with the faults of one hard case timed against the fallback that it sets off. */
 final class FallbackTraps {
     private final Script script;
     private final int site;

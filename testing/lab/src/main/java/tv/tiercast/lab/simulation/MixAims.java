@@ -5,15 +5,9 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.stream.Stream;
 import tv.tiercast.checker.replay.Check;
-import tv.tiercast.protocol.Planning;
 
 /** The checks that each mix is there to exercise. A campaign in which one of them judged no case has proved too little. */
 final class MixAims {
-    /**
-     * A right product almost never gives these a case. The first needs a forwarder that lost a table without a spoiled disk, and
-     * the second a record with several requests while viewers wait. Scripted tests show that they can fail.
-     */
-    private static final Set<Check> GUARDS = Set.of(Check.SAVED_BUDGET, Check.ORDER_OF_REQUESTS);
 
     private static final Set<Check> OF_FAULTS_IN_A_CUT =
             Set.of(Check.FALLBACK, Check.LOWERING_BY_FALLBACK, Check.LOST_TABLE, Check.REFILL);
@@ -21,9 +15,10 @@ final class MixAims {
     private MixAims() {}
 
     /** The default mix has every check that is not named here, so a new one needs a mix that meets it. */
-    static Set<Check> of(Mix mix, Planning planning) {
+    static Set<Check> of(Mix mix) {
         Set<Check> aims = EnumSet.copyOf(
                 switch (mix) {
+                    case PLANNED -> Set.of(Check.SETTLED_BUDGET, Check.RETURNED_BUDGET);
                     case DEFAULT -> EnumSet.allOf(Check.class);
                     case TIGHT, CODECS ->
                         Set.of(Check.LOWERING, Check.REFUSAL, Check.ROOM_OF_THE_REFUSED, Check.ROOM_OF_THE_WAITING);
@@ -32,17 +27,30 @@ final class MixAims {
                     case UNHEARD -> Set.of(Check.ENDED_CUT);
                     case LINES -> Set.of(Check.RAISE_ON_A_LINE);
                     case STALLS, SLOW -> Set.of(Check.LOWERING, Check.WAIT, Check.DELIVERED_MOVE);
-                    case TIERS -> Set.of(Check.UNAVAILABLE_TIER, Check.ENCODERS);
+                    case TIERS -> Set.of(Check.UNAVAILABLE_TIER, Check.ENCODERS, Check.CHARGED_LOAD);
+                    case CHANNELS -> Set.of(Check.FAVOURED_CHANNELS, Check.OWED_RESERVE, Check.PARKING_WITHOUT_A_CUT);
+                    case EMERGENCY -> Set.of(Check.ALERT, Check.WAY_BACK, Check.UNHEARD_WAY_BACK);
+                    case EVENTS -> Set.of(Check.FAVOURED_CHANNELS, Check.ALERT, Check.WAY_BACK);
+                    case PACKAGES -> Set.of(Check.ENTITLEMENT, Check.STOP);
+                    case LINKS ->
+                        Set.of(Check.SHARED_LINK, Check.GRANTED_TIER, Check.SPENT_LINK, Check.WAIT_FOR_A_LINK);
                     case STEADY -> Set.of(Check.STEADY_STATE);
                 });
         if (mix == Mix.DEFAULT) {
-            aims.removeAll(Sets.union(GUARDS, OF_FAULTS_IN_A_CUT));
-            Stream.of(Mix.UNHEARD, Mix.STEADY, Mix.TIERS, Mix.LINES)
-                    .forEach(other -> aims.removeAll(of(other, planning)));
+            aims.remove(Check.SAMPLED_LEDGER); // the simulation sees the receipts themselves
+            aims.removeAll(OF_FAULTS_IN_A_CUT);
+            Stream.of(
+                            Mix.PACKAGES,
+                            Mix.EMERGENCY,
+                            Mix.UNHEARD,
+                            Mix.STEADY,
+                            Mix.TIERS,
+                            Mix.LINES,
+                            Mix.LINKS,
+                            Mix.CHANNELS)
+                    .forEach(other -> aims.removeAll(of(other)));
         }
-        if (planning == Planning.AT_CONTROLLERS) {
-            aims.removeAll(Check.ofChains());
-        }
+
         return aims;
     }
 }

@@ -19,7 +19,7 @@ public final class Plotter {
     private static final int LONG_OUTAGE_S = 280;
 
     private static final Set<Twist.Kind> NOT_WITH_A_RESTORE =
-            Set.of(Twist.Kind.FULL_DISK, Twist.Kind.MEMBERSHIP_CHANGE, Twist.Kind.MEMBER_GONE);
+            Set.of(Twist.Kind.STOP, Twist.Kind.FULL_DISK, Twist.Kind.MEMBERSHIP_CHANGE, Twist.Kind.MEMBER_GONE);
 
     /** Of the long mix. It leaves a sleeper time to expire, though no time around a takeover may count. */
     private static final int LONG_RUN_S = 420;
@@ -135,7 +135,18 @@ public final class Plotter {
             case LONG -> Traps.addTakeoversOverSleepers(script, LONG_RUN_S);
             case FALLBACK -> FallbackTraps.addSome(script);
             case TIERS -> Traps.addEncoderFaults(script);
+            case CHANNELS -> twists.addAll(ChannelTwists.draw(script));
+            case EVENTS -> {
+                twists.addAll(ChannelTwists.draw(script));
+                twists.addAll(EmergencyTwists.draw(script));
+            }
+            case PLANNED -> Traps.addPlannedCuts(script);
+            case LINKS -> twists.addAll(LinkTwists.draw(script));
             case RENEWALS -> Traps.addRenewals(script);
+            case EMERGENCY -> twists.addAll(EmergencyTwists.draw(script));
+            case PACKAGES ->
+                random.ints(4, 0, 1_000)
+                        .forEach(pick -> twists.add(new Twist(Twist.Kind.STOP, script.moment(), 0, pick)));
             case STEADY -> Traps.addFlapsAndWobbles(script, STEADY_RUN_S);
             default -> {}
         }
@@ -176,11 +187,14 @@ public final class Plotter {
                 : switch (mix) {
                     case TIGHT -> script.one(400, 1_500, 3_000, 6_000);
                     case STALLS -> script.one(50, 100, 200);
+                    case LINKS -> script.one(20, 100, 400, 1_500);
                     default -> script.one(0, 100, 400, 400, 1_500, 6_000);
                 };
         double mbpsEach = switch (mix) {
             case TIGHT -> script.one(0.3, 0.5, 0.7, 1.2, 2.0);
             case STALLS -> 100;
+            case LINKS -> script.one(2.0, 20.0, 20.0);
+            case CHANNELS, EVENTS -> script.one(0.3, 0.7, 1.2, 2.0, 6.0);
             default -> script.one(0.7, 2.0, 4.0, 20.0);
         };
         long uplinkMbps = Math.round(Math.min(viewers, 2 * channels) * mbpsEach) + 1;
@@ -195,12 +209,12 @@ public final class Plotter {
                 round_trip_ms: %d
                 controller_round_trip_ms: %d
                 sites: {count: %d, viewers: %d, uplink_mbps: %d%s}
-                channels: {count: %d}
+                channels: {count: %d%s}
                 priorities: {critical: 1, premium: 2, standard: 3, basic: 3}
                 links: {phone: %s, tablet: %s, tv: %s}
                 zaps_per_hour: %d
                 turnover_per_hour: %d
-                reports: {lost: %s, duplicated: 0.05, late: %s, late_max_s: 12, paced: %s}
+                reports: {lost: %s, duplicated: 0.05, late: %s, late_max_s: 12, paced: %s, probing: %b}
                 messages_lost: %s
                 events:
                 """,
@@ -219,6 +233,7 @@ public final class Plotter {
                                 + script.one("", ", lines_per_port: 4, port_mbps: " + script.one(20, 35, 70))
                         : "",
                 channels,
+                mix == Mix.PACKAGES ? ", basic_package: 2" : "",
                 stalls ? "cellular" : steady ? "fiber" : script.one("wifi", "fiber"),
                 stalls ? "cellular" : steady ? "fiber" : script.one("cellular", "fiber"),
                 mix == Mix.LINES ? script.one("wifi", "cellular") : "fiber",
@@ -227,6 +242,7 @@ public final class Plotter {
                 shareOfReports(0.01, 0.2),
                 shareOfReports(0.02, 0.3),
                 script.one(0.0, 0.0, 0.3),
+                seed % 2 == 0,
                 script.one(0.0, 0.002, 0.05));
     }
 
@@ -247,6 +263,8 @@ public final class Plotter {
         return switch (mix) {
             case LONG -> LONG_RUN_S;
             case STALLS -> STALLS_RUN_S;
+            case PLANNED -> 2 * DURATION_S;
+            case LINKS -> script.one(DURATION_S, LinkTwists.RUN_S, LinkTwists.RUN_S);
             case SLOW -> SLOW_RUN_S;
             case STEADY -> STEADY_RUN_S;
             default -> DURATION_S + (longOutage ? LONG_OUTAGE_S + 5 : 0);
@@ -301,6 +319,7 @@ public final class Plotter {
                         "delay_ms: " + script.one(10, 20),
                         "cpu_share: " + script.one(0.1, 0.5),
                         "fsync_ms: " + script.one(10, 80, 600),
-                        "clock_offset_s: " + script.one(-86_400, -7, 7, 86_400));
+                        // Two wrong clocks may start a planned cut, and that mix has one already.
+                        mix == Mix.PLANNED ? "delay_ms: 5" : "clock_offset_s: " + script.one(-86_400, -7, 7, 86_400));
     }
 }

@@ -22,7 +22,6 @@ import tv.tiercast.forwarder.ForwarderSettings;
 import tv.tiercast.lab.audience.SiteRoute;
 import tv.tiercast.lab.conduct.Node;
 import tv.tiercast.lab.scenario.Scenario;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.replication.ClusterSettings;
 import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.Address;
@@ -47,7 +46,7 @@ final class SimFleet {
     private final World world;
     private final Scenario scenario;
     private final int shards;
-    private final Planning planning;
+
     private final List<SimHost> controllers = new ArrayList<>();
     private final List<Machine> controllerMachines = new ArrayList<>();
     private final List<SimHost> forwarders = new ArrayList<>();
@@ -57,8 +56,8 @@ final class SimFleet {
     private boolean shortOfAMember;
     private int losses;
 
-    SimFleet(World world, Scenario scenario, int shards, Planning planning) {
-        this.planning = planning;
+    SimFleet(World world, Scenario scenario, int shards) {
+
         this.shards = shards;
         this.world = world;
         this.scenario = scenario;
@@ -250,11 +249,7 @@ final class SimFleet {
                 .mapToObj(other -> member(other).peerAddress())
                 .toList();
         ControllerSettings settings = new ControllerSettings(
-                new ClusterSettings(id, FOLDER, null, peers, Map.of()),
-                null,
-                SimSeat::answerWithLedger,
-                null,
-                planning);
+                new ClusterSettings(id, FOLDER, null, peers, Map.of()), null, SimSeat::answerWithLedger);
         return host(Node.controller(id), SiteSet.ALL, platform -> newController.apply(platform, settings));
     }
 
@@ -280,7 +275,7 @@ final class SimFleet {
         SimHost host = host(
                 Node.agent(number),
                 sitesOf(index),
-                platform -> new AgentNode(platform, new AgentSettings(seeds, lanes, role, planning)));
+                platform -> new AgentNode(platform, new AgentSettings(seeds, lanes, role)));
         Duration roundTrip = Duration.ofNanos(Math.round(scenario.roundTripMs() * 1e6));
         controllers.forEach(
                 controller -> world.network().setRoundTrip(controller.machine(), host.machine(), roundTrip));

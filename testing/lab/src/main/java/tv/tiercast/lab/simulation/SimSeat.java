@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,9 @@ final class SimSeat implements OperatorSeat {
     private final World world;
     private final SimFleet fleet;
     private final int shards;
-    private final Map<Integer, SiteDeclaration> newestBySite = new TreeMap<>();
+    private final Map<SiteDeclaration, SiteDeclaration> newestBySource =
+            new TreeMap<>(Comparator.comparingInt(SiteDeclaration::getSite)
+                    .thenComparing(each -> each.getDeclaration().getSource()));
     private final Set<SiteDeclaration> inForce = new HashSet<>();
 
     SimSeat(World world, SimFleet fleet, int shards) {
@@ -55,7 +58,7 @@ final class SimSeat implements OperatorSeat {
 
     @Override
     public CompletableFuture<List<DeclarationOutcome>> declare(List<SiteDeclaration> declarations) {
-        declarations.forEach(each -> newestBySite.merge(each.getSite(), each, SimSeat::newer));
+        declarations.forEach(each -> newestBySource.merge(each, each, SimSeat::newer));
         // A copy that some proxy held up, and which must not undo anything newer.
         world.after(
                 Duration.ofMillis(world.random().nextInt(LATEST_COPY_MS)),
@@ -90,13 +93,18 @@ final class SimSeat implements OperatorSeat {
         return CompletableFuture.completedFuture(leaders);
     }
 
+    @Override
+    public long wallMs() {
+        return world.wallMs();
+    }
+
     List<SiteDeclaration> newestDeclarations() {
-        return List.copyOf(newestBySite.values());
+        return List.copyOf(newestBySource.values());
     }
 
     /** Those of the newest that have not been answered {@code in_force}. */
     List<SiteDeclaration> notInForce() {
-        return newestBySite.values().stream()
+        return newestBySource.values().stream()
                 .filter(each -> !inForce.contains(each))
                 .toList();
     }

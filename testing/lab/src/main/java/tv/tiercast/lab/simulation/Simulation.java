@@ -32,7 +32,6 @@ import tv.tiercast.lab.conduct.Conductor;
 import tv.tiercast.lab.conduct.RunLog;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Scenario;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ticket.MasterKeys;
@@ -55,7 +54,7 @@ public final class Simulation {
     private static final long CALM_US = ReplayedSite.SETTLE_US + 1_200_000;
 
     private final Plot plot;
-    private final Planning planning;
+
     private final Scenario scenario;
     private final HistoryStore store;
     private final World world;
@@ -67,21 +66,17 @@ public final class Simulation {
     private boolean recovered;
 
     public Simulation(Plot plot, HistoryStore store) {
-        this(plot, Planning.usual(), store);
-    }
 
-    public Simulation(Plot plot, Planning planning, HistoryStore store) {
-        this.planning = planning;
         this.plot = plot;
         this.scenario = Scenario.parse(plot.scenario());
         this.store = store;
         this.world = new World(plot.seed());
         this.masterKey = MasterKeys.generate(1, world.random()::nextLong);
-        this.fleet = new SimFleet(world, scenario, plot.shards(), planning);
+        this.fleet = new SimFleet(world, scenario, plot.shards());
     }
 
-    public static SeedOutcome run(long seed, Mix mix, Planning planning) {
-        return new Simulation(Plotter.draw(seed, mix), planning, HistoryStore.inMemory()).run();
+    public static SeedOutcome run(long seed, Mix mix) {
+        return new Simulation(Plotter.draw(seed, mix), HistoryStore.inMemory()).run();
     }
 
     /** For watching, or tampering with, the traffic. */
@@ -115,7 +110,8 @@ public final class Simulation {
     }
 
     private NetworkConfig play() {
-        NetworkConfig network = plot.ladders().applyTo(new Population(scenario).network());
+        Population population = new Population(scenario);
+        NetworkConfig network = LinkTwists.linked(plot.ladders().applyTo(population.network()), plot, population);
         Settings first = SettingsEdits.first(network, masterKey, ByteString.EMPTY);
         fleet.start(first);
         Platform runner = monitor("runner");
@@ -123,13 +119,9 @@ public final class Simulation {
         try (HistoryWriter<RunEvent> writer = HistoryWriter.forRun(store)) {
             RunLog log = new RunLog(loop, writer::write);
             SimSeat seat = new SimSeat(world, fleet, plot.shards());
-            Conductor conductor = new Conductor(
-                    scenario, network, planning, plot.shards(), new SimStage(world, fleet, plot), seat, log);
-            world.network()
-                    .watchFrames(
-                            planning == Planning.AT_SITES
-                                    ? new ChainWatch(fleet, log, problems)
-                                    : new RecordWatch(fleet, plot.shards(), problems));
+            Conductor conductor =
+                    new Conductor(scenario, network, plot.shards(), new SimStage(world, fleet, plot), seat, log);
+            world.network().watchFrames(new ChainWatch(fleet, log, problems));
             AudienceCoordinator coordinator =
                     new AudienceCoordinator(runner, loop, RUNNER, scenario, 1, store, audience);
             await("the new cluster is ready", () -> fleet.ailments().isEmpty());
@@ -139,6 +131,10 @@ public final class Simulation {
                     null);
             await("the first audience has joined", audience::ready);
             Chores chores = new Chores(fleet, seat, log, first, plot.losesHistory());
+            if (network.getLinksCount() > 0) {
+                chores.insist("fitting the link", LinkTwists::fit, () -> {});
+                await("the link is fitted", () -> chores.unfinished().isEmpty());
+            }
             SettingsWatch settings = new SettingsWatch(fleet, log, first, problems);
             Losses losses = new Losses(world, fleet, seat, chores, log, settings);
             if (plot.losesHistory()) {
@@ -155,7 +151,7 @@ public final class Simulation {
             long startUs = log.nowUs() + 100_000;
             long endUs = startUs + Math.round(scenario.durationS() * 1e6);
             coordinator.start(startUs);
-            new TwistPlayer(world, fleet, chores, losses, log).play(plot.twists(), startUs);
+            new TwistPlayer(world, fleet, chores, losses, log, runner::wallMs).play(plot.twists(), startUs);
             log.at(endUs + 1_000, chores::onFaultsEnded);
             CompletableFuture<Conductor.Ending> played = conductor.play(
                     startUs,

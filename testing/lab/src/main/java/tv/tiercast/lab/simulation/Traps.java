@@ -114,6 +114,14 @@ final class Traps {
                     + script.one(400, 800, 1_500, 2_500, 4_500);
             script.add(script.moment(), script.length() + script.one(0, 8), "stop_tier, " + tier);
         }
+        for (int left = script.random.nextInt(3); left > 0; left--) {
+            int kbps = script.one(400, 800, 1_500, 2_500);
+            script.add(
+                    script.moment(),
+                    script.length() + script.one(0, 20),
+                    "overrun_tier, sites: " + script.someSites() + ", kbps: " + kbps + ", to_kbps: "
+                            + kbps * script.one(11, 15) / 10);
+        }
     }
 
     static void addRenewals(Script script) {
@@ -198,7 +206,7 @@ final class Traps {
                 "kill, node: " + script.one(node, node, "all-controllers"));
     }
 
-    /** Behind slow commits a leader plans on top of its uncommitted records, and then loses some of them. */
+    /** Behind slow commits a site plans on top of uncommitted records, of which the leader then loses some. */
     private void leaderFailsWithRecordsInFlight(double atS) {
         script.add(atS, 7, "degrade, node: all-controllers, fsync_ms: " + script.one(30, 200, 500));
         script.add(atS + 1, "tune, share: 0.8, over_s: 3");
@@ -251,5 +259,23 @@ final class Traps {
 
     private String out() {
         return script.one("isolate, from: controllers", "isolate, from: all", "kill") + ", node: controller-";
+    }
+
+    /** Some start among the faults, and the others are fitted among them. */
+    static void addPlannedCuts(Script script) {
+        for (int left = script.random.nextInt(1, 4); left > 0; left--) {
+            script.add(
+                    script.moment() + script.one(0, 15, 15),
+                    "budget, by: plan, sites: " + script.someSites() + ", to_share_of_need: "
+                            + script.one(0.04, 0.25, 0.5, 0.8, 1.4)
+                            + script.one("", ", for_s: 1", ", for_s: 4", ", for_s: 12"));
+        }
+        if (script.random.nextBoolean()) {
+            script.add(
+                    script.moment(),
+                    script.length(),
+                    "degrade, node: " + script.controller() + ", clock_offset_s: "
+                            + script.one(-86_400, -7, 7, 86_400));
+        }
     }
 }

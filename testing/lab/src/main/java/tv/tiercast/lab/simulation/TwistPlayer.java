@@ -3,6 +3,7 @@ package tv.tiercast.lab.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultUndone;
 import tv.tiercast.checker.history.RunEvent;
@@ -24,15 +25,19 @@ final class TwistPlayer {
     private final Chores chores;
     private final Losses losses;
     private final RunLog log;
+    private final LongSupplier wallMs;
+    private final LinkTwists links;
     private int nextId = FIRST_FAULT_ID;
     private boolean spareTaken;
 
-    TwistPlayer(World world, SimFleet fleet, Chores chores, Losses losses, RunLog log) {
+    TwistPlayer(World world, SimFleet fleet, Chores chores, Losses losses, RunLog log, LongSupplier wallMs) {
+        this.wallMs = wallMs;
         this.losses = losses;
         this.world = world;
         this.fleet = fleet;
         this.chores = chores;
         this.log = log;
+        this.links = new LinkTwists(chores, log);
     }
 
     void play(List<Twist> twists, long startUs) {
@@ -73,13 +78,26 @@ final class TwistPlayer {
                 chores.changeConfig(pick);
                 yield () -> {};
             }
+            case CHANNEL_RULE -> {
+                chores.changeConfig(network -> ChannelTwists.ruled(network, twist, wallMs.getAsLong()));
+                yield () -> {};
+            }
             case RESTORE -> record(twist, controller, losses.restore());
             case RECOVERY -> losses.recover(pick, record(twist, controller, () -> {}));
             case BACKUP -> {
                 losses.backUp();
                 yield () -> {};
             }
-            case EARLY_BACKUP -> () -> {};
+            case EMERGENCY -> {
+                chores.changeConfig(network -> EmergencyTwists.ordered(network, twist, wallMs.getAsLong(), log));
+                yield () -> {};
+            }
+            case STOP -> {
+                chores.stopViewer(pick);
+                yield () -> {};
+            }
+            case EARLY_BACKUP, SHARED_LINK -> () -> {};
+            case LINK_BUDGET -> links.cut(twist);
             case STALLS -> stallOften();
             case MEMBERSHIP_CHANGE, MEMBER_GONE -> {
                 // There is one spare controller.

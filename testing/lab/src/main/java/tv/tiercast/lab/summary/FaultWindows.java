@@ -11,7 +11,7 @@ final class FaultWindows {
     private static final long FAILED_WITHIN_US = 1_000_000;
     /** Any change of leader this soon after a controller's fault or return is put down to it. */
     private static final long SHOCK_US = 2_000_000;
-    /** A controller that has returned takes its share back within this time. */
+    /** A node that has returned takes its share back within this time. */
     private static final long RETURN_US = 60_000_000;
 
     /** A site may fall back for so long after it last heard from a controller. */
@@ -23,6 +23,10 @@ final class FaultWindows {
     private record Outage(Fault fault, BitSet sites, long fromUs, long untilUs) {
         boolean hitsController() {
             return fault.getTarget() == Fault.Target.CONTROLLER;
+        }
+
+        boolean hitsActiveAgent() {
+            return fault.getTarget() == Fault.Target.AGENT && !fault.getStandby();
         }
 
         boolean stopsService() {
@@ -76,9 +80,35 @@ final class FaultWindows {
     boolean deciderFailedAround(int site, long atUs) {
         return outages.stream()
                 .anyMatch(outage -> outage.stopsService()
-                        && (outage.hitsController() || outage.fault.getTarget() == Fault.Target.AGENT)
+                        && (outage.hitsController() || outage.hitsActiveAgent())
                         && outage.sites.get(site)
                         && Math.abs(outage.fromUs - atUs) <= FAILED_WITHIN_US);
+    }
+
+    /** Whether a fault of any controller, or at this site, was on in this span or had only just ended. */
+    boolean touched(int site, long fromUs, long untilUs) {
+        for (Outage outage : outages) {
+            if (outage.overlaps(fromUs - SHOCK_US, untilUs) && (outage.hitsController() || outage.sites.get(site))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether the site's active agent failed in this span, or just before it. */
+    boolean lostAgent(int site, long fromUs, long untilUs) {
+        return outages.stream()
+                .anyMatch(outage -> outage.hitsActiveAgent()
+                        && outage.stopsService()
+                        && outage.sites.get(site)
+                        && within(outage.fromUs, fromUs - SHOCK_US, untilUs));
+    }
+
+    /** Whether a fault explains a new epoch of the site. One that leaves the controllers a majority does not. */
+    boolean provokedTakeover(int site, long atUs) {
+        return outages.stream()
+                .anyMatch(outage -> (outage.hitsController() ? outage.fault.getMajority() : outage.sites.get(site))
+                        && outage.overlaps(atUs - RETURN_US, atUs));
     }
 
     boolean provoked(LeaderChange change, long atUs) {

@@ -1,6 +1,6 @@
 package tv.tiercast.lab.summary;
 
-import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,18 +14,22 @@ import tv.tiercast.protocol.ledger.Reason;
 final class Figures {
     final Waits tune = new Waits();
     final Waits tuneUnprovoked = new Waits();
+    final Waits tuneWithoutFault = new Waits();
+    final Waits tuneWithFault = new Waits();
+    final Waits tuneAgentLost = new Waits();
     final Waits refusal = new Waits();
     final Waits recovery = new Waits();
     final Waits generatorLag = new Waits();
+    final Waits requestLag = new Waits();
     final SortedMap<Long, Cut> cutsByDueUs = new TreeMap<>();
     final Map<Long, Long> worstLagUsBySecond = new HashMap<>();
     final long[] askedByRank = new long[Priorities.COUNT];
-    final long[] refusedByRank = new long[Priorities.COUNT];
-    final Multiset<Reason> refusedByReason = EnumMultiset.create(Reason.class);
+    final Multiset<Refused> refused = HashMultiset.create();
     final long[] secondsByRank = new long[Priorities.COUNT];
     final long[] atGoalSecondsByRank = new long[Priorities.COUNT];
     long admitted;
     long pending;
+    long unprovokedTakeovers;
     long unfinishedRecoveries;
     long fallbackSites;
     long fallbackViewers;
@@ -45,6 +49,8 @@ final class Figures {
     long coldStartLagUs;
     long firstWelcomeUs = Long.MAX_VALUE;
     long allJoinedUs = Long.MIN_VALUE;
+
+    record Refused(Reason reason, int rank) {}
 
     /** The sites that were cut at one moment. */
     static final class Cut {
@@ -98,6 +104,7 @@ final class Figures {
         droppedAtViewers += tally.getDroppedAtViewers();
         coldStartLagUs = Math.max(coldStartLagUs, tally.getColdStartLagUs());
         generatorLag.add(tally.getGeneratorLagUs());
+        requestLag.add(tally.getRequestLagUs());
         for (int second = 0; second < tally.getWorstLagUsCount(); second++) {
             worstLagUsBySecond.merge((long) second, tally.getWorstLagUs(second), Math::max);
         }
@@ -115,14 +122,17 @@ final class Figures {
     void addReplayed(Figures other) {
         tune.add(other.tune);
         tuneUnprovoked.add(other.tuneUnprovoked);
+        tuneWithoutFault.add(other.tuneWithoutFault);
+        tuneWithFault.add(other.tuneWithFault);
+        tuneAgentLost.add(other.tuneAgentLost);
         refusal.add(other.refusal);
         recovery.add(other.recovery);
         other.cutsByDueUs.forEach((dueUs, cut) -> cutAt(dueUs).add(cut));
         for (int rank = 0; rank < Priorities.COUNT; rank++) {
             askedByRank[rank] += other.askedByRank[rank];
-            refusedByRank[rank] += other.refusedByRank[rank];
         }
-        refusedByReason.addAll(other.refusedByReason);
+        refused.addAll(other.refused);
+        unprovokedTakeovers += other.unprovokedTakeovers;
         admitted += other.admitted;
         pending += other.pending;
         unfinishedRecoveries += other.unfinishedRecoveries;

@@ -50,8 +50,7 @@ final class RequestMeter {
             figures.admitted++;
             recordTune(request, nowUs);
         } else {
-            figures.refusedByRank[Priorities.rank(request.getPriority())]++;
-            figures.refusedByReason.add(answer.getReason());
+            figures.refused.add(new Figures.Refused(answer.getReason(), Priorities.rank(request.getPriority())));
             figures.refusal.record(nowUs - request.getDueUs());
         }
     }
@@ -67,9 +66,15 @@ final class RequestMeter {
     }
 
     private void recordTune(RequestSent request, long endUs) {
-        figures.tune.record(endUs - request.getDueUs());
+        long waitedUs = endUs - request.getDueUs();
+        figures.tune.record(waitedUs);
+        boolean metFault = run.outages().touched(site, request.getDueUs(), endUs);
+        (metFault ? figures.tuneWithFault : figures.tuneWithoutFault).record(waitedUs);
+        if (metFault && run.outages().lostAgent(site, request.getDueUs(), endUs)) {
+            figures.tuneAgentLost.record(waitedUs);
+        }
         if (run.failovers().unprovokedDuring(site, request.getDueUs(), endUs)) {
-            figures.tuneUnprovoked.record(endUs - request.getDueUs());
+            figures.tuneUnprovoked.record(waitedUs);
         }
     }
 }

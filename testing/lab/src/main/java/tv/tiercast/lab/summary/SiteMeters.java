@@ -2,11 +2,13 @@ package tv.tiercast.lab.summary;
 
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Uplink;
+import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.Holding;
 
 /** Plays one site's recorded events to its meters, and counts its moves and its uplink. */
 final class SiteMeters {
+    private final int site;
     private final SummaryFacts run;
     private final Figures figures;
     private final DeliveryTable table = new DeliveryTable();
@@ -16,9 +18,11 @@ final class SiteMeters {
     private final Reversals reversals = new Reversals();
     private boolean forwarderUp;
     private long fallbackNumber;
+    private long epoch;
     private long sinceUs = Long.MIN_VALUE;
 
     SiteMeters(int site, SummaryFacts run, Figures figures) {
+        this.site = site;
         this.run = run;
         this.figures = figures;
         this.requests = new RequestMeter(site, run, figures);
@@ -43,6 +47,7 @@ final class SiteMeters {
                 pass(nowUs);
                 table.apply(event.getDelivery(), (id, before, after) -> onHolding(id, before, after, nowUs));
                 countFallback(event.getDelivery());
+                event.getDelivery().getDecisionsList().forEach(decision -> countTakeover(decision, nowUs));
                 fit.afterDelivery(nowUs);
                 recovery.afterDelivery(nowUs);
             }
@@ -79,6 +84,17 @@ final class SiteMeters {
             figures.fallbackViewers += delivery.getHoldingsList().stream()
                     .filter(holding -> holding.getNumber() > afterNumber)
                     .count();
+        }
+    }
+
+    private void countTakeover(Decision decision, long nowUs) {
+        long next = Math.max(
+                decision.getRecord().getOwner().getEpoch(),
+                decision.getSnapshot().getOwner().getEpoch());
+        if (next > epoch) {
+            boolean counts = epoch != 0 && nowUs >= run.window().getStartUs();
+            figures.unprovokedTakeovers += counts && !run.outages().provokedTakeover(site, nowUs) ? 1 : 0;
+            epoch = next;
         }
     }
 

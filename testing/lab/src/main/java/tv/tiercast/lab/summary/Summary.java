@@ -10,8 +10,8 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.RunEvent;
-import tv.tiercast.checker.history.Usage;
 import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.protocol.ledger.Reason;
 
 /** A run's figures, worked out from its history alone. docs/summary.md defines each key. */
 public final class Summary {
@@ -33,6 +33,9 @@ public final class Summary {
         json.put("sites", figures.sites);
         ObjectNode broken = json.putObject("violations");
         violations.forEach(broken::put);
+        List<String> doubts = LabDoubts.of(figures, history.runEvents());
+        json.put("is_measurement", doubts.isEmpty());
+        doubts.forEach(json.putArray("lab_doubts")::add);
         putCuts();
         putRequests();
         putQuality();
@@ -85,19 +88,32 @@ public final class Summary {
 
     private void putRequests() {
         putWaits(json, "tune_ms", figures.tune, true);
+        putWaits(json, "tune_without_fault_ms", figures.tuneWithoutFault, false);
+        putWaits(json, "tune_with_fault_ms", figures.tuneWithFault, false);
+        putWaits(json, "tune_agent_lost_ms", figures.tuneAgentLost, false);
         putWaits(json, "refusal_ms", figures.refusal, true);
         ObjectNode requests = json.putObject("requests")
                 .put("admitted", figures.admitted)
-                .put("refused", Arrays.stream(figures.refusedByRank).sum())
+                .put("refused", figures.refused.size())
                 .put("pending", figures.pending);
         ObjectNode asked = requests.putObject("asked_by_priority");
         ObjectNode refused = requests.putObject("refused_by_priority");
         for (int rank = 0; rank < Priorities.COUNT; rank++) {
             asked.put(label(rank), figures.askedByRank[rank]);
-            refused.put(label(rank), figures.refusedByRank[rank]);
+            refused.put(label(rank), 0);
         }
         ObjectNode byReason = requests.putObject("refused_by_reason");
-        figures.refusedByReason.forEachEntry((reason, count) -> byReason.put(reason.name(), count));
+        ObjectNode byBoth = requests.putObject("refused_by_reason_and_priority");
+        for (Reason reason : Reason.values()) {
+            for (int rank = 0; rank < Priorities.COUNT; rank++) {
+                int count = figures.refused.count(new Figures.Refused(reason, rank));
+                if (count > 0) {
+                    refused.put(label(rank), refused.path(label(rank)).asInt() + count);
+                    byReason.put(reason.name(), byReason.path(reason.name()).asInt() + count);
+                    byBoth.withObjectProperty(reason.name()).put(label(rank), count);
+                }
+            }
+        }
     }
 
     private void putQuality() {
@@ -140,27 +156,20 @@ public final class Summary {
         json.put("dropped_at_viewers", figures.droppedAtViewers);
         json.put("generator_lag_ms_p99", figures.generatorLag.percentileMs(99));
         json.put("generator_lag_ms_max", figures.generatorLag.percentileMs(100));
+        putWaits(json, "request_lag_ms", figures.requestLag, false);
         json.put("cold_start_s", round(figures.coldStartUs() / 1e6, 2));
         json.put("cold_start_lag_ms_max", figures.coldStartLagUs / 1_000.0);
     }
 
     private void putCluster(List<RunEvent> events) {
-        Usage usage = Usage.getDefaultInstance();
-        for (RunEvent event : events) {
-            if (event.hasUsage()) {
-                usage = event.getUsage();
-            }
-        }
-        json.put("controller_cores", round(usage.getControllerCores(), 3));
-        json.put("controller_rss_mb", Math.round(usage.getControllerRssMb()));
-        json.put("agent_cores", round(usage.getAgentCores(), 3));
-        json.put("forwarder_cores", round(usage.getForwarderCores(), 3));
-        json.put("audience_cores", round(usage.getAudienceCores(), 3));
+        ClusterFigures.putUsage(json, events);
+        ClusterFigures.putRestarts(json, events, run.window().getStartUs());
         json.put("faults", run.outages().count());
         json.putObject("failovers")
                 .put("after_fault", run.failovers().afterFault())
                 .put("unprovoked", run.failovers().unprovoked())
-                .put("agent_takeovers", run.failovers().agentTakeovers());
+                .put("agent_takeovers", run.failovers().agentTakeovers())
+                .put("unprovoked_takeovers", figures.unprovokedTakeovers);
         putWaits(json, "tune_unprovoked_ms", figures.tuneUnprovoked, false);
     }
 
@@ -212,7 +221,7 @@ public final class Summary {
         return whole == 0 ? 0 : (double) part / whole;
     }
 
-    private static double round(double value, int decimals) {
+    static double round(double value, int decimals) {
         double scale = Math.pow(10, decimals);
         return Math.round(value * scale) / scale;
     }

@@ -7,7 +7,7 @@ import java.util.function.Function;
 
 /** A summary for people to read. */
 final class SummaryTable {
-    private static final int MOST_CUTS_LISTED = 10;
+    private static final int MOST_LISTED = 10;
 
     private final JsonNode summary;
     private final StringBuilder text = new StringBuilder();
@@ -32,6 +32,7 @@ final class SummaryTable {
                 summary.path("name").asText(), whole("/viewers"), whole("/sites"), real("/duration_s")));
         String broken = nonZero(summary.path("violations"));
         row("Promises", broken.isEmpty() ? "none broken" : "BROKEN: " + broken);
+        summary.path("lab_doubts").forEach(doubt -> row("NOT A MEASUREMENT", doubt.asText()));
     }
 
     private void cuts() {
@@ -47,7 +48,7 @@ final class SummaryTable {
         if (whole("/time_to_fit_failed_ms/n") > 0) {
             row("  a node failed", waits(summary.path("time_to_fit_failed_ms"), "viewers"));
         }
-        for (int i = 0; cuts.size() > 1 && i < Math.min(MOST_CUTS_LISTED, cuts.size()); i++) {
+        for (int i = 0; cuts.size() > 1 && i < Math.min(MOST_LISTED, cuts.size()); i++) {
             row(
                     format("  cut at %.1f s", cuts.get(i).path("at_s").asDouble()),
                     waits(cuts.get(i).path("time_to_fit_ms"), "viewers"));
@@ -67,10 +68,19 @@ final class SummaryTable {
 
     private void requests() {
         row("Join or change", waits(summary.path("tune_ms"), "requests"));
+        if (whole("/tune_with_fault_ms/n") > 0) {
+            row("  without a fault", waits(summary.path("tune_without_fault_ms"), "requests"));
+            row("  with a fault", waits(summary.path("tune_with_fault_ms"), "requests"));
+        }
+        if (whole("/tune_agent_lost_ms/n") > 0) {
+            row("  the agent failed", waits(summary.path("tune_agent_lost_ms"), "requests"));
+        }
         if (whole("/requests/refused") > 0) {
             row("Refused", waits(summary.path("refusal_ms"), "requests"));
             row("  by priority", nonZero(summary.at("/requests/refused_by_priority")));
             row("  by reason", nonZero(summary.at("/requests/refused_by_reason")));
+            summary.at("/requests/refused_by_reason_and_priority")
+                    .forEachEntry((reason, counts) -> row("    " + reason, nonZero(counts)));
         }
         if (whole("/requests/pending") > 0) {
             row("Never settled", format("%,d requests", whole("/requests/pending")));
@@ -97,16 +107,45 @@ final class SummaryTable {
                 format(
                         "%,d; sites changed controller %,d times after one, %,d times unprovoked",
                         whole("/faults"), whole("/failovers/after_fault"), whole("/failovers/unprovoked")));
-        row(
-                "Cost",
-                format(
-                        "controllers %.2f cores and %,d MB, agents %.2f cores",
-                        real("/controller_cores"), whole("/controller_rss_mb"), real("/agent_cores")));
+        if (whole("/failovers/agent_takeovers") + whole("/failovers/unprovoked_takeovers") > 0) {
+            row(
+                    "Takeovers",
+                    format(
+                            "sites changed agent %,d times, %,d of them unprovoked",
+                            whole("/failovers/agent_takeovers"), whole("/failovers/unprovoked_takeovers")));
+        }
+        summary.path("controller_restarts").valueStream().limit(MOST_LISTED).forEach(this::restart);
+        row("Cores", "the mean; the calmest 5 s; the busiest 5 s");
+        row("  controllers", cores("controller") + format(", and %,d MB", whole("/controller_rss_mb")));
+        row("  agents", cores("agent"));
+        row("  forwarders", cores("forwarder"));
+        row("  the lab's viewers", cores("audience"));
+        row("  the lab's runner", cores("runner"));
         row(
                 "Load offered",
                 format(
                         "%,d reports/s, generator lag p99 %.1f ms, cold start %.1f s",
                         whole("/reports_per_s"), real("/generator_lag_ms_p99"), real("/cold_start_s")));
+    }
+
+    private void restart(JsonNode restart) {
+        Function<String, String> after = key -> restart.path(key).isNumber()
+                ? format("after %.1f s", restart.path(key).asDouble())
+                : "never";
+        row(
+                format("Restart at %.1f s", restart.path("at_s").asDouble()),
+                format(
+                        "%s listens %s, is ready %s, leads %s",
+                        restart.path("node").asText(),
+                        after.apply("listens_s"),
+                        after.apply("ready_s"),
+                        after.apply("leads_s")));
+    }
+
+    private String cores(String role) {
+        return format(
+                "%.2f; %.2f; %.2f",
+                real("/" + role + "_cores"), real("/calmest_cores/" + role), real("/busiest_cores/" + role));
     }
 
     private void row(String label, String value) {

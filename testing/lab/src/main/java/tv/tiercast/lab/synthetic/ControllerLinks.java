@@ -6,9 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.SiteProtocol;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.FromSite;
@@ -28,8 +28,18 @@ final class ControllerLinks implements LinkHandler {
     private static final long SILENCE_MS = 3000;
     private static final long HEARTBEAT_MS = 200;
 
-    private final Consumer<ToSite> sites;
-    private final IntConsumer onNewLeader;
+    /** A standby's links need none of it. */
+    interface Listener {
+        default void onCatalog(NetworkConfig config) {}
+
+        default void onNewLink(int controller) {}
+
+        default void onNewLeader(int shard) {}
+
+        default void onMessage(ToSite message) {}
+    }
+
+    private final Listener sites;
     private final Map<Integer, Link> links = new HashMap<>();
     private final Map<Integer, AgentFrame.Builder> frames = new TreeMap<>();
     private final Map<Integer, ShardPresence> leaders = new HashMap<>();
@@ -37,9 +47,8 @@ final class ControllerLinks implements LinkHandler {
     private final Map<Integer, Long> sentMs = new HashMap<>();
     private Topology topology = Topology.getDefaultInstance();
 
-    ControllerLinks(Consumer<ToSite> sites, IntConsumer onNewLeader) {
+    ControllerLinks(Listener sites) {
         this.sites = sites;
-        this.onNewLeader = onNewLeader;
     }
 
     void dial(Network network, Loop loop, List<Address> controllers) {
@@ -58,6 +67,22 @@ final class ControllerLinks implements LinkHandler {
         }
     }
 
+    long diskMs(int site) {
+        ShardPresence leader = leaders.getOrDefault(shardOf(site), ShardPresence.getDefaultInstance());
+        return leader.getBusy() ? 0 : leader.getCommitMs();
+    }
+
+    boolean isLeaderBusy(int site) {
+        return leaders.getOrDefault(shardOf(site), ShardPresence.getDefaultInstance())
+                .getBusy();
+    }
+
+    void toReplica(int controller, FromSite message) {
+        if (replicas.getOrDefault(shardOf(message.getSite()), List.of()).contains(controller)) {
+            add(controller, message);
+        }
+    }
+
     void toReplicas(FromSite message) {
         replicas.getOrDefault(shardOf(message.getSite()), List.of()).forEach(replica -> add(replica, message));
     }
@@ -69,7 +94,10 @@ final class ControllerLinks implements LinkHandler {
             if (link != null) {
                 long nowMs = link.loop().nowMs();
                 if (frame.getMessagesCount() > 0 || nowMs - sentMs.getOrDefault(controller, 0L) >= HEARTBEAT_MS) {
-                    link.send(frame.setNowMs(nowMs).build().toByteArray());
+                    link.send(frame.setProtocol(SiteProtocol.VERSION)
+                            .setNowMs(nowMs)
+                            .build()
+                            .toByteArray());
                     sentMs.put(controller, nowMs);
                 }
             }
@@ -86,12 +114,18 @@ final class ControllerLinks implements LinkHandler {
         if (frame.getTopology().getVersion() > topology.getVersion()) {
             onTopology(frame.getTopology());
         }
-        if (frame.hasPresence()) {
-            links.put(frame.getPresence().getController(), link);
-            frames.computeIfAbsent(frame.getPresence().getController(), unused -> AgentFrame.newBuilder());
-            frame.getPresence().getShardsList().forEach(this::onPresence);
+        if (frame.hasConfig()) {
+            sites.onCatalog(frame.getConfig());
         }
-        frame.getMessagesList().forEach(sites);
+        if (frame.hasPresence()) {
+            int controller = frame.getPresence().getController();
+            if (!link.equals(links.put(controller, link))) {
+                frames.put(controller, AgentFrame.newBuilder());
+                sites.onNewLink(controller);
+            }
+            frame.getPresence().getShardsList().forEach(shard -> onPresence(controller, shard));
+        }
+        frame.getMessagesList().forEach(sites::onMessage);
         flush();
     }
 
@@ -110,11 +144,18 @@ final class ControllerLinks implements LinkHandler {
         }
     }
 
-    private void onPresence(ShardPresence shard) {
+    private void onPresence(int controller, ShardPresence shard) {
         @Nullable ShardPresence known = leaders.get(shard.getShard());
         if (shard.hasLeader() && (known == null || shard.getTerm() > known.getTerm())) {
             leaders.put(shard.getShard(), shard);
-            onNewLeader.accept(shard.getShard());
+            sites.onNewLeader(shard.getShard());
+        } else if (known != null && known.getLeader() == controller) {
+            leaders.put(
+                    shard.getShard(),
+                    known.toBuilder()
+                            .setCommitMs(shard.getCommitMs())
+                            .setBusy(shard.getBusy())
+                            .build());
         }
     }
 

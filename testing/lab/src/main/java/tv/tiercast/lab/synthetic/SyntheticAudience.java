@@ -1,29 +1,38 @@
 package tv.tiercast.lab.synthetic;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.population.ViewerProfile;
 import tv.tiercast.lab.scenario.Action;
-import tv.tiercast.protocol.site.Digest;
+import tv.tiercast.protocol.site.LinkStates;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.site.Survey;
 
-/** One site's viewers, reduced to what an agent would say of them: requests and link states. */
+/** One site's viewers, reduced to what its planner needs of them: requests and link states. */
 final class SyntheticAudience {
-    /** Each digest measures this share of the links afresh, which stands in for the link filter's calm. */
+    /** Each survey measures this share of the links afresh, which stands in for the link filter's calm. */
     private static final double REMEASURED_SHARE = 0.01;
 
     private static final double HEADROOM = 0.8;
 
+    private static final long MEASUREMENT_AGE_MS = 2000;
+
+    final Measurements measurements = new Measurements();
     private final Population population;
     private final SplittableRandom random;
     private final List<ViewerProfile> viewers;
     private final int[] channels;
     private final int[] links;
-    private final Digest.Builder changed = Digest.newBuilder();
+    private final Survey.Builder changed = Survey.newBuilder();
+    private final BitSet asking = new BitSet();
+    private long surveyedClockId;
 
     SyntheticAudience(Population population, int site) {
         this.population = population;
@@ -37,7 +46,8 @@ final class SyntheticAudience {
         return viewers.size();
     }
 
-    SiteRequest.Builder join(int viewer) {
+    SiteRequest.Builder join(int viewer, long nowMs) {
+        asking.set(viewer);
         measure(viewer, viewers.get(viewer).link().medianKbps());
         ViewerProfile profile = viewers.get(viewer);
         return SiteRequest.newBuilder()
@@ -46,34 +56,53 @@ final class SyntheticAudience {
                 .setChannel(channels[viewer])
                 .setPriority(profile.priority())
                 .setDevice(profile.device())
-                .setLink(links[viewer]);
+                .setLink(links[viewer])
+                .setOldestMeasurementMs(nowMs - MEASUREMENT_AGE_MS);
     }
 
-    SiteRequest.Builder zap(int channel) {
-        int viewer = random.nextInt(size());
+    /** Null if every viewer still waits for an answer. */
+    SiteRequest.@Nullable Builder zap(int channel, long nowMs) {
+        int viewer = asking.nextClearBit(random.nextInt(size()));
+        viewer = viewer < size() ? viewer : asking.nextClearBit(0);
+        if (viewer >= size()) {
+            return null;
+        }
         channels[viewer] =
                 channel != Action.ANY_CHANNEL ? channel : population.habits().nextChannel(channels[viewer], random);
-        return join(viewer);
+        return join(viewer, nowMs);
     }
 
-    /** The link states that have changed since the last digest, or all of them. */
-    Digest.Builder digest(boolean full, int second) {
+    void onSettled(SiteRequest request) {
+        asking.clear(ViewerProfile.indexOf(request.getViewer()));
+    }
+
+    void survey(long clockId, long version, long nowMs) {
         for (int left = (int) (size() * REMEASURED_SHARE + random.nextDouble()); left > 0; left--) {
             int viewer = random.nextInt(size());
             if (links[viewer] != LinkState.NONE) {
-                measure(viewer, viewers.get(viewer).link().bandwidthKbps(second));
+                measure(viewer, viewers.get(viewer).link().bandwidthKbps((int) (nowMs / 1000)));
             }
         }
-        Digest.Builder digest = Digest.newBuilder().setFull(full);
-        if (full) {
-            for (int viewer = 0; viewer < size(); viewer++) {
-                digest.addViewer(viewers.get(viewer).id()).addLink(links[viewer]);
-            }
-        } else {
-            digest.mergeFrom(changed.build());
+        changed.setSurveyedVersion(version).setOldestMeasurementMs(nowMs - MEASUREMENT_AGE_MS);
+        if (clockId != surveyedClockId) {
+            surveyedClockId = clockId;
+            LinkStates.Builder all = linkStates();
+            changed.setFull(true)
+                    .clearViewer()
+                    .clearLink()
+                    .addAllViewer(all.getViewerList())
+                    .addAllLink(all.getLinkList());
         }
+        measurements.accept(clockId, changed.build());
         changed.clear();
-        return digest;
+    }
+
+    LinkStates.Builder linkStates() {
+        LinkStates.Builder states = LinkStates.newBuilder();
+        for (int viewer = 0; viewer < size(); viewer++) {
+            states.addViewer(viewers.get(viewer).id()).addLink(links[viewer]);
+        }
+        return states;
     }
 
     private void measure(int viewer, int bandwidthKbps) {

@@ -11,8 +11,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.lab.population.Population;
-import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Loop;
@@ -22,7 +24,10 @@ import tv.tiercast.runtime.SiteSet;
 
 /** Synthetic sites that share one loop and one link to each controller, as an agent's lane does. It wakes only
  * when something is due, since one process may play thousands. */
-final class SyntheticLane {
+final class SyntheticLane implements ControllerLinks.Listener {
+    /** Keeps site time positive, whatever the loop's clock starts from. */
+    private static final long CLOCK_START_MS = 100_000;
+
     private static final long BEAT_NANOS = MILLISECONDS.toNanos(500);
     private static final long LEAST_BEAT_GAP_NANOS = MILLISECONDS.toNanos(10);
     private static final long LEAST_ZAP_GAP_NANOS = MILLISECONDS.toNanos(1);
@@ -49,28 +54,35 @@ final class SyntheticLane {
         }
     }
 
+    private final Platform platform;
     private final Loop loop;
+    private final long originMs;
+    private final Map<Long, Lineup> catalogs;
     private final SplittableRandom random;
     private final Map<Integer, SyntheticSite> sites = new TreeMap<>();
     private final List<SyntheticSite> inTurn;
-    private final ControllerLinks links = new ControllerLinks(this::onMessage, this::onNewLeader);
+    private final ControllerLinks links = new ControllerLinks(this);
     private Tally tally = new Tally();
     private long nextBeatNanos;
     private int beats;
 
-    SyntheticLane(Platform platform, Loop loop, Population population, int[] ids) {
+    /** @param catalogs by version, for all the lanes of that loop */
+    SyntheticLane(Platform platform, Loop loop, Map<Long, Lineup> catalogs, Population population, int[] ids) {
+        this.platform = platform;
         this.loop = loop;
+        this.originMs = loop.nowMs() - CLOCK_START_MS;
+        this.catalogs = catalogs;
         this.random = population.random("synthetic-lane", ids[0]);
         for (int id : ids) {
-            sites.put(id, new SyntheticSite(id, new SyntheticAudience(population, id), this, platform.randomLong()));
+            sites.put(id, new SyntheticSite(id, new SyntheticAudience(population, id), this));
         }
         this.inTurn = List.copyOf(sites.values());
     }
 
-    void start(Platform platform, List<Address> controllers, int standbys) {
+    void start(List<Address> controllers, int standbys) {
         links.dial(platform.network(), loop, controllers);
         for (int i = 0; i < standbys; i++) {
-            new ControllerLinks(message -> {}, shard -> {}).dial(platform.network(), loop, controllers);
+            new ControllerLinks(new ControllerLinks.Listener() {}).dial(platform.network(), loop, controllers);
         }
         nextBeatNanos = nowNanos() + random.nextLong(BEAT_NANOS / inTurn.size());
         loop.execute(this::beat);
@@ -121,12 +133,28 @@ final class SyntheticLane {
         return loop.nowNanos();
     }
 
-    void toLeader(FromSite.Builder message) {
-        links.toLeader(message.build());
+    long siteNowMs() {
+        return loop.nowMs() - originMs;
     }
 
-    void toReplicas(FromSite.Builder message) {
-        links.toReplicas(message.build());
+    Platform platform() {
+        return platform;
+    }
+
+    ControllerLinks links() {
+        return links;
+    }
+
+    @Nullable
+    Lineup catalog(long version) {
+        return catalogs.get(version);
+    }
+
+    void at(long siteMs, Runnable action) {
+        loop.schedule(Math.max(1, siteMs - siteNowMs()), MILLISECONDS, () -> {
+            action.run();
+            links.flush();
+        });
     }
 
     private void beat() {
@@ -148,7 +176,18 @@ final class SyntheticLane {
         links.flush();
     }
 
-    private void onMessage(ToSite message) {
+    @Override
+    public void onCatalog(NetworkConfig config) {
+        catalogs.computeIfAbsent(config.getVersion(), version -> Lineup.of(config));
+    }
+
+    @Override
+    public void onNewLink(int controller) {
+        inTurn.forEach(site -> links.toReplica(controller, site.hello()));
+    }
+
+    @Override
+    public void onMessage(ToSite message) {
         if (!message.getError().isEmpty()) {
             throw new OperationFailedException("a controller says: " + message.getError());
         }
@@ -158,7 +197,8 @@ final class SyntheticLane {
         }
     }
 
-    private void onNewLeader(int shard) {
-        inTurn.stream().filter(site -> links.shardOf(site.id) == shard).forEach(SyntheticSite::resend);
+    @Override
+    public void onNewLeader(int shard) {
+        inTurn.stream().filter(site -> links.shardOf(site.id) == shard).forEach(SyntheticSite::onNewLeader);
     }
 }

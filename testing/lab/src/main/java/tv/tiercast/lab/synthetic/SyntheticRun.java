@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,8 +15,10 @@ import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.client.OperatorClient;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Action;
 import tv.tiercast.lab.scenario.Event;
@@ -29,8 +32,8 @@ import tv.tiercast.runtime.SiteSet;
 
 /**
  * Loads running controllers with a share of a scenario's sites, without viewers, agents or forwarders: it sends
- * the digests and requests that agents would. It plays channel changes and the {@code budget} and {@code tune}
- * events. Its times end when the record reaches the site, and it checks no promise.
+ * the records and summaries that agents would. It plays channel changes and the {@code budget} and {@code tune}
+ * events. Its times end when the site could deliver the record, and it checks no promise.
  */
 public final class SyntheticRun {
     private static final long POLL_NANOS = 50_000_000;
@@ -64,10 +67,14 @@ public final class SyntheticRun {
         List<Loop> loops = IntStream.range(0, Math.min(count, platform.cores()))
                 .mapToObj(i -> platform.newLoop("synthetic-" + i))
                 .toList();
+        List<Map<Long, Lineup>> catalogs = Stream.<Map<Long, Lineup>>generate(HashMap::new)
+                .limit(loops.size())
+                .toList();
         this.lanes = IntStream.range(0, count)
                 .mapToObj(i -> new SyntheticLane(
                         platform,
                         loops.get(i % loops.size()),
+                        catalogs.get(i % loops.size()),
                         population,
                         IntStream.iterate(i, at -> at < sites.length, at -> at + count)
                                 .map(at -> sites[at])
@@ -84,7 +91,7 @@ public final class SyntheticRun {
     public CompletableFuture<Map<String, Object>> play(
             List<Address> controllers, int standbys, double settleS, long notBeforeWallMs, Consumer<String> progress) {
         long startNanos = loop.nowNanos();
-        lanes.forEach(lane -> lane.start(platform, controllers, standbys));
+        lanes.forEach(lane -> lane.start(controllers, standbys));
         figures.put("sites", share.size());
         figures.put("viewers", share.stream().mapToLong(population::viewerCount).sum());
         awaitJoined(() -> {
@@ -116,7 +123,9 @@ public final class SyntheticRun {
             figures.put("unanswered", sum(SyntheticSite::unanswered));
             figures.put("cuts_unanswered", sum(site -> site.awaitsFit() ? 1 : 0));
             figures.put("moves", total.moves);
-            figures.put("snapshots", total.snapshots);
+            figures.put("snapshots", total.openings);
+            figures.put("appends", total.appends);
+            figures.put("repeated_appends", total.repeats);
             result.complete(figures);
         });
     }
@@ -132,7 +141,7 @@ public final class SyntheticRun {
             Map<Integer, Long> kbps = sites.stream()
                     .boxed()
                     .collect(Collectors.toMap(site -> site, site -> population.budgetKbps(budget, site)));
-            OperatorClient by = budget.by() == Action.Budget.By.OPERATOR ? operator : null;
+            OperatorClient by = budget.by() == Action.Budget.By.LINK ? null : operator;
             String source = "synthetic-" + script.size();
             if (sites.size() > 0) {
                 at(event.atS(), () -> cut(sites, kbps, by, source));

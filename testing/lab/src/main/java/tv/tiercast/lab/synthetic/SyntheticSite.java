@@ -1,68 +1,74 @@
 package tv.tiercast.lab.synthetic;
 
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
-import java.util.ArrayDeque;
+import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.chain.SiteSteward;
+import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.lab.population.ViewerProfile;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.chain.BrokenRule;
+import tv.tiercast.protocol.chain.SiteAppend;
+import tv.tiercast.protocol.chain.SiteClaim;
+import tv.tiercast.protocol.chain.SiteReceipt;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Owner;
-import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.Attach;
-import tv.tiercast.protocol.site.Digest;
 import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.SiteHello;
 import tv.tiercast.protocol.site.SiteKeys;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.site.SiteSummary;
 import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Release;
 
-/** An agent's half of the site protocol for one site, with no viewers or forwarder behind it. */
-final class SyntheticSite {
+/** The real owner of one site's chain, with its planner, but with no viewers' sessions or forwarder behind it. */
+final class SyntheticSite implements SyntheticWorld {
+    private static final int MOST_UNPLANNED = 128;
     private static final int JOIN_WINDOW = 256;
-    private static final int MAX_OPEN = 4096;
-    private static final long MEASUREMENT_AGE_MS = 2000;
-    private static final long PATIENCE_NANOS = 500_000_000;
-
-    /** Keeps site time positive, whatever the loop's clock starts from. */
-    private static final long CLOCK_START_MS = 100_000;
-
-    private record Open(SiteRequest request, long dueNanos, boolean timed) {}
+    private static final int BEATS_PER_HELLO = 60;
+    private static final int BEATS_PER_VITALS = 4;
+    private static final long UNTIMED = Long.MIN_VALUE;
 
     final int id;
     final SyntheticAudience audience;
-
     private final SyntheticLane lane;
-    private final long clockId;
-    private final long originNanos;
-    private final ArrayDeque<Open> open = new ArrayDeque<>();
-    private final IntArrayFIFOQueue toJoin = new IntArrayFIFOQueue();
-    private boolean owned;
-    private long version;
-    private long nextSeq = 1;
-    private long digestSeq;
-    private boolean wantsFull = true;
-    private long progressNanos;
+    private final SiteSteward steward;
+    private final InstantForwarder forwarder = new InstantForwarder();
+    private final TimedRequests requests = new TimedRequests();
+    private SiteTerms.@Nullable Wanted settings;
+    private long clockId;
+    private long keysVersion;
+    private long wakeMs = Long.MAX_VALUE;
+    private int beats;
+    private int asked;
+    private int joined;
     private OptionalLong capacityKbps = OptionalLong.empty();
     private long cutKbps = -1;
     private long cutNanos;
 
-    SyntheticSite(int id, SyntheticAudience audience, SyntheticLane lane, long clockId) {
+    SyntheticSite(int id, SyntheticAudience audience, SyntheticLane lane) {
         this.id = id;
         this.audience = audience;
         this.lane = lane;
-        this.clockId = clockId;
-        this.originNanos = lane.nowNanos();
-        IntStream.range(0, audience.size()).forEach(toJoin::enqueue);
+        this.beats = id;
+        this.steward = new SiteSteward(id, this);
+        steward.onForwarderLink(true);
     }
 
     boolean hasJoined() {
-        return owned && toJoin.isEmpty() && (open.isEmpty() || open.peek().timed);
+        return isOpen() && joined == audience.size();
     }
 
     int unanswered() {
-        return open.size();
+        return requests.size();
     }
 
     boolean awaitsFit() {
@@ -71,34 +77,32 @@ final class SyntheticSite {
 
     /** Called twice a second. */
     void beat() {
-        if (!owned) {
-            resend();
-            return;
+        if (++beats % BEATS_PER_HELLO == 0) {
+            lane.links().toReplicas(hello());
         }
-        sendDigest();
-        if (!open.isEmpty() && lane.nowNanos() - progressNanos > PATIENCE_NANOS) {
-            resend();
+        if (isOpen()) {
+            audience.survey(clockId, steward.tableVersion(), nowMs());
         }
+        advance();
+        sendSummary();
     }
 
-    /** Says again what a new leader may not have heard. */
-    void resend() {
-        progressNanos = lane.nowNanos();
-        if (!owned) {
-            lane.toLeader(header().setAttach(Attach.newBuilder().setViewerAddress("synthetic:0"))
-                    .setKeptKeys(SiteKeys.getDefaultInstance()));
-        } else if (!open.isEmpty()) {
-            FromSite.Builder message = header().setCatchUp(true);
-            open.forEach(each -> message.addRequests(each.request));
-            lane.toLeader(message);
-        }
+    FromSite hello() {
+        return withKept(header()).setHello(SiteHello.getDefaultInstance()).build();
+    }
+
+    void onNewLeader() {
+        steward.onNewLeader();
+        advance();
     }
 
     void zap(int channel, long dueNanos) {
-        if (open.size() >= MAX_OPEN) {
+        SiteRequest.Builder request = audience.zap(channel, nowMs());
+        if (request == null) {
             lane.tally().refused++;
-        } else if (audience.size() > 0) {
-            lane.toLeader(header().addRequests(number(audience.zap(channel), dueNanos, true)));
+        } else {
+            requests.add(request, dueNanos);
+            advance();
         }
     }
 
@@ -110,110 +114,233 @@ final class SyntheticSite {
 
     void setCapacity(OptionalLong kbps) {
         capacityKbps = kbps;
-        sendDigest();
+        advance();
+        sendSummary();
     }
 
     void onMessage(ToSite message) {
-        if (message.hasSnapshot() && message.getSnapshot().getVersion() > version) {
-            version = message.getSnapshot().getVersion();
-            lane.tally().snapshots++;
-            onOwner(message.getSnapshot().getOwner());
-            settle(message.getSnapshot().getThroughSeq());
+        long revision = steward.knownRevision();
+        keysVersion = Math.max(keysVersion, message.getKeys().getVersion());
+        Lineup catalog = message.hasEntry() ? lane.catalog(message.getEntry().getConfigVersion()) : null;
+        if (catalog != null && catalog.version() > entryVersion()) {
+            settings = SiteTerms.Wanted.of(catalog, message.getEntry(), message.getEarlierCatalogsList());
         }
-        boolean newBudget = false;
-        for (SiteRecord record : message.getRecordsList()) {
-            if (record.getVersion() == version + 1) {
-                onRecord(record);
-                newBudget |= record.hasBudget();
-            }
+        if (message.hasDeclared()) {
+            steward.onDeclared(message.getDeclared(), nowMs());
         }
-        if (newBudget) {
-            lane.toReplicas(header());
+        if (message.hasGrant()) {
+            steward.onGrant(message.getGrant(), nowMs());
         }
-        wantsFull |= message.getWantFullDigest();
-        if (owned && !toJoin.isEmpty() && open.size() <= JOIN_WINDOW / 2) {
-            FromSite.Builder joins = header();
-            while (!toJoin.isEmpty() && open.size() < JOIN_WINDOW) {
-                joins.addRequests(number(audience.join(toJoin.dequeueInt()), 0, false));
-            }
-            lane.toLeader(joins);
+        if (message.hasGranted()) {
+            steward.onOwner(message.getGranted());
         }
-    }
-
-    private void onRecord(SiteRecord record) {
-        version = record.getVersion();
-        if (record.hasOwner()) {
-            onOwner(record.getOwner());
+        if (message.hasReceipt()) {
+            onReceipt(message.getReceipt());
         }
-        Tally tally = lane.tally();
-        tally.refused += record.getRefusalsCount();
-        boolean joining = !hasJoined();
-        int asked = settle(record.getThroughSeq());
-        for (Refusal refusal : record.getRefusalsList()) {
-            if (owned && joining && refusal.getReason() == Reason.OVERLOAD) {
-                toJoin.enqueue(ViewerProfile.indexOf(refusal.getViewer()));
-            }
+        if (message.getWantLinkStates() != 0) {
+            steward.reportDelivery();
+            lane.links()
+                    .toReplicas(header().setLinkStates(audience.linkStates().setId(message.getWantLinkStates()))
+                            .build());
         }
-        int moves = Math.max(0, record.getChangesCount() + record.getRefusalsCount() - asked);
-        tally.moves += moves;
-        if (record.hasBudget() && Budgets.effectiveKbps(record.getBudget()) <= cutKbps) {
-            long tookUs = (lane.nowNanos() - cutNanos) / 1000;
-            tally.fit.record(tookUs, moves);
-            tally.slowestUsByCut.merge(cutNanos, tookUs, Math::max);
-            cutKbps = -1;
+        advance();
+        if (steward.knownRevision() > revision) {
+            sendSummary();
         }
     }
 
-    private void onOwner(Owner owner) {
-        owned = owner.getClockId() == clockId;
+    @Override
+    public long nowMs() {
+        return lane.siteNowMs();
     }
 
-    private int settle(long throughSeq) {
-        int settled = 0;
-        for (; owned && !open.isEmpty() && open.peek().request.getSeq() <= throughSeq; settled++) {
-            Open done = open.remove();
-            progressNanos = lane.nowNanos();
-            if (done.timed) {
-                lane.tally().tune.record((progressNanos - done.dueNanos) / 1000);
-            }
-        }
-        return settled;
+    @Override
+    public long wallMs() {
+        return lane.platform().wallMs();
     }
 
-    private SiteRequest number(SiteRequest.Builder request, long dueNanos, boolean timed) {
-        if (open.isEmpty()) {
-            progressNanos = lane.nowNanos();
-        }
-        SiteRequest numbered = request.setSeq(nextSeq++)
-                .setOldestMeasurementMs(siteNowMs() - MEASUREMENT_AGE_MS)
+    @Override
+    public SiteTerms.@Nullable Wanted settings() {
+        return settings;
+    }
+
+    @Override
+    public Budget withReading(Budget budget, boolean confirmedOnly) {
+        return Budgets.withLink(budget, capacityKbps);
+    }
+
+    @Override
+    public Measurements measurements() {
+        return audience.measurements;
+    }
+
+    @Override
+    public List<SiteRequest> requestsAfter(long seq) {
+        return requests.after(seq, MOST_UNPLANNED);
+    }
+
+    @Override
+    public Owner newOwner() {
+        return Owner.newBuilder()
+                .setClockId(lane.platform().randomLong() | 1)
+                .setViewerAddress("synthetic:0")
                 .build();
-        open.add(new Open(numbered, dueNanos, timed));
-        return numbered;
     }
 
-    private void sendDigest() {
-        Digest.Builder digest = audience.digest(wantsFull, (int) (siteNowMs() / 1000))
-                .setSeq(++digestSeq)
-                .setSurveyedVersion(version)
-                .setOldestMeasurementMs(siteNowMs() - MEASUREMENT_AGE_MS);
-        if (digest.getFull()) {
-            digest.addVitalsBuilder().setRole("agent").setVersion(Release.VERSION);
+    @Override
+    public boolean isAReplicaBusy() {
+        return lane.links().isLeaderBusy(id);
+    }
+
+    @Override
+    public long diskMs() {
+        return lane.links().diskMs(id);
+    }
+
+    @Override
+    public void send(SiteClaim claim) {
+        lane.links()
+                .toLeader(withKept(header())
+                        .setClockId(claim.getOwner().getClockId())
+                        .setClaim(claim)
+                        .setAttach(Attach.newBuilder()
+                                .setViewerAddress(claim.getOwner().getViewerAddress()))
+                        .build());
+    }
+
+    @Override
+    public void send(SiteAppend append, boolean repeat) {
+        lane.tally().appends++;
+        lane.tally().repeats += repeat ? 1 : 0;
+        lane.links().toLeader(header().setAppend(append).build());
+    }
+
+    @Override
+    public void send(ForwarderCall call) {
+        forwarder.take(call);
+    }
+
+    @Override
+    public void onGranted(Owner owner) {
+        clockId = owner.getClockId();
+    }
+
+    @Override
+    public void onOpened(Ledger opened) {
+        lane.tally().openings++;
+        requests.renumber();
+    }
+
+    @Override
+    public void onDelivered(List<SiteRecord> records) {
+        Tally tally = lane.tally();
+        for (SiteRecord record : records) {
+            tally.refused += record.getRefusalsCount();
+            int settled = requests.settle(record.getThroughSeq(), this::onSettled);
+            int moves = record.hasCohorts()
+                    ? countNumbered(record.getVersion())
+                    : Math.max(0, record.getChangesCount() + record.getRefusalsCount() - settled);
+            tally.moves += moves;
+            if (record.hasBudget() && Budgets.effectiveKbps(record.getBudget()) <= cutKbps) {
+                long tookUs = (lane.nowNanos() - cutNanos) / 1000;
+                tally.fit.record(tookUs, moves);
+                tally.slowestUsByCut.merge(cutNanos, tookUs, Math::max);
+                cutKbps = -1;
+            }
         }
-        wantsFull = false;
-        capacityKbps.ifPresent(digest::setLinkCapacityKbps);
-        lane.toReplicas(header().setDigest(digest));
+    }
+
+    private void onSettled(SiteRequest request, long dueNanos) {
+        audience.onSettled(request);
+        if (dueNanos == UNTIMED) {
+            joined++;
+        } else {
+            lane.tally().tune.record((lane.nowNanos() - dueNanos) / 1000);
+        }
+    }
+
+    private int countNumbered(long version) {
+        Ledger ledger = steward.delivered();
+        int count = 0;
+        for (int slot = 0; slot < ledger.size(); slot++) {
+            count += ledger.number(slot) == version ? 1 : 0;
+        }
+        return count;
+    }
+
+    private void onReceipt(SiteReceipt receipt) {
+        if (receipt.getBroken() == BrokenRule.UNFIT_STEP || receipt.getBroken() == BrokenRule.TOO_FAR_AHEAD) {
+            throw new OperationFailedException(
+                    "the controllers reject a step of site " + id + ": " + receipt.getDetail());
+        }
+        steward.onReceipt(receipt, nowMs());
+    }
+
+    private void advance() {
+        steward.claim(steward.knownEpoch());
+        for (ForwarderEvent answer = nextAnswer(); answer != null; answer = nextAnswer()) {
+            steward.onForwarderEvent(answer);
+        }
+        long dueMs = steward.dueAtMs();
+        if (dueMs < wakeMs) {
+            wakeMs = dueMs;
+            lane.at(dueMs, () -> wake(dueMs));
+        }
+    }
+
+    private @Nullable ForwarderEvent nextAnswer() {
+        while (isOpen() && asked < audience.size() && requests.size() < JOIN_WINDOW) {
+            requests.add(audience.join(asked++, nowMs()), UNTIMED);
+        }
+        steward.advance();
+        return forwarder.nextAnswer();
+    }
+
+    private void wake(long dueMs) {
+        if (dueMs == wakeMs) {
+            wakeMs = Long.MAX_VALUE;
+            advance();
+        }
+    }
+
+    private void sendSummary() {
+        if (clockId == 0) {
+            return;
+        }
+        Ledger ledger = steward.delivered();
+        SiteSummary.Builder summary = SiteSummary.newBuilder()
+                .setEntryVersion(entryVersion())
+                .setKnownRevision(steward.knownRevision())
+                .setOpen(isOpen())
+                .setSentKbps(ledger.loadKbps());
+        capacityKbps.ifPresent(summary::setLinkKbps);
+        if (beats % BEATS_PER_VITALS == 0 || !hasJoined()) {
+            summary.addVitalsBuilder().setRole("agent").setVersion(Release.VERSION);
+        }
+        if (isOpen() && settings != null) {
+            summary.setShortage(
+                    Shortage.of(settings.catalog(), ledger, measurements()).toMessage());
+        }
+        lane.links().toReplicas(header().setSummary(summary).build());
+    }
+
+    private boolean isOpen() {
+        return steward.role() == SiteSteward.Role.OWNING;
+    }
+
+    private long entryVersion() {
+        return settings == null ? 0 : settings.catalog().version();
+    }
+
+    private FromSite.Builder withKept(FromSite.Builder message) {
+        return message.setKeptKeys(SiteKeys.getDefaultInstance()).setTableTerms(steward.tableTerms());
     }
 
     private FromSite.Builder header() {
         return FromSite.newBuilder()
                 .setSite(id)
                 .setClockId(clockId)
-                .setNowMs(siteNowMs())
-                .setHaveVersion(version)
-                .setInstalledVersion(version);
-    }
-
-    private long siteNowMs() {
-        return CLOCK_START_MS + (lane.nowNanos() - originNanos) / 1_000_000;
+                .setNowMs(nowMs())
+                .setKeysVersion(keysVersion);
     }
 }

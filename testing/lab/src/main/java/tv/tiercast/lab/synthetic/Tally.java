@@ -14,7 +14,9 @@ final class Tally {
 
     long refused;
     long moves;
-    long snapshots;
+    long openings;
+    long appends;
+    long repeats;
 
     void add(Tally other) {
         tune.add(other.tune);
@@ -22,6 +24,8 @@ final class Tally {
         other.slowestUsByCut.forEach((cut, us) -> slowestUsByCut.merge(cut, us, Math::max));
         refused += other.refused;
         moves += other.moves;
-        snapshots += other.snapshots;
+        openings += other.openings;
+        appends += other.appends;
+        repeats += other.repeats;
     }
 }

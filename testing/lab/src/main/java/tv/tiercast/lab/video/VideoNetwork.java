@@ -55,8 +55,10 @@ public final class VideoNetwork {
         if (scenario.events().stream().anyMatch(event -> event.action() instanceof Action.UpstreamLoss)) {
             throw new BadInputException("'upstream_loss' needs 'data_plane: counters'");
         }
-        if (scenario.events().stream().anyMatch(event -> event.action() instanceof Action.StopTier)) {
-            throw new BadInputException("'stop_tier' needs 'data_plane: counters'");
+        if (scenario.events().stream()
+                .anyMatch(event ->
+                        event.action() instanceof Action.StopTier || event.action() instanceof Action.OverrunTier)) {
+            throw new BadInputException("'stop_tier' and 'overrun_tier' need 'data_plane: counters'");
         }
         Clips.check(scenario);
     }

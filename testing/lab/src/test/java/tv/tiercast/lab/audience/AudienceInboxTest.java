@@ -40,6 +40,18 @@ class AudienceInboxTest implements Loop {
     }
 
     @Test
+    void theLanesLatenessIncludesTheWaitsInTheKernelAndInTheInbox() {
+        nowUs = 1_000;
+        inbox.add(() -> written.add("behind by " + inbox.behindUs()), 700);
+        nowUs = 5_000;
+
+        tasks.remove().run();
+
+        assertThat(written).containsExactly("behind by 4300");
+        assertThat(inbox.behindUs()).isZero();
+    }
+
+    @Test
     void aFullInboxHandlesNothingInTheMiddleOfTheLanesOwnWork() {
         for (int i = 0; i < 50_000; i++) {
             inbox.add(() -> written.add("arrival"));

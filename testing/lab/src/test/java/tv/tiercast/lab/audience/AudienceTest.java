@@ -38,6 +38,31 @@ class AudienceTest {
     }
 
     @Test
+    void aLargeLaneOffersTheSameLoadAndMakesItsRequestsBetweenBeats() {
+        ToyRun run = new ToyRun("{duration_s: 2, sites: {count: 1, viewers: 16000, spread: 0}, messages_lost: 0}");
+        JsonNode summary = run.finishAfter(2.5);
+
+        assertThat(summary.at("/reports_per_s").asInt()).isBetween(15_900, 16_100);
+        assertThat(summary.at("/request_lag_ms/n").asInt()).isGreaterThan(100);
+        assertThat(summary.at("/request_lag_ms/max").asDouble()).isLessThan(1);
+        assertThat(summary.at("/is_measurement").asBoolean()).isTrue();
+    }
+
+    @Test
+    void aStalledLabSaysSoAndHidesNoWait() {
+        ToyRun run = new ToyRun(SITE + "zaps_per_hour: 360\n");
+        run.pass(5);
+        run.shareMachine.pause();
+        run.pass(1);
+        run.shareMachine.resume();
+        JsonNode summary = run.finishAfter(14.5);
+
+        assertThat(summary.at("/request_lag_ms/max").asDouble()).isBetween(800.0, 1_010.0);
+        assertThat(summary.at("/tune_ms/max").asDouble()).isBetween(800.0, 1_020.0);
+        assertThat(summary.at("/lab_doubts")).hasSize(2);
+    }
+
+    @Test
     void losesDelaysAndRepeatsReports() {
         ToyRun run = new ToyRun(SITE + "reports: {lost: 0.3, duplicated: 0.2, late: 0.1, late_max_s: 2}\n");
         run.pass(20);

@@ -56,6 +56,18 @@ class ComparisonTest {
     }
 
     @Test
+    void anOperatorsCutIsFittedLikeALinks() {
+        String scenario = """
+                duration_s: 20
+                sites: {count: 1, viewers: 200}
+                events: [{at_s: 5, do: budget, to_share_of_need: 0.3, by: %s}]
+                """;
+
+        assertThat(rules(Scenario.parse(scenario.formatted("operator")), Contender.TIERCAST))
+                .isEqualTo(rules(Scenario.parse(scenario.formatted("link")), Contender.TIERCAST));
+    }
+
+    @Test
     void aFlappingUplinkMovesAViewerAtMostEightTimes() {
         JsonNode rules = rules(shipped("flapping"), Contender.TIERCAST);
 

@@ -92,38 +92,45 @@ class ScenarioTest {
         assertThat(scenario.events()).extracting(Event::untilS).containsExactly(12.0, Event.FOREVER, 32.0, 52.0);
     }
 
-    @Test
-    void eventsFollowTheSizeOfTheFleet() {
-        Scenario scenario = Scenario.parse("""
-                events:
-                  - {at_s: 1, do: cut_off}
-                  - {at_s: 2, do: cut_off, sites: 2-59}
-                  - {at_s: 3, do: cut_off, sites: 50-59}
-                  - {at_s: 4, do: kill, node: agent-of-site-50}
-                """);
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            all         | 30   | 0-29
+            all         | 6000 | 0-5999
+            60-119      | 600  | 12-23
+            60-119      | 6000 | 120-239
+            60-119      | 10   | 0
+            0-2999/2    | 181  | 0-180/2
+            5-2999/10   | 600  | 5-595/10
+            5-2999/10   | 3    | 0
+            1500        | 6000 | 3000
+            0-299,2999  | 100  | 0-9,99
+            7-2001/3,2500,2501 | 3000 | 7-1999/3,2500,2501
+            """)
+    void anEventKeepsItsShareOfAnotherFleet(String written, int count, String scaled) {
+        Scenario scenario =
+                Scenario.parse("{sites: {count: 3000}, events: [{at_s: 1, do: cut_off, sites: '" + written + "'}]}");
 
-        assertThat(scenario.withSites(4).events())
+        assertThat(scenario.withSites(count).events())
                 .extracting(Event::action)
-                .containsExactly(new Action.CutOff(SiteSet.parse("0-3")), new Action.CutOff(SiteSet.parse("2-3")));
-        assertThat(scenario.withSites(100).events().get(0).action())
-                .isEqualTo(new Action.CutOff(SiteSet.parse("0-99")));
+                .containsExactly(new Action.CutOff(SiteSet.parse(scaled)));
     }
 
     @Test
-    void anotherFleetSaysWhichEventsLoseTheirShareOfIt() {
+    void aFaultStaysInItsStormInAnotherFleet() {
         Scenario scenario = Scenario.parse("""
                 sites: {count: 100}
                 events:
-                  - {at_s: 1, do: cut_off}
-                  - {at_s: 2, do: cut_off, sites: 0-99/2}
-                  - {at_s: 3, do: kill, node: agent-of-site-50}
-                  - {at_s: 4, do: kill, node: controller-0}
+                  - {at_s: 1, do: cut_off, sites: 50-69}
+                  - {at_s: 2, do: pause, node: agent-of-site-50}
+                  - {at_s: 3, do: pause, node: controller-2}
                 """);
 
-        assertThat(scenario.describeClipping(60)).isEmpty();
-        assertThat(scenario.describeClipping(10).orElseThrow()).contains("so 1 of them", "at 3.0 s reaches 0 of 10");
-        assertThat(scenario.describeClipping(400).orElseThrow())
-                .contains("so 1 of them", "at 2.0 s reaches 50 of 400 sites, in place of 50 of 100");
+        assertThat(scenario.withSites(10).events())
+                .extracting(Event::action)
+                .containsExactly(
+                        new Action.CutOff(SiteSet.parse("5-6")),
+                        new Action.Pause(NodeName.parse("agent-of-site-5"), false),
+                        new Action.Pause(NodeName.parse("controller-2"), false));
     }
 
     @ParameterizedTest

@@ -14,10 +14,9 @@ import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.lab.summary.Summary;
-import tv.tiercast.protocol.Planning;
 
 /** Whole clusters in simulated time, which counts waits and round trips but no CPU. Every viewer is behind a NAT. */
-class AgentFailoverTest extends OnBothPaths {
+class AgentFailoverTest {
     private static final String FLEET = """
             duration_s: 25
             round_trip_ms: 10
@@ -62,7 +61,7 @@ class AgentFailoverTest extends OnBothPaths {
 
     @Test
     void faultsOfAnythingButTheActiveAgentChangeNoOwner() {
-        SimulatedRun run = played(1, FLEET + """
+        SimulatedRun run = SimulatedRun.of(1, FLEET + """
                 events:
                   - {at_s: 4, do: cut_off, for_s: 3.5}
                   - {at_s: 11, do: pause, node: all-controllers, for_s: 3.5}
@@ -72,7 +71,7 @@ class AgentFailoverTest extends OnBothPaths {
                 """);
 
         // An owner that plans opens its site again after the forwarder's restart, which takes an epoch.
-        assertThat(run.figure("/failovers/agent_takeovers")).isEqualTo(planning == Planning.AT_SITES ? 1 : 0);
+        assertThat(run.figure("/failovers/agent_takeovers")).isEqualTo(1);
         assertThat(run.history().runEvents())
                 .filteredOn(RunEvent::hasLedger)
                 .extracting(event -> event.getLedger().getOwner().getCertificate())
@@ -88,7 +87,7 @@ class AgentFailoverTest extends OnBothPaths {
                 events:
                   - {at_s: 0, do: budget, to_share_of_need: 0.5}
                 """;
-        SimulatedRun run = played(1, settled + "  - {at_s: 12, do: kill, node: agent-of-site-0}");
+        SimulatedRun run = SimulatedRun.of(1, settled + "  - {at_s: 12, do: kill, node: agent-of-site-0}");
         History history = run.history();
         long killedUs = history.window().getStartUs() + 12_000_000;
         Map<Long, Integer> heldKbps = new HashMap<>();
@@ -112,7 +111,7 @@ class AgentFailoverTest extends OnBothPaths {
 
     private JsonNode play(String scenario) {
         HistoryStore store = HistoryStore.inMemory();
-        assertThat(simulation(Plot.of(1, scenario), store).run().problems()).isEmpty();
+        assertThat(new Simulation(Plot.of(1, scenario), store).run().problems()).isEmpty();
         return Summary.of(History.open(store), Map.of()).toJson();
     }
 }

@@ -8,7 +8,7 @@ import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.checker.replay.Promise;
 
 /** Whole clusters whose clocks slew or sleep, while links change and many reports are late. */
-class ClockFaultsTest extends OnBothPaths {
+class ClockFaultsTest {
     private static final String FLEET = """
             name: clocks
             duration_s: 40
@@ -35,7 +35,7 @@ class ClockFaultsTest extends OnBothPaths {
     void everyPromiseHolds(String fault) {
         Plot plot = Plot.of(1, FLEET + "  - {at_s: 4, do: " + fault + "}\n");
 
-        SeedOutcome outcome = simulation(plot, HistoryStore.inMemory()).run();
+        SeedOutcome outcome = new Simulation(plot, HistoryStore.inMemory()).run();
 
         assertThat(outcome.problems()).isEmpty();
         assertThat(outcome.verdict().judged(Promise.FRESH)).isPositive();

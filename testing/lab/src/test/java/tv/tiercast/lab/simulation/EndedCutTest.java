@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,11 +14,9 @@ import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.site.AgentFrame;
-import tv.tiercast.protocol.site.FromSite;
 
 /** Site 0 is cut off from second 4 to second 14, and its budget changes meanwhile. */
-class EndedCutTest extends OnBothPaths {
+class EndedCutTest {
     private static final String SCENARIO = """
             duration_s: 30
             round_trip_ms: 10
@@ -56,7 +53,7 @@ class EndedCutTest extends OnBothPaths {
     }
 
     @Test
-    void norDoSoManyCutsThatTheSiteIsSentASnapshot() {
+    void norDoHundredsOfCuts() {
         assertThat(lowerings(CUT.formatted("at_s: 6, for_s: 0.005, every_s: 0.01, times: 600")))
                 .isZero();
     }
@@ -83,21 +80,6 @@ class EndedCutTest extends OnBothPaths {
                         """)).isZero();
     }
 
-    @Test
-    void norWithAnAgentOfTheLastReleaseWhichSendsNoTable() {
-        assertThat(lowerings(
-                        CUT.formatted("at_s: 7, for_s: 3"),
-                        tampering -> tampering.frames(
-                                "agent",
-                                "controller",
-                                AgentFrame::newBuilder,
-                                frame -> frame.getMessagesBuilderList().stream()
-                                        .filter(FromSite.Builder::hasMend)
-                                        .forEach(message ->
-                                                message.getMendBuilder().clearTable()))))
-                .isZero();
-    }
-
     /** After a first recovery, the hold would be 30 s. */
     @Test
     void norDoesOneBehindAFallbackLengthenTheNextHold() {
@@ -106,7 +88,7 @@ class EndedCutTest extends OnBothPaths {
                   - {at_s: 6, do: budget, sites: 0, to_share_of_need: 0.05, for_s: 1}
                   - {at_s: 23, do: budget, sites: 0, to_share_of_need: 0.2, for_s: 0.5}
                 """;
-        SimulatedRun run = played(1, SCENARIO.replace("duration_s: 30", "duration_s: 40") + events);
+        SimulatedRun run = SimulatedRun.of(1, SCENARIO.replace("duration_s: 30", "duration_s: 40") + events);
 
         History history = run.history();
         List<Long> raisedUs = new ArrayList<>();
@@ -128,13 +110,10 @@ class EndedCutTest extends OnBothPaths {
     }
 
     private int lowerings(String events) {
-        return lowerings(events, tampering -> {});
-    }
 
-    private int lowerings(String events, Consumer<Tampering> setUp) {
         HistoryStore store = HistoryStore.inMemory();
-        Simulation simulation = simulation(Plot.of(1, SCENARIO + events), store);
-        setUp.accept(new Tampering(simulation, SCENARIO + events));
+        Simulation simulation = new Simulation(Plot.of(1, SCENARIO + events), store);
+
         assertThat(simulation.run().problems()).isEmpty();
         History history = History.open(store);
         long fromUs = history.window().getStartUs() + 4_000_000;
@@ -155,7 +134,7 @@ class EndedCutTest extends OnBothPaths {
     @Test
     void aCutOffOfPartOfAHostIsRefusedRatherThanWidened() {
         Plot plot = Plot.of(1, SCENARIO.replace("count: 2", "count: 4"));
-        assertThat(simulation(plot, HistoryStore.inMemory()).run().problems())
+        assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
                 .singleElement()
                 .asString()
                 .contains("sites 0,2 share their agents");

@@ -8,7 +8,7 @@ import tv.tiercast.checker.history.DeclarationAnswered.Outcome;
 import tv.tiercast.checker.history.RunEvent;
 
 /** A site is cut while its forwarder's disk is full. It then restarts, cut off, from what that disk holds. */
-class FullForwarderDiskTest extends OnBothPaths {
+class FullForwarderDiskTest {
     private static final String SCENARIO = """
             duration_s: 45
             sites: {count: 2, viewers: 300, spread: 0}
@@ -33,7 +33,7 @@ class FullForwarderDiskTest extends OnBothPaths {
     }
 
     private List<Outcome> answersAt(int zapsPerHour) {
-        return played(1, SCENARIO.formatted(zapsPerHour)).history().runEvents().stream()
+        return SimulatedRun.of(1, SCENARIO.formatted(zapsPerHour)).history().runEvents().stream()
                 .filter(RunEvent::hasDeclarationAnswered)
                 .map(event -> event.getDeclarationAnswered().getOutcome())
                 .toList();

@@ -9,7 +9,7 @@ import tv.tiercast.checker.history.HistoryStore;
 
 /**
  * A lower priority asks for room just over 10 s after a higher one was refused. The plot is what is left of a seed without
- * the events that it does not need. It rests on timing; the controller's {@code SlowLeaderTest} does not.
+ * the events that it does not need. It rests on timing; the controller's {@code HoldClockTest} does not.
  */
 class KeptRoomTest {
     private static final String SCENARIO = """

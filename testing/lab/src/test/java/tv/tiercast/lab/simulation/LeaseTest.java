@@ -18,7 +18,7 @@ import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.World;
 
 /** What lets a site fall back: a controller's echo of the agent's own recent time, by link or by datagram. */
-class LeaseTest extends OnBothPaths {
+class LeaseTest {
     /** A site that plans makes no progress until it has a true echo again. */
     private static final long AFTER_THE_CUTS_MS = 25_000;
 
@@ -129,7 +129,7 @@ class LeaseTest extends OnBothPaths {
 
     private JsonNode play(String scenario, Consumer<World> setUp) {
         HistoryStore store = HistoryStore.inMemory();
-        Simulation simulation = simulation(Plot.of(1, scenario), store);
+        Simulation simulation = new Simulation(Plot.of(1, scenario), store);
         setUp.accept(simulation.world());
         assertThat(simulation.run().problems()).isEmpty();
         return Summary.of(History.open(store), Map.of()).toJson();

@@ -6,7 +6,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fallback is lost with the agent and the forwarder's disk, while records that bear its number are on their way. */
-class LostFallbackTest extends OnBothPaths {
+class LostFallbackTest {
     private static final String SCENARIO = """
             duration_s: 12
             round_trip_ms: 60
@@ -22,7 +22,7 @@ class LostFallbackTest extends OnBothPaths {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void noViewerIsGivenTwoGroupsUnderOneNumber(long seed) {
-        assertThat(played(seed, SCENARIO).figure("/fallbacks/sites")).isPositive();
+        assertThat(SimulatedRun.of(seed, SCENARIO).figure("/fallbacks/sites")).isPositive();
     }
 
     /** The owner restarts while the forwarder is down, so either agent may be the first to find the old disk. */
@@ -39,6 +39,6 @@ class LostFallbackTest extends OnBothPaths {
                   - {at_s: 4.5, do: kill, node: agent-of-site-0, for_s: 3.6}
                   - {at_s: 7.9, do: kill, node: forwarder-of-site-0, disk: old, for_s: %s}
                 """.formatted(2.4 + seed * 0.06);
-        assertThat(played(seed, scenario).figure("/fallbacks/sites")).isPositive();
+        assertThat(SimulatedRun.of(seed, scenario).figure("/fallbacks/sites")).isPositive();
     }
 }

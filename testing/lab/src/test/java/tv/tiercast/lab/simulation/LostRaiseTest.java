@@ -7,10 +7,9 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.protocol.forwarder.Holding;
-import tv.tiercast.testing.KnownBug;
 
 /** The owner and the forwarder restart just after a raise was delivered, and reports then come too late to be used. */
-class LostRaiseTest extends OnBothPaths {
+class LostRaiseTest {
     private static final String SCENARIO = """
             duration_s: 20
             round_trip_ms: 10
@@ -29,7 +28,6 @@ class LostRaiseTest extends OnBothPaths {
             """;
 
     @Test
-    @KnownBug("a raise that the standby had not yet been told of is taken back by the mend or the opening")
     void aRaiseOutlivesAnOldDisk() {
         restartAfter(2, "old");
     }
@@ -46,12 +44,12 @@ class LostRaiseTest extends OnBothPaths {
 
     /** The run fails if it breaks a promise. */
     private void restartAfter(long ms, String disk) {
-        played(1, SCENARIO + FAULTS.formatted((firstRaiseMs() + ms) / 1e3, disk));
+        SimulatedRun.of(1, SCENARIO + FAULTS.formatted((firstRaiseMs() + ms) / 1e3, disk));
     }
 
     /** It is read from a run without the faults, so that they follow it wherever it falls. */
     private long firstRaiseMs() {
-        History history = played(1, SCENARIO).history();
+        History history = SimulatedRun.of(1, SCENARIO).history();
         Map<Long, Integer> rates = new HashMap<>();
         List<Long> raisesMs = new ArrayList<>();
         history.parts()

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.function.Consumer;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.checker.replay.Promise;
-import tv.tiercast.protocol.Planning;
 
 /** A scenario passes as it is, and breaks a promise once a node is given a bug. */
 final class PlantedBug {
@@ -21,12 +20,12 @@ final class PlantedBug {
 
     private PlantedBug() {}
 
-    static void assertCaught(Planning planning, Promise promise, String words, String events, Consumer<Tampering> bug) {
+    static void assertCaught(Promise promise, String words, String events, Consumer<Tampering> bug) {
         Plot plot = Plot.of(1, FLEET + events);
-        assertThat(new Simulation(plot, planning, HistoryStore.inMemory()).run().problems())
+        assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
                 .isEmpty();
 
-        Simulation buggy = new Simulation(plot, planning, HistoryStore.inMemory());
+        Simulation buggy = new Simulation(plot, HistoryStore.inMemory());
         bug.accept(new Tampering(buggy, plot.scenario()));
         SeedOutcome outcome = buggy.run();
         assertThat(outcome.crash()).isNull();

@@ -1,5 +1,7 @@
 package tv.tiercast.lab.simulation;
 
+import static tv.tiercast.lab.simulation.PlantedBug.assertCaught;
+
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.replay.Promise;
@@ -12,7 +14,7 @@ import tv.tiercast.simulator.SimDisk;
 import tv.tiercast.simulator.World;
 
 /** The checker can fail: each scenario passes as it is, and breaks one promise once a node is given a bug. */
-class PlantedBugTest extends WithPlantedBugs {
+class PlantedBugTest {
     private static final String ZAPPING = "zaps_per_hour: 400\n";
     private static final String DIP = "events: [{at_s: 2, do: budget, to_share_of_need: 0.7, for_s: 4}]\n";
 

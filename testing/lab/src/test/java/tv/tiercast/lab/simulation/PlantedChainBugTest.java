@@ -1,5 +1,7 @@
 package tv.tiercast.lab.simulation;
 
+import static tv.tiercast.lab.simulation.PlantedBug.assertCaught;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,7 +10,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.core.chain.Steps;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.ledger.Change;
@@ -190,9 +191,5 @@ class PlantedChainBugTest {
                         edit.accept(install.getSnapshotBuilder());
                     }
                 }));
-    }
-
-    private static void assertCaught(Promise promise, String words, String events, Consumer<Tampering> bug) {
-        PlantedBug.assertCaught(Planning.AT_SITES, promise, words, events, bug);
     }
 }

@@ -1,11 +1,12 @@
 package tv.tiercast.lab.simulation;
 
+import static tv.tiercast.lab.simulation.PlantedBug.assertCaught;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.replay.Promise;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.Installed;
@@ -13,7 +14,7 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.AgentFrame;
 
 /** The checker catches a breach of each of the fallback's rules, once a node is given that bug. */
-class PlantedFallbackBugTest extends WithPlantedBugs {
+class PlantedFallbackBugTest {
     private static final String LINK_CUT = """
             agents_per_site: 1
             zaps_per_hour: 0
@@ -29,11 +30,7 @@ class PlantedFallbackBugTest extends WithPlantedBugs {
 
     @Test
     void oneThatPassesAViewerOver() {
-        assertCaught(
-                Promise.PRIORITY,
-                planning == Planning.AT_SITES ? "it was lowered" : "a fallback lowered it",
-                LINK_CUT,
-                Tampering::turnPrioritiesRound);
+        assertCaught(Promise.PRIORITY, "it was lowered", LINK_CUT, Tampering::turnPrioritiesRound);
     }
 
     @Test
@@ -95,7 +92,6 @@ class PlantedFallbackBugTest extends WithPlantedBugs {
                         "controller",
                         AgentFrame::newBuilder,
                         frame -> frame.getMessagesBuilderList().forEach(message -> {
-                            message.clearMend();
                             if (message.getAppend().getStepsList().stream()
                                     .anyMatch(step -> step.getRecord().getEarly())) {
                                 message.getAppendBuilder().clearSteps();

@@ -17,9 +17,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.controller.ControllerNode;
@@ -35,7 +34,6 @@ import tv.tiercast.history.row.SiteMinute;
 import tv.tiercast.history.store.HistoryFolder;
 import tv.tiercast.history.store.RowWriter;
 import tv.tiercast.lab.summary.Summary;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.runtime.Platform;
 
 /** The controllers' history of a night of cuts and faults, beside what the lab's viewers saw of it. */
@@ -79,12 +77,11 @@ class RecordedNightTest {
         recording.shutdown();
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void theReportAgreesWithTheLabsSummary(Planning planning) {
+    @Test
+    void theReportAgreesWithTheLabsSummary() {
         HistoryStore store = HistoryStore.inMemory();
         Plot plot = Plot.of(Long.getLong("seed", 1), NIGHT);
-        Simulation night = new Simulation(plot, planning, store);
+        Simulation night = new Simulation(plot, store);
         night.startControllersWith(this::recording);
         assertThat(night.run().problems()).isEmpty();
         JsonNode lab = Summary.of(History.open(store), Map.of()).toJson();

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.checker.history.HistoryStore;
 
 /** The cluster is made anew from a backup while a node of the site is down, and the site's agents know different ledgers. */
-class RestoreTest extends OnBothPaths {
+class RestoreTest {
     private static final String SCENARIO = """
             duration_s: 14
             round_trip_ms: 10
@@ -36,7 +36,7 @@ class RestoreTest extends OnBothPaths {
         for (Twist.Kind loss : List.of(Twist.Kind.RESTORE, Twist.Kind.RECOVERY)) {
             List<Twist> twists = List.of(new Twist(Twist.Kind.EARLY_BACKUP, 0, 0, 0), new Twist(loss, 1, 3, 3));
             Plot plot = new Plot(1, scenario, 2, LadderShape.BUILT_IN, twists);
-            assertThat(simulation(plot, HistoryStore.inMemory()).run().problems())
+            assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
                     .as("%s", loss)
                     .isEmpty();
         }
@@ -56,7 +56,8 @@ class RestoreTest extends OnBothPaths {
         List<Twist> twists = List.of(new Twist(Twist.Kind.EARLY_BACKUP, 0, 0, 0), new Twist(loss, 1, 1, 3));
         Plot plot = new Plot(1, scenario, 2, LadderShape.BUILT_IN, twists);
 
-        assertThat(simulation(plot, HistoryStore.inMemory()).run().problems()).isEmpty();
+        assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
+                .isEmpty();
     }
 
     @ParameterizedTest
@@ -78,7 +79,8 @@ class RestoreTest extends OnBothPaths {
                 new Twist(Twist.Kind.BACKUP, 6, 0, 0),
                 new Twist(Twist.Kind.RESTORE, 7, 1, 0));
         Plot plot = new Plot(1, scenario, 2, LadderShape.BUILT_IN, twists.subList(0, lostAgain ? 4 : 2));
-        assertThat(simulation(plot, HistoryStore.inMemory()).run().problems()).isEmpty();
+        assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
+                .isEmpty();
     }
 
     @Test
@@ -93,7 +95,7 @@ class RestoreTest extends OnBothPaths {
                     new Twist(Twist.Kind.RESTORE, 1, 1, 0),
                     new Twist(Twist.Kind.CONFIG_CHANGE, 2.02 + seed / 30.0, 0, 3));
             Plot plot = new Plot(seed, scenario, 2, LadderShape.BUILT_IN, twists);
-            assertThat(simulation(plot, HistoryStore.inMemory()).run().problems())
+            assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
                     .as("seed %d", seed)
                     .isEmpty();
         });
@@ -107,7 +109,7 @@ class RestoreTest extends OnBothPaths {
             Plot plot =
                     new Plot(seed, SCENARIO.formatted(node, 3 + seed % 3), 2, LadderShape.BUILT_IN, List.of(restore));
 
-            assertThat(simulation(plot, HistoryStore.inMemory()).run().problems())
+            assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
                     .as("seed %d", seed)
                     .isEmpty();
         });

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.HistoryStore;
-import tv.tiercast.testing.KnownBug;
 
 /**
  * Critical viewers queue at a site that is cut off while the controllers are recovered from an old disk. The plot is what is
- * left of a seed without the events that it does not need. About two timings in five show the bug, so several are played.
+ * left of a seed without the events that it does not need. Whether their requests come before the first survey depends on
+ * the timing, so several are played.
  */
 class ReturnAfterRestoreTest {
     private static final int TIMINGS = 12;
@@ -44,7 +44,6 @@ class ReturnAfterRestoreTest {
             """;
 
     @Test
-    @KnownBug("the first requests after a site's return lower viewers that could have shared a better group")
     void queuedRequestsLowerNobodyWhoCouldShareABetterGroup() {
         List<Twist> twists = List.of(
                 new Twist(Twist.Kind.EARLY_BACKUP, 0, 0, 824), new Twist(Twist.Kind.RECOVERY, 4.025, 0.226, 421));

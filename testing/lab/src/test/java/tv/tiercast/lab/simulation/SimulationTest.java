@@ -1,9 +1,53 @@
 package tv.tiercast.lab.simulation;
 
-import tv.tiercast.protocol.Planning;
+import static org.assertj.core.api.Assertions.assertThat;
 
-class SimulationTest extends SeedsOfOnePath {
-    SimulationTest() {
-        super(Planning.AT_CONTROLLERS);
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The first seeds of each mix. */
+class SimulationTest {
+
+    @Test
+    void theFirstSeedsKeepEveryPromise() {
+        Campaign campaign = Campaign.run(Mix.DEFAULT, 1, 40, 2, (outcome, done) -> {});
+        assertThat(campaign.failures()).isEmpty();
+        assertThat(campaign.idleChecks()).isEmpty();
+    }
+
+    @Test
+    void aSeedAlwaysGivesTheSameHistory() {
+        for (long seed = 101; seed <= 103; seed++) {
+            String fingerprint = Simulation.run(seed, Mix.DEFAULT).fingerprint();
+            assertThat(fingerprint)
+                    .isNotEmpty()
+                    .isEqualTo(Simulation.run(seed, Mix.DEFAULT).fingerprint());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "FALLBACK, 20",
+        "UNHEARD, 10",
+        "STALLS, 4",
+        "RESTORE, 20",
+        "SLOW, 3",
+        "STEADY, 3",
+        "CODECS, 10",
+        "RENEWALS, 10",
+        "PACKAGES, 10",
+        "EMERGENCY, 20",
+        "EVENTS, 10",
+        "PLANNED, 10",
+        "LINKS, 10",
+        "TIERS, 10",
+        "CHANNELS, 12",
+        "LINES, 10"
+    })
+    void theHarderMixesKeepEveryPromise(Mix mix, int seeds) {
+        Campaign campaign = Campaign.run(mix, 1, seeds, 2, (outcome, done) -> {});
+        assertThat(campaign.failures()).isEmpty();
+        assertThat(campaign.idleChecks()).isEmpty();
     }
 }

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.checker.history.History;
 
 /** Steady delays between a site and its controllers, and between viewers and their site, use up a report's 5 s. */
-class SlowPathTest extends OnBothPaths {
+class SlowPathTest {
     private static final String SCENARIO = """
             duration_s: 75
             round_trip_ms: %d
@@ -27,8 +27,8 @@ class SlowPathTest extends OnBothPaths {
     @ParameterizedTest
     @CsvSource({"1200, 0.01", "1600, 0.01", "10, 1.2", "10, 2", "1200, 1.2"})
     void viewersRecoverFromACutAndFollowTheirLinksDown(int roundTripMs, String reportDelayS) {
-        History history =
-                played(1, SCENARIO.formatted(roundTripMs, reportDelayS)).history();
+        History history = SimulatedRun.of(1, SCENARIO.formatted(roundTripMs, reportDelayS))
+                .history();
 
         Map<Long, Integer> before = ratesAt(history, 39);
         assertThat(ratesAt(history, 45)).isNotEqualTo(before);

@@ -13,11 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.checker.history.History;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.viewer.Answer;
-import tv.tiercast.testing.KnownBug;
 
 /** Times are simulated. A simulated sync takes from a half to one and a half times its stated length. */
 class SlowSyncTest {
@@ -37,38 +35,28 @@ class SlowSyncTest {
             """;
 
     @ParameterizedTest
-    @CsvSource({
-        "AT_CONTROLLERS, all-controllers, 200, 1",
-        "AT_CONTROLLERS, all-controllers, 500, 1",
-        "AT_CONTROLLERS, all-controllers, 500, 3",
-        "AT_CONTROLLERS, forwarder-of-site-0, 1000, 1",
-        "AT_SITES, all-controllers, 200, 1",
-        "AT_SITES, all-controllers, 500, 1",
-        "AT_SITES, all-controllers, 500, 3"
-    })
-    void aCutOrARequestWaitsOnlyForTheSyncUnderWayAndItsOwn(Planning planning, String node, int syncMs, long seed) {
-        assertTwoSyncs(planning, node, syncMs, seed);
+    @CsvSource({"200, 1", "500, 1", "500, 3"})
+    void aCutOrARequestWaitsOnlyForTheSyncUnderWayAndItsOwn(int syncMs, long seed) {
+        assertTwoSyncs("all-controllers", syncMs, seed);
     }
 
     /** Three short syncs can pass for two long ones, so it takes a few seeds. */
     @Test
-    @KnownBug(
-            "an owner that plans sends a cut only once its earlier installs are saved, so the cut waits for a third sync")
-    void soDoesACutBehindASlowForwarderAtASiteThatPlans() {
+    void soDoesACutBehindASlowForwarder() {
         for (long seed = 1; seed <= 8; seed++) {
-            assertTwoSyncs(Planning.AT_SITES, "forwarder-of-site-0", 1_000, seed);
+            assertTwoSyncs("forwarder-of-site-0", 1_000, seed);
         }
     }
 
-    private static void assertTwoSyncs(Planning planning, String node, int syncMs, long seed) {
-        SimulatedRun run = SimulatedRun.of(planning, seed, BUSY_SITES.formatted(node, syncMs));
+    private static void assertTwoSyncs(String node, int syncMs, long seed) {
+        SimulatedRun run = SimulatedRun.of(seed, BUSY_SITES.formatted(node, syncMs));
 
         double twoSyncsMs = 2 * 1.5 * syncMs;
         // A site falls back without waiting for the controllers' disks, but does wait for its own.
         boolean ownDisk = node.startsWith("forwarder");
         assertFitted(run, "link", ownDisk, syncMs);
-        // One that plans acts only on a declaration that is committed.
-        assertFitted(run, "operator", ownDisk || planning == Planning.AT_SITES, syncMs);
+        // It acts only on a declaration that is committed.
+        assertFitted(run, "operator", true, syncMs);
         // The slow forwarder serves the even sites.
         List<Wait> slowed = waits(run.history(), site -> !ownDisk || site % 2 == 0);
         assertThat(median().compute(
@@ -79,8 +67,7 @@ class SlowSyncTest {
 
         List<Wait> waits = waits(run.history(), site -> true);
         // A lost refusal waits for the viewer's retry, however fast the disks are.
-        SimulatedRun lossless =
-                SimulatedRun.of(planning, seed, "messages_lost: 0\n" + BUSY_SITES.formatted(node, syncMs));
+        SimulatedRun lossless = SimulatedRun.of(seed, "messages_lost: 0\n" + BUSY_SITES.formatted(node, syncMs));
         assertEachIsSettled(waits(lossless.history(), site -> true), twoSyncsMs, 50);
         assertEachIsSettled(waits, twoSyncsMs, RETRY_PAUSE_MS + 50);
         assertThat(p99(waits.stream().filter(wait -> !wait.isOvertaken()).map(wait -> wait.ms(wait.dueUs))))

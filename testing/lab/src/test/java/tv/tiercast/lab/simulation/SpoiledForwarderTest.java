@@ -14,7 +14,7 @@ import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.Holding;
 
 /** Viewers are lowered for their links, their reports stop being of use, and then the forwarder loses its table. */
-class SpoiledForwarderTest extends OnBothPaths {
+class SpoiledForwarderTest {
     private static final long RETURN_US = 15_000_000;
     private static final String SCENARIO = """
             name: spoiled-forwarder
@@ -34,13 +34,14 @@ class SpoiledForwarderTest extends OnBothPaths {
     private final Map<Long, Integer> committedKbps = new HashMap<>();
     private final List<Holding> raised = new ArrayList<>();
     private long committedVersion;
-    private long mendedUs = Long.MAX_VALUE;
+    private long refilledUs = Long.MAX_VALUE;
 
     @ParameterizedTest
     @CsvSource({"old, false", "empty, false", "old, true", "empty, true"})
-    void theTableIsMendedWithinASecondAndNobodyGoesAboveItsCommittedTier(String disk, boolean agentToo) {
+    void theTableIsRefilledWithinASecondAndNobodyGoesAboveItsCommittedTier(String disk, boolean agentToo) {
         String agentFault = agentToo ? "  - {at_s: 14, do: kill, node: agent-of-site-0, for_s: 1}\n" : "";
-        History history = played(1, SCENARIO.formatted(disk) + agentFault).history();
+        History history =
+                SimulatedRun.of(1, SCENARIO.formatted(disk) + agentFault).history();
         long startUs = history.window().getStartUs();
         history.parts().forEach(part -> history.readPart(part, event -> note(event, event.getAtUs() - startUs)));
 
@@ -48,7 +49,7 @@ class SpoiledForwarderTest extends OnBothPaths {
                 .as("viewers that the old disk has on a higher tier")
                 .filteredOn(viewer -> committedKbps.get(viewer) < firstKbps.get(viewer))
                 .hasSizeGreaterThan(5);
-        assertThat(mendedUs - RETURN_US).isLessThan(1_000_000);
+        assertThat(refilledUs - RETURN_US).isLessThan(1_000_000);
         assertThat(raised).isEmpty();
     }
 
@@ -64,7 +65,7 @@ class SpoiledForwarderTest extends OnBothPaths {
                 committedKbps.put(holding.getViewer(), holding.getKbps());
             }
         } else if (delivery.getVersion() >= committedVersion) {
-            mendedUs = Math.min(mendedUs, atUs);
+            refilledUs = Math.min(refilledUs, atUs);
             delivery.getHoldingsList().stream()
                     .filter(holding -> holding.getKbps() > committedKbps.get(holding.getViewer()))
                     .forEach(raised::add);

@@ -34,7 +34,7 @@ import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.World;
 
 /** What a forwarder does must reach the leader through the agent, and the leader's answer must reach the viewer. */
-class SteeredSiteTest extends OnBothPaths {
+class SteeredSiteTest {
     private final World world = new World(1);
     private final Scenario scenario = Scenario.parse("""
             duration_s: 10
@@ -48,7 +48,7 @@ class SteeredSiteTest extends OnBothPaths {
 
     @BeforeEach
     void makeFleet() {
-        fleet = new SimFleet(world, scenario, 1, planning);
+        fleet = new SimFleet(world, scenario, 1);
     }
 
     /** Channel 1 has an address only for its lowest tier, and channel 2 has none. */

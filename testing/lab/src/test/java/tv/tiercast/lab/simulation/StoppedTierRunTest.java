@@ -4,13 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.core.lineup.TierFacts;
-import tv.tiercast.protocol.Planning;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.Holding;
 
@@ -33,31 +32,29 @@ class StoppedTierRunTest {
     private record Held(long atUs, int kbps) {}
 
     @ParameterizedTest
-    @CsvSource({"AT_CONTROLLERS, 0", "AT_CONTROLLERS, 1", "AT_SITES, 0", "AT_SITES, 1"})
-    void itLeavesAtOnceAndReturns(Planning planning, int paced) {
-        List<Integer> kbps = kbpsAt(planning, SCENARIO.formatted(paced, 4_500, ""), 19.9, 20.1, 34.9, 49);
+    @ValueSource(ints = {0, 1})
+    void itLeavesAtOnceAndReturns(int paced) {
+        List<Integer> kbps = kbpsAt(SCENARIO.formatted(paced, 4_500, ""), 19.9, 20.1, 34.9, 49);
 
         assertThat(kbps.subList(1, 3)).doesNotContain(4_500).allMatch(rate -> rate >= 2_500);
         assertThat(kbps.get(0)).isEqualTo(4_500);
         assertThat(kbps.get(3)).isGreaterThanOrEqualTo(4_500);
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void oneThatReportsOnlyWhatItReceivesLeavesADeadLowestTierOnceTheBudgetAllows(Planning planning) {
+    @Test
+    void oneThatReportsOnlyWhatItReceivesLeavesADeadLowestTierOnceTheBudgetAllows() {
         String cut = "- {at_s: 15, do: budget, to_share_of_need: 0.1, for_s: 11}";
 
-        assertThat(kbpsAt(planning, SCENARIO.formatted(1, 400, cut), 25, 34))
+        assertThat(kbpsAt(SCENARIO.formatted(1, 400, cut), 25, 34))
                 .satisfiesExactly(
                         during -> assertThat(during).isEqualTo(400),
                         after -> assertThat(after).isGreaterThan(400));
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void theCheckerCatchesAForwarderThatKeepsItsFindingsToItself(Planning planning) {
+    @Test
+    void theCheckerCatchesAForwarderThatKeepsItsFindingsToItself() {
         String scenario = SCENARIO.formatted(0, 4_500, "");
-        Simulation simulation = new Simulation(Plot.of(1, scenario), planning, HistoryStore.inMemory());
+        Simulation simulation = new Simulation(Plot.of(1, scenario), HistoryStore.inMemory());
         new Tampering(simulation, scenario)
                 .frames(
                         "forwarder",
@@ -74,11 +71,10 @@ class StoppedTierRunTest {
     }
 
     /** The other rules take the ledger's word for which tiers a viewer could have had. */
-    @ParameterizedTest
-    @EnumSource
-    void theCheckerCatchesAForwarderThatCallsALiveTierDead(Planning planning) {
+    @Test
+    void theCheckerCatchesAForwarderThatCallsALiveTierDead() {
         String scenario = SCENARIO.substring(0, SCENARIO.indexOf("events:")).formatted(0);
-        Simulation simulation = new Simulation(Plot.of(1, scenario), planning, HistoryStore.inMemory());
+        Simulation simulation = new Simulation(Plot.of(1, scenario), HistoryStore.inMemory());
         new Tampering(simulation, scenario)
                 .frames(
                         "forwarder",
@@ -93,10 +89,9 @@ class StoppedTierRunTest {
         assertThat(simulation.run().problems().toString()).contains("was neither stopped nor disabled");
     }
 
-    private static List<Integer> kbpsAt(Planning planning, String scenario, double... seconds) {
+    private static List<Integer> kbpsAt(String scenario, double... seconds) {
         HistoryStore store = HistoryStore.inMemory();
-        assertThat(new Simulation(Plot.of(1, scenario), planning, store).run().problems())
-                .isEmpty();
+        assertThat(new Simulation(Plot.of(1, scenario), store).run().problems()).isEmpty();
         History history = History.open(store);
         List<Held> held = new ArrayList<>();
         List<Long> changesUs = new ArrayList<>();

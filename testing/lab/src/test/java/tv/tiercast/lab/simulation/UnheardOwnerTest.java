@@ -11,7 +11,7 @@ import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.World;
 
 /** The controllers stop hearing a site's owner, which still hears them. Then their leader is paused. */
-class UnheardOwnerTest extends OnBothPaths {
+class UnheardOwnerTest {
     private static final String SCENARIO = """
             duration_s: 25
             sites: {count: 2, viewers: 5, spread: 0}
@@ -24,7 +24,7 @@ class UnheardOwnerTest extends OnBothPaths {
     @ParameterizedTest
     @ValueSource(longs = {3_000, 4_980})
     void theNewLeaderDoesNotStartTheWaitAgain(long pauseAfterMs) {
-        Simulation simulation = simulation(Plot.of(1, SCENARIO), HistoryStore.inMemory());
+        Simulation simulation = new Simulation(Plot.of(1, SCENARIO), HistoryStore.inMemory());
         World world = simulation.world();
         world.network().tapFrames((from, to, frame) -> {
             long sinceMs = world.nowMs() - UNHEARD_FROM_MS;
@@ -55,9 +55,7 @@ class UnheardOwnerTest extends OnBothPaths {
             leader = controller;
         }
         if (frame.getMessagesList().stream()
-                .anyMatch(message -> message.getGrant().getOwner().getEpoch() == 2
-                        || message.getRecordsList().stream()
-                                .anyMatch(record -> record.getOwner().getEpoch() == 2))) {
+                .anyMatch(message -> message.getGrant().getOwner().getEpoch() == 2)) {
             takenOverMs = Math.min(takenOverMs, sinceMs);
         }
     }

@@ -11,7 +11,7 @@ import tv.tiercast.checker.history.History;
 import tv.tiercast.protocol.ledger.Reason;
 
 /** The viewers of a whole cluster send the same reports whether their feed loses 3%, or each of their lines. */
-class UpstreamLossRunTest extends OnBothPaths {
+class UpstreamLossRunTest {
     private static final String SCENARIO = """
             duration_s: 25
             sites: {count: 2, viewers: 10, spread: 0}
@@ -43,7 +43,7 @@ class UpstreamLossRunTest extends OnBothPaths {
     }
 
     private Set<Long> movedForTheirLinks(String scenario) {
-        History history = played(1, scenario).history();
+        History history = SimulatedRun.of(1, scenario).history();
         Set<Long> viewers = new HashSet<>();
         for (String part : history.parts()) {
             history.readPart(

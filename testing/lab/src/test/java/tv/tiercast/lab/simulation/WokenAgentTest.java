@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class WokenAgentTest extends OnBothPaths {
+class WokenAgentTest {
     @Test
     void anAgentThatSleptIntoACutOffRefusesRequestsInsteadOfSendingThemOn() {
-        SimulatedRun run = played(1, """
+        SimulatedRun run = SimulatedRun.of(1, """
                 duration_s: 20
                 round_trip_ms: 10
                 agents_per_site: 1

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.Checker;
 
-class WokenViewerTest extends OnBothPaths {
+class WokenViewerTest {
     /** An agent without keys turns Hellos away, so the viewers fall asleep in long pauses between them. */
     @Test
     void aViewerThatSleptBetweenTwoHellosSendsTheSecond() {
-        SimulatedRun run = played(1, """
+        SimulatedRun run = SimulatedRun.of(1, """
                 duration_s: 20
                 agents_per_site: 1
                 sites: {count: 2, viewers: 30}

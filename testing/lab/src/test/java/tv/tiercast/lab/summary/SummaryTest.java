@@ -14,15 +14,23 @@ import static tv.tiercast.protocol.viewer.Answer.Outcome.REFUSED;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.history.FaultUndone;
 import tv.tiercast.checker.history.LeaderChange;
+import tv.tiercast.checker.history.RequestSent;
+import tv.tiercast.checker.history.Restart;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Tally;
 import tv.tiercast.checker.history.Uplink;
+import tv.tiercast.checker.history.Usage;
+import tv.tiercast.protocol.forwarder.Delivery;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Assignment;
 
 class SummaryTest {
@@ -300,9 +308,158 @@ class SummaryTest {
     }
 
     @Test
+    void refusalsAreCountedByReasonAndPriority() {
+        Summary summary = history.request(1_000, 1, 2, 1_000)
+                .answer(1_010, 1, 2, REFUSED, BUDGET)
+                .request(2_000, 1, 3, 2_000)
+                .answer(2_010, 1, 3, REFUSED, Reason.OVERLOAD)
+                .site(
+                        3_000,
+                        SiteEvent.newBuilder()
+                                .setViewer(2)
+                                .setRequest(RequestSent.newBuilder()
+                                        .setId(2)
+                                        .setChannel(1)
+                                        .setDueUs(3_000_000)
+                                        .setPriority(Priority.BASIC)))
+                .answer(3_010, 2, 2, REFUSED, BUDGET)
+                .summary();
+
+        assertThat(summary.toJson()
+                        .at("/requests/refused_by_reason_and_priority")
+                        .toString())
+                .isEqualTo("{'BUDGET':{'standard':1,'basic':1},'OVERLOAD':{'standard':1}}".replace('\'', '"'));
+        expect(summary.toJson(), "/requests/refused_by_reason/BUDGET", 2);
+        expect(summary.toJson(), "/requests/refused_by_priority/standard", 2);
+        assertThat(summary.toTable()).containsPattern("BUDGET +standard 1, basic 1");
+    }
+
+    @Test
+    void waitsAreSplitByTheFaultThatTheyMet() {
+        Fault.Builder kill = Fault.newBuilder().setKind(Fault.Kind.KILL).setTarget(Fault.Target.AGENT);
+        during(10_000, 20_000, kill.clone().setId(1).addSites(0));
+        during(30_000, 31_000, kill.clone().setId(2).addSites(0).setStandby(true));
+        during(40_000, 41_000, kill.clone().setId(3).addSites(7));
+        long[][] dueAndWaitMs = {{5_000, 11}, {9_990, 300}, {11_000, 200}, {15_000, 400}, {30_000, 500}, {40_000, 12}};
+        for (long[] each : dueAndWaitMs) {
+            history.request(each[0], 1, each[0], each[0]).answer(each[0] + each[1], 1, each[0], ADMITTED, REQUESTED);
+        }
+        JsonNode summary = history.json();
+
+        expect(summary, "/tune_without_fault_ms/n", 2);
+        expect(summary, "/tune_without_fault_ms/max", 12);
+        expect(summary, "/tune_with_fault_ms/n", 4);
+        expect(summary, "/tune_agent_lost_ms/n", 2);
+        expect(summary, "/tune_agent_lost_ms/max", 300);
+    }
+
+    @Test
+    void onlyAFaultAtItsSiteOrOfAMajorityExplainsATakeover() {
+        history.fault(10_000, Fault.Kind.KILL, Fault.Target.CONTROLLER, "a", 0);
+        during(
+                20_000,
+                21_000,
+                Fault.newBuilder().setId(1).setTarget(Fault.Target.AGENT).addSites(7));
+        during(
+                30_000,
+                31_000,
+                Fault.newBuilder().setId(2).setTarget(Fault.Target.AGENT).addSites(0));
+        long epoch = 0;
+        for (long ms : new long[] {-5, 10_100, 20_100, 30_100}) {
+            Delivery.Builder delivery = Delivery.newBuilder();
+            delivery.addDecisionsBuilder().getRecordBuilder().getOwnerBuilder().setEpoch(++epoch);
+            history.site(ms, SiteEvent.newBuilder().setDelivery(delivery));
+        }
+
+        expect(history.json(), "/failovers/unprovoked_takeovers", 2);
+    }
+
+    @Test
+    void aRestartIsTimedFromTheStartOfItsProcess() {
+        Restart.Builder restart =
+                Restart.newBuilder().setNode("a").setStartedUs(5_000_000).setListenedUs(6_000_000);
+        history.run(7_000, RunEvent.newBuilder().setRestart(restart))
+                .fault(7_000, Fault.Kind.KILL, Fault.Target.CONTROLLER, "a", 0)
+                .run(
+                        13_000,
+                        RunEvent.newBuilder()
+                                .setRestart(restart.setStartedUs(10_000_000)
+                                        .setListenedUs(11_500_000)
+                                        .setReadyUs(13_000_000)))
+                .run(14_000, change("c", "b"))
+                .run(18_000, change("b", "a"));
+        Summary summary = history.summary();
+
+        expect(summary.toJson(), "/controller_restarts/1/ready_s", 3);
+        assertThat(summary.toTable())
+                .contains(
+                        "a listens after 1.0 s, is ready never, leads never",
+                        "a listens after 1.5 s, is ready after 3.0 s, leads after 8.0 s");
+    }
+
+    @Test
+    void coresAreGivenForTheCalmestAndTheBusiestSpell() {
+        Usage.Builder usage = Usage.newBuilder().setAgentCores(3).setForwarderCores(1);
+        for (int cores : new int[] {2, 1, 1, 1, 1, 1, 9, 4, 4, 4, 4, 2}) {
+            usage.addSecondsBuilder().setAgentCores(cores).setForwarderCores(1);
+        }
+        JsonNode summary =
+                history.run(100_000, RunEvent.newBuilder().setUsage(usage)).json();
+
+        expect(summary, "/site_cores", 4);
+        expect(summary, "/calmest_cores/agent", 1);
+        expect(summary, "/busiest_cores/site", 6);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            19 | 19 | 30  | 0 |
+            25 | 1  | 900 | 0 | viewers ran 25 ms late
+            1  | 60 | 900 | 0 |
+            1  | 60 | 300 | 0 | requests 60 ms late
+            1  | 1  | 30  | 5 | dropped 5 datagrams
+            """)
+    void aLateLabMakesNoMeasurement(int lagMs, int requestLagMs, int waitMs, int dropped, @Nullable String doubt) {
+        Waits lag = new Waits();
+        lag.record(lagMs * 1_000L);
+        Waits requestLag = new Waits();
+        requestLag.record(requestLagMs * 1_000L);
+        Summary summary = history.request(1_000, 1, 2, 1_000)
+                .answer(1_000 + waitMs, 1, 2, ADMITTED, REQUESTED)
+                .site(
+                        100_000,
+                        SiteEvent.newBuilder()
+                                .setTally(Tally.newBuilder()
+                                        .setGeneratorLagUs(lag.encode())
+                                        .setRequestLagUs(requestLag.encode())
+                                        .setDroppedAtViewers(dropped)))
+                .summary();
+
+        assertThat(summary.toJson().required("is_measurement").asBoolean()).isEqualTo(doubt == null);
+        assertThat(summary.toTable().lines().filter(line -> line.contains("NOT A MEASUREMENT")))
+                .hasSize(doubt == null ? 0 : 1)
+                .allSatisfy(line -> assertThat(line).contains(doubt));
+    }
+
+    @Test
+    void coresThatLeaveOutAMachineAreNoMeasurement() {
+        history.run(100_000, RunEvent.newBuilder().setUsage(Usage.newBuilder().setPartial(true)));
+
+        assertThat(history.json().required("is_measurement").asBoolean()).isFalse();
+    }
+
+    @Test
     void theTableLeadsWithBrokenPromises() {
         assertThat(history.summary().toTable().lines().skip(2).findFirst().orElseThrow())
                 .contains("BROKEN: budget 2");
+    }
+
+    private void during(long fromMs, long untilMs, Fault.Builder fault) {
+        history.run(fromMs, RunEvent.newBuilder().setFault(fault))
+                .run(
+                        untilMs,
+                        RunEvent.newBuilder()
+                                .setFaultUndone(FaultUndone.newBuilder().setId(fault.getId())));
     }
 
     private JsonNode cutAndFit() {

@@ -23,7 +23,7 @@ public final class ComparedViewer {
 
         void refused(ComparedViewer viewer);
 
-        /** Its link state changed, which costs an entry in a digest. */
+        /** Its link state changed, which costs an entry in a survey. */
         void relisted();
 
         /** Its agent sent it a train of so many datagrams. */

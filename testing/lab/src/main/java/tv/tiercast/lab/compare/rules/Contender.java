@@ -9,7 +9,7 @@ import tv.tiercast.lab.population.Population;
 
 /** The rules that a comparison plays. */
 public enum Contender {
-    TIERCAST("the agent's link filter and the controllers' planner"),
+    TIERCAST("the agent's link filter and planner"),
     TIERCAST_RECEIVER("tiercast, where viewers know only what our own receiver can measure"),
     NAIVE("the highest tier under the last sample; one cap for the site under shortage"),
     PLAYER("a player's averages, with phones capped at 2,500 and tablets at 4,500 kbit/s; the same site cap"),

@@ -12,8 +12,8 @@ public interface GroupingRule {
 
     void leave(ComparedViewer viewer);
 
-    /** The site's link monitor reads so much. {@link #decide} follows, with a budget that is no higher. */
-    default void readLink(long linkKbps, long nowMs) {}
+    /** For a rule that fits a cut before anything else. {@link #decide} follows, with the same budget. */
+    default void cut(long budgetKbps, long nowMs) {}
 
     /** Called twice a second: answers requests, and moves viewers. */
     void decide(List<ComparedViewer> present, long budgetKbps, long nowMs);

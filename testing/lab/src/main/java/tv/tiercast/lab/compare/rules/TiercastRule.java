@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.client.Measurement;
 import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.core.ledger.FallbackOverlay;
+import tv.tiercast.core.ledger.CutRecord;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
@@ -21,23 +21,21 @@ import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.link.LinkSurvey;
 import tv.tiercast.core.link.SharedLine;
-import tv.tiercast.core.plan.FallbackPlanner;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.core.plan.Work;
+import tv.tiercast.lab.link.ProbedLine;
 import tv.tiercast.lab.population.Population;
 import tv.tiercast.lab.scenario.Scenario;
-import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.protocol.site.Digest;
-import tv.tiercast.protocol.site.Mend;
 import tv.tiercast.protocol.site.SiteRequest;
+import tv.tiercast.protocol.site.Survey;
 
 /**
- * The product's link filter, planner and ledger, wired as the agent and controller wire them, but with no network
- * between. Reports are lost and delayed as the scenario says.
+ * The product's link filter, planner and ledger, wired as the agent wires them, but with no wait for the
+ * controllers. Reports are lost and delayed as the scenario says.
  */
 final class TiercastRule implements GroupingRule {
     private static final long CLOCK_ID = 1;
@@ -91,7 +89,7 @@ final class TiercastRule implements GroupingRule {
     private final Int2ObjectOpenHashMap<int[]> rates = new Int2ObjectOpenHashMap<>();
     private final PriorityQueue<Report> late = new PriorityQueue<>(Comparator.comparingLong(Report::arrivesMs));
     private final List<SiteRequest> requests = new ArrayList<>();
-    private Digest.Builder digest = Digest.newBuilder().setSeq(1).setFull(true);
+    private Survey.Builder listing = Survey.newBuilder().setFull(true);
     private long surveyedMs;
 
     /** @param receivers whether every viewer is paced, and probes its line as the Java client does */
@@ -155,29 +153,20 @@ final class TiercastRule implements GroupingRule {
     public void leave(ComparedViewer viewer) {
         requests.add(nextRequest(viewer).build());
         seats.remove(viewer.profile().id());
-        digest.addViewer(viewer.profile().id()).addLink(LinkState.NONE);
+        listing.addViewer(viewer.profile().id()).addLink(LinkState.NONE);
     }
 
-    /** The site falls back, and the controllers answer before anything else happens. */
+    /** An owner fits any cut without measurements, whoever has declared it. */
     @Override
-    public void readLink(long linkKbps, long nowMs) {
-        if (ledger.loadKbps() <= linkKbps) {
+    public void cut(long budgetKbps, long nowMs) {
+        if (ledger.loadKbps() <= budgetKbps) {
             return;
         }
-        Budget budget = Budgets.of(linkKbps);
-        SiteRecord fallback = new FallbackOverlay(ledger, FallbackPlanner.plan(ledger, lineup, budget))
-                .inRows()
-                .getRecords(0);
-        Mend.Builder mend = Mend.newBuilder().setId(fallback.getVersion()).setFallen(true);
-        for (Change change : fallback.getChangesList()) {
-            install(change, nowMs);
-            mend.addViewer(change.getViewer()).addChannel(change.getChannel()).addKbps(change.getKbps());
-        }
-        ledger.apply(SiteRecord.newBuilder()
+        SiteRecord cut = planner.cut(ledger, lineup, Budgets.of(budgetKbps), nowMs)
                 .setSite(ledger.site())
-                .setVersion(fallback.getVersion())
-                .build());
-        plan(new Work(List.of(), budget, mend.build()), nowMs);
+                .setVersion(ledger.version() + 1)
+                .build();
+        CutRecord.applyTo(ledger, cut).inRows(ledger).getChangesList().forEach(change -> install(change, nowMs));
     }
 
     @Override
@@ -197,7 +186,7 @@ final class TiercastRule implements GroupingRule {
         while (!late.isEmpty() && late.element().arrivesMs <= nowMs) {
             late.remove().deliver(nowMs);
         }
-        sendDigest(present, nowMs);
+        takeSurvey(present, nowMs);
         if (planner.dueAtMs(ledger, lineup, measurements) <= nowMs) {
             plan(Work.NONE, nowMs);
         }
@@ -211,7 +200,7 @@ final class TiercastRule implements GroupingRule {
                 .setViewer(viewer.profile().id());
     }
 
-    private void sendDigest(List<ComparedViewer> present, long nowMs) {
+    private void takeSurvey(List<ComparedViewer> present, long nowMs) {
         survey.countPeriod(nowMs - surveyedMs);
         surveyedMs = nowMs;
         survey.begin(nowMs);
@@ -231,14 +220,14 @@ final class TiercastRule implements GroupingRule {
         }
         measurements.accept(
                 CLOCK_ID,
-                digest.setOldestMeasurementMs(survey.oldestMeasurementMs())
+                listing.setOldestMeasurementMs(survey.oldestMeasurementMs())
                         .setSurveyedVersion(ledger.version())
                         .build());
-        digest = Digest.newBuilder().setSeq(digest.getSeq() + 1);
+        listing = Survey.newBuilder();
     }
 
     private void divide(List<LineScreen> screens, long nowMs) {
-        new SharedLine(screens, 0, nowMs).divide(digest::addLines);
+        new SharedLine(screens, 0, nowMs).divide(listing::addLines);
         screens.forEach(screen -> list(screen.viewer, screen.state()));
     }
 
@@ -248,7 +237,7 @@ final class TiercastRule implements GroupingRule {
         if (seat.viewer.isAdmitted() && (link != seat.listedLink || channel != seat.listedChannel)) {
             seat.listedLink = link;
             seat.listedChannel = channel;
-            digest.addViewer(viewer).addLink(link);
+            listing.addViewer(viewer).addLink(link);
             seat.viewer.relisted();
         }
     }
@@ -294,7 +283,7 @@ final class TiercastRule implements GroupingRule {
 
     private void install(Change change, long nowMs) {
         Seat seat = seats.get(change.getViewer());
-        // The answer to a fallback names viewers that stay where they are.
+        // A record may name viewers that stay where they are.
         if (seat == null
                 || change.getGone()
                 || (change.getRequestKey() == 0 && change.getKbps() == seat.viewer.kbps())) {

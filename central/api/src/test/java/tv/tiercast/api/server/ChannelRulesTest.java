@@ -1,0 +1,54 @@
+package tv.tiercast.api.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.runtime.Address;
+
+class ChannelRulesTest {
+    private static final String RULES = "/v1/channel-rules";
+
+    @Test
+    void aRuleIsCheckedAuditedKeptByARollbackAndEndedByTimeOrByCall(@TempDir Path folder) throws Exception {
+        try (ThreeControllers cluster = new ThreeControllers(folder, Address.LOOPBACK, BuiltIn.network(2))) {
+            assertThat(put(cluster, 1, "{}")).contains("needs a priority");
+            assertThat(put(cluster, 1, "{'priority': 'gold'}")).contains("not 'gold'");
+            assertThat(put(cluster, 1, "{'reserve_kbps': 801}")).contains("no tier of 801");
+            assertThat(put(cluster, 3, "{'reserve_kbps': 800}")).contains("no channel '3'");
+            assertThat(put(cluster, 1, "{'reserve_kbps': 800, 'region': 'atlantis'}"))
+                    .contains("no site is in region");
+            assertThat(put(cluster, 1, "{'reserve_kbps': 800, 'lasts_s': 99999999999}"))
+                    .contains("366 days");
+            assertThat(put(cluster, 1, "{'reserve_kbps': 800, 'from_wall_ms': 5, 'lasts_s': 9}"))
+                    .contains("would have ended");
+            assertThat(cluster.call("DELETE", RULES + "/1?region=atlantis", "").status())
+                    .isEqualTo(404);
+            assertThat(channels(cluster)).isEmpty();
+
+            put(cluster, 2, "{'priority': 'critical', 'reserve_kbps': 800}");
+            assertThat(cluster.call("PUT", "/v1/config", "{'roll_back_to': 1}").status())
+                    .isEqualTo(200);
+            assertThat(cluster.get("/v1/audit").body()).contains("channel 2, at least critical, reserving 800 kbit/s");
+
+            put(cluster, 1, "{'priority': 'premium', 'lasts_s': 3600}");
+            assertThat(channels(cluster)).containsExactly("1", "2");
+            put(cluster, 1, "{'priority': 'premium', 'lasts_s': 1}");
+            ThreeControllers.await(() -> channels(cluster).size() == 1);
+            assertThat(cluster.call("DELETE", RULES + "/2", "").status()).isEqualTo(200);
+            assertThat(channels(cluster)).isEmpty();
+            assertThat(cluster.get("/v1/audit").body()).contains("channel clear");
+        }
+    }
+
+    private static String put(ThreeControllers cluster, int channel, String rule) {
+        return cluster.call("PUT", RULES + "/" + channel, rule).body();
+    }
+
+    private static List<String> channels(ThreeControllers cluster) {
+        return cluster.get(RULES).json().findValuesAsText("channel");
+    }
+}

@@ -1,0 +1,218 @@
+package tv.tiercast.config.table;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.config.field.Written;
+import tv.tiercast.protocol.Concerns;
+import tv.tiercast.protocol.PackedPorts;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ports.PortRow;
+import tv.tiercast.protocol.ticket.PackageNames;
+import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.runtime.BadInputException;
+
+/**
+ * Reads a ports table, be it a forwarder's own file or an upload. An export also lists spare lines and subscribers who have none
+ * yet, and may list a subscriber twice.
+ */
+public final class PortsReader {
+    private static final String SITE = "site";
+    private static final String VIEWER = "viewer";
+    private static final String PORT = "port";
+    private static final String IGMP_DEVICE = "igmp_device";
+    private static final String PACKAGES = "line_packages";
+    private static final int MAX_ROWS = 6_000_000;
+
+    private final Path file;
+    private final String text;
+    private final Consumer<String> notes;
+    private final UnaryOperator<String> checkPort;
+
+    // A fleet's millions of rows have few different cells, so each is checked and held once.
+    private final Map<String, String> ports = new HashMap<>();
+    private final Map<String, String> devices = new HashMap<>();
+    private final Map<String, PortRow> packages = new HashMap<>();
+
+    private PortsReader(Path file, String text, UnaryOperator<String> checkPort, Consumer<String> notes) {
+        this.file = file;
+        this.text = text;
+        this.checkPort = checkPort;
+        this.notes = notes;
+    }
+
+    /** A forwarder's file, whose rows serve all its sites. */
+    public static List<PortRow> read(Path file, String text, UnaryOperator<String> checkPort, Consumer<String> notes) {
+        PortsReader reader = new PortsReader(file, text, checkPort, notes);
+        SiteRows all = new SiteRows();
+        reader.forEachLine(reader.open(List.of(VIEWER, PORT), List.of()), row -> all.add(row, reader.parse(row)));
+        return List.copyOf(all.byViewer.values());
+    }
+
+    /**
+     * An upload, as {@link PackedPorts} for each site that it names.
+     *
+     * @param sites the network's, with their names
+     * @param only the number or name of the one site to take, which then needs no column; or empty
+     */
+    public static SortedMap<Integer, ByteString> pack(
+            Path file, String text, Map<Integer, String> sites, String only, Consumer<String> notes) {
+        Map<String, Integer> numbers = new HashMap<>();
+        sites.keySet().forEach(number -> numbers.put(number.toString(), number));
+        sites.forEach((number, name) -> numbers.put(name, number));
+        Integer chosen = only.isEmpty() ? null : numbers.get(only);
+        if (chosen == null && !only.isEmpty()) {
+            throw new BadInputException("the network has no site " + Written.quoted(only));
+        }
+        SortedMap<Integer, ByteString> packed = new TreeMap<>();
+        new PortsReader(file, text, PackedPorts::requirePort, notes)
+                .bySite(numbers, chosen)
+                .forEach((site, rows) -> {
+                    try {
+                        packed.put(site, PackedPorts.pack(rows.byViewer.values()));
+                    } catch (BadInputException e) {
+                        throw new BadInputException(file + ": site " + site + ": " + e.getMessage(), e);
+                    }
+                });
+        if (packed.isEmpty()) {
+            throw new BadInputException(file + " gives no viewer a port; to empty a site's table, name that site");
+        }
+        return packed;
+    }
+
+    private Map<Integer, SiteRows> bySite(Map<String, Integer> numbers, @Nullable Integer chosen) {
+        Map<Integer, SiteRows> bySite = new HashMap<>();
+        Table table = chosen == null
+                ? open(List.of(SITE, VIEWER, PORT), List.of())
+                : open(List.of(VIEWER, PORT), List.of(SITE));
+        if (chosen != null) {
+            bySite.put(chosen, new SiteRows());
+        }
+        forEachLine(table, row -> {
+            if (row.line() > MAX_ROWS) {
+                throw row.error("an upload may have " + MAX_ROWS + " lines; send some of the sites in another");
+            }
+            int site = chosen == null || table.columns().contains(SITE) ? siteIn(row, numbers) : chosen;
+            if (chosen == null || site == chosen) {
+                SiteRows rows = bySite.computeIfAbsent(site, first -> new SiteRows());
+                PortRow parsed = parse(row);
+                rows.add(row, parsed);
+                if (parsed.getViewer() > Ticket.MAX_VIEWER) {
+                    throw row.error("a viewer is a number from 1 to " + Ticket.MAX_VIEWER);
+                }
+                if (rows.byViewer.size() > PackedPorts.MAX_ROWS) {
+                    throw row.error("site " + site + " has more than " + PackedPorts.MAX_ROWS + " viewers");
+                }
+            }
+        });
+        return bySite;
+    }
+
+    /** A spreadsheet may have made 7.0 or 007 of a number. */
+    private static int siteIn(Row row, Map<String, Integer> numbers) {
+        String cell = row.text(SITE);
+        Integer site = numbers.get(cell);
+        if (site == null && cell.matches("[\\d.,\\h]+")) {
+            site = numbers.get(Integer.toString(row.integer(SITE, 0, Integer.MAX_VALUE)));
+        }
+        if (site == null) {
+            throw row.error("the network has no site " + row.quoted(SITE));
+        }
+        return site;
+    }
+
+    /** Without boxes, an export's other columns mean nothing, whatever they resemble. */
+    private Table open(List<String> required, List<String> more) {
+        List<String> optional = new ArrayList<>(more);
+        optional.addAll(List.of(IGMP_DEVICE, PACKAGES));
+        if (Table.parse(file, text, new Headings(required, optional), note -> {})
+                .columns()
+                .contains(IGMP_DEVICE)) {
+            optional.addAll(List.of("priority", "line_mbps"));
+        }
+        return Table.parse(file, text, new Headings(required, optional), notes);
+    }
+
+    private void forEachLine(Table table, Consumer<Row> whole) {
+        LongList halfEmpty = new LongArrayList();
+        table.forEach(row -> {
+            if (row.has(VIEWER) && row.has(PORT)) {
+                whole.accept(row);
+            } else {
+                halfEmpty.add(row.line());
+            }
+        });
+        if (!halfEmpty.isEmpty()) {
+            notes.accept(file + ": left out the lines without a viewer or a port: " + Concerns.few(halfEmpty));
+        }
+    }
+
+    private PortRow parse(Row row) {
+        PortRow.Builder parsed = PortRow.newBuilder()
+                .setViewer(row.identifier(VIEWER))
+                .setPort(row.parse(PORT, name -> ports.computeIfAbsent(name, checkPort)));
+        if (row.has(IGMP_DEVICE)) {
+            parsed.setIgmpDevice(row.parse(IGMP_DEVICE, name -> devices.computeIfAbsent(name, PortsReader::device)))
+                    .setPriority(row.has("priority") ? ViewerTable.priorityIn(row) : Priority.STANDARD)
+                    .setLineKbps((int) Math.round(1_000 * row.number("line_mbps", 0, 0.1, 100_000)));
+        }
+        if (row.has(PACKAGES)) {
+            PortRow named = row.parse(PACKAGES, cell -> packages.computeIfAbsent(cell, PortsReader::withPackages));
+            parsed.mergeFrom(named);
+        }
+        return parsed.build();
+    }
+
+    private static PortRow withPackages(String cell) {
+        return PortRow.newBuilder().addAllLinePackages(PackageNames.in(cell)).build();
+    }
+
+    private static String device(String written) {
+        String device = written.toLowerCase(Locale.ROOT);
+        if (device.length() > PackedPorts.MAX_DEVICE_CHARS) {
+            throw new BadInputException("a device's name has at most " + PackedPorts.MAX_DEVICE_CHARS + " characters");
+        }
+        return device;
+    }
+
+    private static final class SiteRows {
+        final Long2ObjectLinkedOpenHashMap<PortRow> byViewer = new Long2ObjectLinkedOpenHashMap<>();
+        final Map<String, PortRow> firstBoxes = new HashMap<>();
+
+        void add(Row row, PortRow next) {
+            PortRow other = byViewer.put(next.getViewer(), next);
+            if (other != null && !other.equals(next)) {
+                throw row.error("viewer " + next.getViewer() + " is listed twice, " + difference(other, next));
+            }
+            PortRow box = next.getIgmpDevice().isEmpty() ? null : firstBoxes.putIfAbsent(next.getPort(), next);
+            if (box != null && !haveSamePackages(box, next)) {
+                throw row.error("the boxes at " + next.getPort()
+                        + " differ in their packages, though any of them may take any of its rows");
+            }
+        }
+
+        private static String difference(PortRow one, PortRow other) {
+            if (!one.getPort().equals(other.getPort())) {
+                return "at " + one.getPort() + " and at " + other.getPort();
+            }
+            return haveSamePackages(one, other) ? "with another device, priority or rate" : "with other packages";
+        }
+
+        private static boolean haveSamePackages(PortRow one, PortRow other) {
+            return Iterables.elementsEqual(one.getLinePackagesList(), other.getLinePackagesList());
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package tv.tiercast.controller.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.EnumMap;
+import java.util.Map;
+import tv.tiercast.controller.format.Formats;
+import tv.tiercast.controller.node.Beat;
+import tv.tiercast.controller.site.Haste;
+import tv.tiercast.controller.site.StoredSite;
+import tv.tiercast.controller.wire.ShardEntry;
+import tv.tiercast.controller.wire.SiteWrite;
+
+/**
+ * Which of the sites' writes go in a leader's next entry.
+ *
+ * <p>Sites take turns, one write at a time. Budget work is proposed at once, and all else once in each {@link Beat}.
+ */
+final class WriteTurns {
+    private static final int ENTRY_WRITES = 256;
+    private static final int ENTRY_BYTES = 256 << 10;
+
+    /** This paces a fleet-wide takeover, since every replica builds two ledgers from an opening. */
+    static final int OPENING_BYTES_PER_BEAT = 64 << 10;
+
+    /** A site whose haste has changed is passed over when its turn comes. */
+    private final Map<Haste, ObjectLinkedOpenHashSet<StoredSite>> lines = new EnumMap<>(Haste.class);
+
+    private long routineAtNanos = Long.MIN_VALUE;
+    private long openingsAtNanos = Long.MIN_VALUE;
+
+    WriteTurns() {
+        for (Haste haste : Haste.values()) {
+            lines.put(haste, new ObjectLinkedOpenHashSet<>());
+        }
+    }
+
+    void lineUp(StoredSite site) {
+        Haste haste = site.writes().haste();
+        if (haste != null) {
+            line(haste).add(site);
+        }
+    }
+
+    boolean hasUrgent() {
+        return waits(Haste.AT_ONCE);
+    }
+
+    /** When an entry is due for what is not urgent; {@link Long#MAX_VALUE} if none is. */
+    long dueAtNanos(boolean evenIfEmpty) {
+        return Math.min(
+                waits(Haste.ON_THE_BEAT) || evenIfEmpty ? routineAtNanos : Long.MAX_VALUE,
+                waits(Haste.CUT_OPENING) || waits(Haste.OPENING) ? openingsAtNanos : Long.MAX_VALUE);
+    }
+
+    /** The caller must propose it. */
+    Batch next(long nowNanos) {
+        Batch batch = new Batch();
+        if (hasUrgent()) {
+            batch.fill(Haste.AT_ONCE, ENTRY_BYTES);
+        } else {
+            if (nowNanos >= openingsAtNanos) {
+                batch.fill(Haste.CUT_OPENING, OPENING_BYTES_PER_BEAT);
+                batch.fill(Haste.OPENING, OPENING_BYTES_PER_BEAT);
+                openingsAtNanos = batch.bytes == 0
+                        ? openingsAtNanos
+                        : Beat.after(nowNanos, Math.max(1, batch.bytes / OPENING_BYTES_PER_BEAT));
+            }
+            batch.fill(Haste.ON_THE_BEAT, ENTRY_BYTES);
+            routineAtNanos = waits(Haste.ON_THE_BEAT) ? nowNanos : Beat.after(nowNanos, 1);
+        }
+        return batch;
+    }
+
+    private boolean waits(Haste haste) {
+        return !line(haste).isEmpty();
+    }
+
+    private ObjectLinkedOpenHashSet<StoredSite> line(Haste haste) {
+        return requireNonNull(lines.get(haste));
+    }
+
+    final class Batch {
+        final ShardEntry.Builder entry = ShardEntry.newBuilder().setFormat(Formats.ENTRY);
+
+        /** Whether they must apply it without delay. */
+        boolean forFollowers;
+
+        private int bytes;
+
+        /** The last write may take the entry past so many bytes. */
+        private void fill(Haste haste, int mostBytes) {
+            while (waits(haste) && bytes < mostBytes && entry.getWritesCount() < ENTRY_WRITES) {
+                StoredSite site = line(haste).removeFirst();
+                if (site.writes().haste() == haste) {
+                    SiteWrite write = site.writes().take();
+                    entry.addWrites(write);
+                    bytes += write.getSerializedSize();
+                    forFollowers |= haste == Haste.AT_ONCE || site.mattersToFollowers(write.getAppend());
+                }
+                lineUp(site);
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package tv.tiercast.controller.site;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.node.ClusterView;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.DeclarationJoin;
+import tv.tiercast.core.ledger.PlannedBudgets;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.site.TableTerms;
+
+/**
+ * Declarations that a site's table has and the log has lost. Until the leader has taken them back, a replica sends the site
+ * no revision, since that would end them.
+ */
+final class LostDeclarations {
+    /** More than a site remembers. */
+    private static final int MAX_SOURCES = 1_100;
+
+    private static final int MAX_BYTES_EACH = 1_536;
+
+    private final SiteLog log;
+    private final SiteHost host;
+    private List<Declaration> found = List.of();
+    private long foundAtRevision;
+
+    LostDeclarations(SiteLog log, SiteHost host) {
+        this.log = log;
+        this.host = host;
+    }
+
+    /** Returns whether the table has any. */
+    boolean findIn(TableTerms table) {
+        if (table.getDeclarationsCount() == 0 || table.getDeclarationsCount() > MAX_SOURCES) {
+            return false;
+        }
+        Budget sites = Budgets.withUplink(
+                Budget.newBuilder()
+                        .addAllDeclarations(table.getDeclarationsList())
+                        .build(),
+                Long.MAX_VALUE);
+        List<Declaration> lacking = worthTakingBack(sites.getDeclarationsList());
+        if (!lacking.isEmpty()) {
+            found = lacking;
+            foundAtRevision = log.declared().revision();
+        }
+        return !lacking.isEmpty();
+    }
+
+    /** What the site has, as far as it is believed. Empty if the log lacks nothing. */
+    List<Declaration> toTakeBack() {
+        if (!found.isEmpty() && foundAtRevision != log.declared().revision()) {
+            found = worthTakingBack(found);
+            foundAtRevision = log.declared().revision();
+        }
+        return found;
+    }
+
+    private List<Declaration> worthTakingBack(List<Declaration> sites) {
+        Budget ours = log.declared().asBudget();
+        Set<Declaration> known = new HashSet<>(ours.getDeclarationsList());
+        Set<String> sources = new HashSet<>();
+        List<Declaration> believed = sites.stream()
+                .filter(one -> sources.add(one.getSource()) && one.getSerializedSize() <= MAX_BYTES_EACH)
+                .flatMap(one -> Stream.ofNullable(believed(one, Budgets.find(ours, one.getSource()))))
+                .toList();
+        Budget joined =
+                AdoptedBudget.of(ours, believed, log.awaitedIn(host.node().fleet()));
+        return known.containsAll(joined.getDeclarationsList()) || joined.getDeclarationsCount() > 2 * MAX_SOURCES
+                ? List.of()
+                : believed;
+    }
+
+    private @Nullable Declaration believed(Declaration sites, @Nullable Declaration ours) {
+        ClusterView fleet = host.node().fleet();
+        // After a restore the keys that sealed them may be lost too, so the site is taken at its word until its grant.
+        if (log.awaitsClaim(fleet)) {
+            return sites;
+        }
+        // A seal does not show whether a declaration has ended, so our copy stands in.
+        if (ours != null && DeclarationJoin.isSameCall(sites, ours) && !PlannedBudgets.isFurther(sites, ours)) {
+            return ours;
+        }
+        return (log.hasInheritedOwner() && Budgets.isNewer(sites, ours))
+                        || fleet.seals().isGenuine(log.site(), sites)
+                ? sites
+                : ours;
+    }
+}

@@ -1,0 +1,176 @@
+package tv.tiercast.controller.site;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.controller.node.ClusterView;
+import tv.tiercast.controller.operator.DeclarationOutcome;
+import tv.tiercast.controller.wire.Declare;
+import tv.tiercast.controller.wire.SiteWrite;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.CallClock;
+import tv.tiercast.core.ledger.PlannedBudgets;
+import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.site.TableTerms;
+
+/** A site's declarations, from an operator's call to its answer. */
+final class SiteRevisions {
+
+    private record Due(long budgetVersion, long configVersion, Budget budget) {}
+
+    private final SiteLog log;
+    private final SiteHost host;
+    private final LostDeclarations lost;
+    private final BooleanSupplier ownerCanConfirm;
+    private final HeldDeclarations held;
+    private @Nullable Due due;
+
+    /** The revision and the version of the keys at which all seals were last found current. */
+    private long sealedRevision;
+
+    private long sealedKeysVersion;
+    private Budget committed = Budget.getDefaultInstance();
+
+    SiteRevisions(SiteLog log, SiteHost host, LostDeclarations lost, BooleanSupplier ownerCanConfirm) {
+        this.held = new HeldDeclarations(this, host);
+        this.lost = lost;
+        this.log = log;
+        this.host = host;
+        this.ownerCanConfirm = ownerCanConfirm;
+    }
+
+    void hold(int caller, long call, Declare.Item item) {
+        held.hold(caller, call, item);
+        settle();
+    }
+
+    void settle() {
+        held.settle();
+    }
+
+    /**
+     * Queues the declarations, starts, expiries and new seals that would make a revision.
+     *
+     * @param wallMs a time of day that has surely come
+     */
+    void propose(WriteQueue queue, long wallMs) {
+        if (!lost.toTakeBack().isEmpty()) {
+            queue.addRevision(SiteWrite.newBuilder()
+                    .setGeneration(log.awaitedIn(host.node().fleet()))
+                    .setHandedBack(TableTerms.newBuilder().addAllDeclarations(lost.toTakeBack())));
+        }
+        Budget next = committed();
+        if (log.base().configVersion() == 0) {
+            next = propose(queue, next, host.node().fleet().restoredDeclarations(log.site()), 0);
+        }
+        long changeMs = PlannedBudgets.nextChangeWallMs(
+                propose(queue, next, held.all(), log.awaitedIn(host.node().fleet())));
+        if (changeMs <= wallMs) {
+            queue.addRevision(SiteWrite.newBuilder().setExpireWallMs(wallMs));
+        }
+        proposeSeals(queue);
+    }
+
+    boolean holdsCut() {
+        return !held.all().isEmpty()
+                && Budgets.effectiveKbps(held.addTo(dueBudget()))
+                        < Math.min(log.end().loadKbps(), Budgets.effectiveKbps(dueBudget()));
+    }
+
+    Budget dueBudget() {
+        Budget sites = log.base().budget();
+        ClusterView fleet = host.node().fleet();
+        long configVersion = fleet.lineup().version();
+        if (due == null
+                || due.budgetVersion != log.budgetVersion()
+                || due.budget.getRevision() != revision()
+                || due.configVersion != configVersion) {
+            SiteTerms terms = SiteTerms.foreseen(sites, fleet.wantedAt(log.site()));
+            // Without a revision it takes our declarations in place of the site's copy.
+            due = new Due(
+                    log.budgetVersion(),
+                    configVersion,
+                    log.declared()
+                            .under(terms, sites.toBuilder().clearRevision().build()));
+        }
+        return due.budget;
+    }
+
+    /** It has only declarations and refusals. */
+    Budget committed() {
+        if (committed.getRevision() != revision()) {
+            committed = log.declared().asBudget();
+        }
+        return committed;
+    }
+
+    long revision() {
+        return log.declared().revision();
+    }
+
+    /** Whether the site has delivered and saved that revision or a later one. */
+    boolean isInForce(long revision) {
+        return log.keeper().isInForce(revision) && !isUnreported();
+    }
+
+    /** False if there is no use in waiting for the site. */
+    boolean canConfirm() {
+        return ownerCanConfirm.getAsBoolean();
+    }
+
+    boolean isUnreported() {
+        return log.isUnreported(host.node().fleet());
+    }
+
+    DeclarationHistory history() {
+        return log.audit;
+    }
+
+    /** A declaration that the site has not taken is in no version yet. */
+    void describe(DeclarationOutcome.Builder outcome, long revision) {
+        outcome.setSite(log.site())
+                .setVersion(log.base().budget().getRevision() >= revision ? log.budgetVersion() : 0)
+                .setBudgetKbps(Budgets.effectiveKbps(dueBudget()))
+                .setCommittedKbps(log.base().loadKbps());
+    }
+
+    private void proposeSeals(WriteQueue queue) {
+        ClusterView fleet = host.node().fleet();
+        long keysVersion = fleet.settings().getTicketKeysVersion();
+        if (sealedRevision == revision() && sealedKeysVersion == keysVersion) {
+            return;
+        }
+        List<Declaration> copies =
+                fleet.seals().resealed(log.site(), committed().getDeclarationsList());
+        if (copies.isEmpty()) {
+            sealedRevision = revision();
+            sealedKeysVersion = keysVersion;
+        } else {
+            queue.addRevision(
+                    SiteWrite.newBuilder().setResealed(TableTerms.newBuilder().addAllDeclarations(copies)));
+        }
+    }
+
+    private Budget propose(WriteQueue queue, Budget before, List<Declaration> declarations, long unreportedIn) {
+        Budget budget = before;
+        for (int i = 0; i < declarations.size(); i++) {
+            Declaration call = declarations.get(i);
+            Budget next = CallClock.take(budget, call, unreportedIn);
+            if (!next.equals(budget)) {
+                // The seal is for the call as it will stand. If another gets in first, it is sealed again.
+                Declaration taken = requireNonNullElse(Budgets.find(next, call.getSource()), call);
+                long seal =
+                        host.node().fleet().seals().sealed(log.site(), taken).getSeal();
+                queue.addRevision(SiteWrite.newBuilder()
+                        .setGeneration(unreportedIn)
+                        .setDeclaration(call.toBuilder().setSeal(seal)));
+            }
+            budget = next;
+        }
+        return budget;
+    }
+}

@@ -1,0 +1,398 @@
+package tv.tiercast.controller.site;
+
+import com.google.common.collect.Lists;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tv.tiercast.controller.node.Counter;
+import tv.tiercast.controller.operator.LoadSample;
+import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.controller.operator.StandingFallback;
+import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.controller.story.LoadSeries;
+import tv.tiercast.controller.story.SiteReports;
+import tv.tiercast.controller.story.ViewerHistory;
+import tv.tiercast.controller.wire.Declare;
+import tv.tiercast.controller.wire.PeerMessage;
+import tv.tiercast.controller.wire.SiteWrite;
+import tv.tiercast.core.fit.Shortage;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.chain.BrokenRule;
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.chain.SiteAppend;
+import tv.tiercast.protocol.chain.SiteGrant;
+import tv.tiercast.protocol.chain.SiteReceipt;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ports.PortsWrite;
+import tv.tiercast.protocol.ports.SitePorts;
+import tv.tiercast.protocol.site.FallbackNotice;
+import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.SiteSummary;
+import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.protocol.vitals.NodeVitals;
+
+/**
+ * One site on one replica. Its owner writes the records, and the replica checks and keeps them. Queries are answered from
+ * the base of the chain, which is what the site is known to have delivered.
+ */
+public final class StoredSite implements SiteView {
+    private static final Logger LOG = LoggerFactory.getLogger(StoredSite.class);
+
+    private final SiteLog log;
+    private final SiteHost host;
+    private final LostDeclarations lost;
+    private final AgentFeeds agents;
+    private final OwnerPolicy policy;
+    private final WriteQueue writes;
+    private final WriteIntake intake;
+    private final SiteRevisions revisions;
+    private final OwnerSurvey survey;
+    private final SiteReports reports = new SiteReports();
+    private final LoadSeries series = new LoadSeries();
+
+    /** Replaced with each grant. */
+    private OwnerContact owner;
+
+    public StoredSite(SiteLog log, SiteHost host) {
+        this.log = log;
+        this.host = host;
+        this.lost = new LostDeclarations(log, host);
+        this.agents = new AgentFeeds(log, host, lost);
+        this.policy = new OwnerPolicy(host);
+        this.writes = new WriteQueue(log, host);
+        this.intake = new WriteIntake(log, host, agents, writes, policy);
+        this.owner = new OwnerContact(host, false);
+        this.revisions = new SiteRevisions(log, host, lost, () -> owner.isConnected() && owner.hasForwarder());
+        this.survey = new OwnerSurvey(host, agents);
+    }
+
+    public SiteLog log() {
+        return log;
+    }
+
+    public LinkMember asLinkMember() {
+        return new LinkMember(log, revisions, writes);
+    }
+
+    public WriteQueue writes() {
+        return writes;
+    }
+
+    /** Only for a leader. {@code wallMs} is a time of day that has surely come. */
+    public void queueRevisions(long wallMs) {
+        revisions.propose(writes, wallMs);
+    }
+
+    /** Whether a follower may have to send its receipt, or would misjudge a cut without it. */
+    public boolean mattersToFollowers(SiteAppend append) {
+        int changes = 0;
+        for (int i = 0; i < append.getStepsCount(); i++) {
+            changes += append.getSteps(i).getRecord().getChangesCount();
+        }
+        return owner.isRelayed() || changes > ledger().size() / 4;
+    }
+
+    /** It throws nothing, whatever the site has put in the write. */
+    public void apply(long index, SiteWrite write, long wallMs) {
+        if (!log.enter(index)) {
+            return;
+        }
+        switch (write.getCallCase()) {
+            case APPEND -> applyAppend(write.getAppend(), wallMs);
+            case CLAIM -> applyClaim(write, wallMs);
+            case LINK_GRANT -> log.grant(write.getLinkGrant());
+            case PORTS -> log.store(write.getPorts());
+            default -> log.revise(write, wallMs);
+        }
+    }
+
+    /** Follows each entry that has a write for this site. */
+    public void afterEntry() {
+        agents.push();
+        revisions.settle();
+    }
+
+    /** Takes a message from an agent, which may or may not be the owner. */
+    public void onMessage(MessageOrigin origin, FromSite message) {
+        if (message.hasPorts()) {
+            takeBack(origin, message);
+            return;
+        }
+        boolean forLeader = lost.findIn(message.getTableTerms());
+        if (origin.link() != null) {
+            agents.onMessage(origin.link(), message);
+        }
+        forLeader |= message.hasSummary() && !intake.demandsOpening(origin, message.getClockId()) && message.getRelay();
+        if (log.keeper().isGranted(message.getClockId())
+                && !log.awaitsClaim(host.node().fleet())) {
+            owner.onMessage(origin, message);
+            policy.onOwnersVitals(message.getSummary().getVitalsList());
+            reports.onMessage(
+                    message, host.node().wallMs().getAsLong(), host.node().chronicler());
+            forLeader |= message.hasLinkStates() && !survey.onAnswer(message);
+            revisions.settle();
+        }
+        forLeader |= message.hasClaim() && intake.onClaim(origin, message, owner);
+        forLeader |= message.hasAppend() && intake.onAppend(origin, message.getAppend());
+        if (forLeader && origin.link() != null && !host.isLeading()) {
+            host.tellLeader(PeerMessage.newBuilder().setPassedOn(message));
+        }
+    }
+
+    /** Takes what the leader has for an agent that this replica relays for. */
+    public void onPassBack(ToSite message) {
+        agents.onPassBack(message);
+    }
+
+    public void onDeclaration(int caller, long call, Declare.Item item) {
+        revisions.hold(caller, call, item);
+    }
+
+    /** Called several times a second, and when this replica starts to lead. */
+    public void tick() {
+        if (!host.isLeading()) {
+            writes.clear();
+        }
+        afterEntry();
+        survey.tick();
+        if (series.isDue(id(), host.nowMs())) {
+            sample();
+            log.audit.forgetCopied(host.node().fleet().settings().getAuditCopiedWallMs());
+        }
+    }
+
+    /** Sends its agents what they lack. */
+    public void push() {
+        agents.push();
+    }
+
+    /** Whether viewers wait for the leader to commit an operator's cut. A link's waits for no leader. */
+    public boolean awaitsCut() {
+        return revisions.holdsCut();
+    }
+
+    public boolean isConnected() {
+        return owner.isConnected();
+    }
+
+    public int id() {
+        return log.site();
+    }
+
+    @Override
+    public Ledger ledger() {
+        return log.base();
+    }
+
+    @Override
+    public Ledger unconfirmedLedger() {
+        return log.end();
+    }
+
+    @Override
+    public Budget dueBudget() {
+        return revisions.dueBudget();
+    }
+
+    /** Without the owner's count the ledger's marks must do. Counting here would compile a catalog on the site's word. */
+    @Override
+    public Shortage shortage() {
+        return owner.summary().hasShortage()
+                ? Shortage.of(owner.summary().getShortage())
+                : new Shortage(ledger().rationed(), ledger().rationed() > 0, 0);
+    }
+
+    @Override
+    public Owner owner() {
+        return log.keeper().granted();
+    }
+
+    @Override
+    public void askOwner(Runnable then) {
+        if (isConnected()) {
+            survey.ask(owner, then);
+        } else {
+            then.run();
+        }
+    }
+
+    @Override
+    public Measurements measurements() {
+        return survey.measurements();
+    }
+
+    @Override
+    public @Nullable StandingFallback fallback() {
+        FallbackNotice cut = owner.summary().getUnstoredCut();
+        return cut.getNumber() > ledger().version()
+                ? StandingFallback.newBuilder()
+                        .setBudgetKbps(cut.getBudgetKbps())
+                        .setLoadKbps(cut.getLoadKbps())
+                        .setMoved(cut.getViewers())
+                        .setParked(cut.getParked())
+                        .setLastedMs(Math.max(0, siteNowMs() - cut.getSinceMs()))
+                        .build()
+                : null;
+    }
+
+    @Override
+    public boolean isUnreported() {
+        return revisions.isUnreported();
+    }
+
+    @Override
+    public Optional<Boolean> steersVideo() {
+        return reports.steersVideo();
+    }
+
+    @Override
+    public boolean isUntold(long viewer) {
+        return isConnected() && reports.isUntold(viewer);
+    }
+
+    @Override
+    public boolean isMisranked(long viewer) {
+        return reports.isMisranked(viewer);
+    }
+
+    @Override
+    public long keysVersion() {
+        return isUnreported()
+                ? 0
+                : reports.keysVersion(owner(), host.node().fleet().keysVersion(id()));
+    }
+
+    @Override
+    public long siteNowMs() {
+        return owner.siteNowMs();
+    }
+
+    @Override
+    public long wallMs() {
+        return host.node().clock().likeliestMs();
+    }
+
+    @Override
+    public Contact contact() {
+        SiteSummary summary = owner.summary();
+        boolean delivered = ledger().budget().getRevision() > 0; // the log of 0.5.0 does not say
+        boolean pending = owner().getEpoch() != 0
+                && (!delivered || !log.isFigureSaved() || Budgets.effectiveKbps(dueBudget()) != ledger().budgetKbps());
+        return new Contact(
+                isConnected(),
+                owner.silentMs(),
+                delivered ? ledger().version() : 0,
+                pending,
+                summary.getForwarderDown(),
+                summary.getSentBytes(),
+                summary.getSentKbps());
+    }
+
+    /** Events above the ledger's version are those of the tail. */
+    @Override
+    public List<ViewerEvent> story(long viewer) {
+        List<ViewerEvent> story = log.history.story(viewer);
+        story.addAll(ViewerHistory.storyIn(
+                Lists.transform(log.keeper().chain().tail(), ChainStep::getRecord), viewer, ledger()));
+        return reports.story(viewer, story);
+    }
+
+    @Override
+    public Collection<Declaration> declared() {
+        return log.audit.all();
+    }
+
+    @Override
+    public List<NodeVitals> vitals() {
+        return isConnected() ? reports.vitals() : List.of();
+    }
+
+    @Override
+    public List<LoadSample> series() {
+        return series.samples();
+    }
+
+    @Override
+    public SitePorts ports() {
+        return log.ports();
+    }
+
+    private void takeBack(MessageOrigin origin, FromSite message) {
+        SitePorts table = message.getPorts();
+        if (table.getSite() != id()
+                || !log.hasLostPorts(table.getVersion(), host.node().fleet())) {
+            return;
+        }
+        if (host.isLeading()) {
+            writes.addPorts(PortsWrite.newBuilder()
+                    .setTable(table)
+                    .setReplacesVersion(ports().getVersion())
+                    .build());
+        } else if (origin.link() != null) {
+            host.tellLeader(PeerMessage.newBuilder().setPassedOn(message));
+        }
+    }
+
+    private void applyClaim(SiteWrite write, long wallMs) {
+        long epoch = owner().getEpoch();
+        SiteGrant grant = log.claim(write.getClaim(), write.getGeneration(), wallMs);
+        if (owner().getEpoch() != epoch) {
+            owner = new OwnerContact(host, host.isLeading());
+            policy.onGranted(id(), owner());
+        }
+        agents.send(grant);
+    }
+
+    private void applyAppend(SiteAppend append, long wallMs) {
+        long budgetVersion = log.budgetVersion();
+        SiteReceipt receipt;
+        try {
+            receipt = log.append(append, wallMs, (step, inRows, before) -> onDelivered(step, inRows, wallMs));
+        } catch (RuntimeException e) {
+            // Stopping would stop every replica, and again at each start. The owner opens its site again.
+            LOG.error("An append of site {} has failed, as it does on every replica", id(), e);
+            host.node().counters().count(Counter.RECORDS_REJECTED);
+            receipt = SiteReceipt.newBuilder()
+                    .setAsker(append.getClockId())
+                    .setBroken(BrokenRule.UNFIT_STEP)
+                    .setDetail(e.toString())
+                    .build();
+        }
+        agents.send(receipt);
+        if (receipt.getBroken() == BrokenRule.UNFIT_STEP || receipt.getBroken() == BrokenRule.TOO_FAR_AHEAD) {
+            intake.onUnfit(receipt.getDetail());
+        }
+        if (log.budgetVersion() != budgetVersion) {
+            sample();
+        }
+    }
+
+    private void sample() {
+        long wallMs = host.node().wallMs().getAsLong();
+        long sentKbps = isConnected() ? owner.summary().getSentKbps() : 0;
+        StandingFallback fallback = fallback();
+        if (fallback != null) {
+            series.sample(wallMs, fallback, ledger().size(), sentKbps);
+        } else if (owner.isHeard() && ledger().owner().getEpoch() != 0) {
+            series.sample(wallMs, ledger(), sentKbps);
+        }
+    }
+
+    private void onDelivered(ChainStep step, SiteRecord inRows, long wallMs) {
+        if (step.hasOpening()) {
+            host.node().counters().count(Counter.SITES_OPENED);
+            host.node().chronicler().onOpening(step.getOpening(), wallMs);
+        } else {
+            host.node().counters().countApplied(inRows);
+            host.node().chronicler().onRecord(inRows, wallMs);
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package tv.tiercast.controller.story;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tv.tiercast.controller.operator.Chronicler;
+import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.protocol.SiteProtocol;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.LocalRefusal;
+import tv.tiercast.protocol.site.SiteSummary;
+import tv.tiercast.protocol.vitals.NodeVitals;
+
+/** What a site's owner says for the API alone. None of it is replicated or saved. */
+public final class SiteReports {
+    private static final int KEPT_REFUSALS = 1024;
+    private static final int KEPT_VITALS = 8;
+
+    private record Refused(long viewer, ViewerEvent event) {}
+
+    /** A replica that has just started can hear the newest before the first summary that has the rest. */
+    private final Map<LocalRefusal, Refused> refusals = new LinkedHashMap<>(0);
+
+    private List<NodeVitals> vitals = List.of();
+    private List<Long> untold = List.of();
+    private List<Long> misranked = List.of();
+    private boolean listsAllMisranked;
+    private long clockId;
+    private Optional<Boolean> steersVideo = Optional.empty();
+    private long keysVersion;
+
+    /** Takes a message from the site's owner. */
+    public void onMessage(FromSite message, long wallMs, Chronicler chronicler) {
+        if (message.getClockId() != clockId) {
+            clockId = message.getClockId();
+            vitals = List.of();
+        }
+        SiteSummary summary = message.getSummary();
+        if (message.hasSummary()) {
+            keysVersion = message.getKeysVersion();
+            untold = summary.getUntoldList();
+            misranked = summary.getMisrankedList();
+            listsAllMisranked = summary.getOpen() && misranked.size() < SiteProtocol.MOST_MISRANKED;
+        }
+        if (summary.getVitalsCount() > 0) {
+            vitals = summary.getVitalsList().stream().limit(KEPT_VITALS).toList();
+            vitals.stream()
+                    .filter(NodeVitals::hasSteersVideo)
+                    .forEach(node -> steersVideo = Optional.of(node.getSteersVideo()));
+        }
+        for (LocalRefusal refusal : summary.getLocalRefusalsList()) {
+            long refusedWallMs = wallMs - (message.getNowMs() - refusal.getAtMs());
+            if (!refusals.containsKey(refusal)) {
+                chronicler.onLocalRefusal(message.getSite(), refusal.getRefusal(), refusedWallMs);
+            }
+            keep(refusal, refusedWallMs);
+        }
+    }
+
+    public Optional<Boolean> steersVideo() {
+        return steersVideo;
+    }
+
+    /** A first owner is sent the newest keys with its grant. A version above those is a lost cluster's. */
+    public long keysVersion(Owner owner, long newest) {
+        return owner.getEpoch() == 0 ? newest : keysVersion > newest ? 0 : keysVersion;
+    }
+
+    public boolean isUntold(long viewer) {
+        return untold.contains(viewer);
+    }
+
+    public boolean isMisranked(long viewer) {
+        return !listsAllMisranked || misranked.contains(viewer);
+    }
+
+    public List<NodeVitals> vitals() {
+        return vitals;
+    }
+
+    /** The recorded events in their order, with the viewer's local refusals among them by time. */
+    public List<ViewerEvent> story(long viewer, List<ViewerEvent> recorded) {
+        List<ViewerEvent> story = new ArrayList<>(recorded);
+        for (Refused refused : refusals.values()) {
+            if (refused.viewer == viewer) {
+                int at = story.size();
+                while (at > 0 && story.get(at - 1).getWallMs() > refused.event.getWallMs()) {
+                    at--;
+                }
+                story.add(at, refused.event);
+            }
+        }
+        return story;
+    }
+
+    private void keep(LocalRefusal local, long wallMs) {
+        refusals.putIfAbsent(
+                local,
+                new Refused(
+                        local.getRefusal().getViewer(),
+                        ViewerEvent.newBuilder()
+                                .setRefused(true)
+                                .setWallMs(wallMs)
+                                .setChannel(local.getRefusal().getChannel())
+                                .setReasonValue(local.getRefusal().getReasonValue())
+                                .build()));
+        if (refusals.size() > KEPT_REFUSALS) {
+            refusals.remove(refusals.keySet().iterator().next());
+        }
+    }
+}

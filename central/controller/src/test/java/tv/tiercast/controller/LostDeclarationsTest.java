@@ -1,0 +1,227 @@
+package tv.tiercast.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.controller.TestCluster.declaration;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.controller.operator.DeclarationOutcome;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.controller.query.Page;
+import tv.tiercast.controller.query.Query;
+import tv.tiercast.controller.restore.Generations;
+import tv.tiercast.controller.site.DeclarationHistory;
+import tv.tiercast.controller.wire.SiteImage;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.PlannedBudgets;
+import tv.tiercast.protocol.config.TicketKey;
+import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.ticket.MasterKeys;
+import tv.tiercast.simulator.SimDisk;
+import tv.tiercast.testing.KnownBug;
+
+/** The controllers lose a site's declarations and readings, and take them back from its table. */
+class LostDeclarationsTest {
+    private final TestCluster cluster = new TestCluster();
+    private final TestAgent agent = cluster.audience(0, 10);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReadingIsNotEndedByAWithdrawalFromBeforeIt(boolean byARestore) {
+        withdraw();
+        Runnable loss = prepareLoss(byARestore);
+        push(20_000);
+
+        loss.run();
+
+        assertBudgetIs(20_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void aReadingThatWasWithdrawnStaysSo(boolean byARestore, boolean declaredSince) {
+        push(20_000);
+        Runnable loss = prepareLoss(byARestore);
+        withdraw();
+        if (declaredSince) {
+            declare(declaration(0, 500_000));
+        }
+
+        loss.run();
+
+        assertBudgetIs(declaredSince ? 500_000 : TestCluster.BASE_KBPS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReturningSiteBringsBackNoReadingFromBeforeAnotherTokens(boolean restoredMeanwhile) {
+        declare(reading(100, 900_000).setWho("a"));
+        var away = cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
+        for (String who : List.of("b", "a")) {
+            cluster.run(100);
+            cluster.declare(0, 0, reading(1, 20_000).setWho(who).setMadeWallMs(cluster.world.nowMs()));
+        }
+        prepareLoss(restoredMeanwhile).run(); // which loses nothing, and has the agent say hello again
+
+        away.heal();
+
+        assertBudgetIs(20_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCutThatHasExpiredEndsNoReading(boolean byARestore) {
+        Runnable loss = prepareLoss(byARestore);
+        push(20_000);
+        var away = cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
+        loss.run();
+        cluster.run(5_000);
+        long endMs = cluster.operator(0).expiryAfter(1_000);
+        cluster.declare(
+                0,
+                0,
+                declaration(0, 500_000).setMadeWallMs(cluster.world.nowMs()).setExpiresWallMs(endMs));
+        cluster.run(5_000);
+        away.heal();
+
+        assertBudgetIs(20_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPlanThatWasCancelledStaysSo(boolean byARestore) {
+        long startMs = cluster.world.wallMs() + 40_000;
+        declare(PlannedBudgets.startingAt(startMs, declaration(0, 20_000).build()).toBuilder());
+        Runnable loss = prepareLoss(byARestore);
+        withdraw();
+        loss.run();
+        cluster.run(40_000);
+
+        assertBudgetIs(TestCluster.BASE_KBPS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theTrailHasTheStartOnlyOfAPlanThatWasNotCancelled(boolean cancelled) throws Exception {
+        long startMs = cluster.world.wallMs() + 20_000;
+        declare(PlannedBudgets.startingAt(
+                startMs, declaration(0, 20_000).setCall(77).setWho("a").build())
+                .toBuilder());
+        Runnable loss = prepareLoss(true);
+        if (cancelled) {
+            withdraw();
+        }
+        var away = cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
+        loss.run();
+        cluster.run(25_000);
+        away.heal();
+        assertBudgetIs(cancelled ? TestCluster.BASE_KBPS : 20_000);
+
+        assertThat(cluster.reply(0, 0, Query.newBuilder().setDeclared(Page.getDefaultInstance()))
+                        .getDeclaredList())
+                .filteredOn(call -> DeclarationHistory.isStart(call.getFirst()))
+                .hasSize(cancelled ? 0 : 1);
+    }
+
+    @Test
+    void aCutOutlastsTheKeyThatFirstSealedIt() {
+        declare(declaration(1, 20_000));
+
+        replaceTheKeyAndLoseAll();
+
+        assertBudgetIs(20_000);
+    }
+
+    @Test
+    @KnownBug("a site that has been away has only the retired key's seal, which does not count")
+    void soItDoesAtASiteThatWasAwayMeanwhile() {
+        declare(declaration(1, 20_000));
+        var away = cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
+
+        replaceTheKeyAndLoseAll();
+        away.heal();
+
+        assertBudgetIs(20_000);
+    }
+
+    private void replaceTheKeyAndLoseAll() {
+        List<TicketKey> next = List.of(MasterKeys.generate(2, () -> 8));
+        cluster.await(cluster.operator(0)
+                .updateSettings(SettingsEdits.withTicketKeys(cluster.operator(0).settings(), next)));
+        cluster.run(1_000);
+
+        cluster.found(cluster.operator(0).settings()); // the shard loses all, and the directory nothing
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCutFromBeforeTheUpgradeOutlastsDisksFromBeforeIt(boolean openedSince) {
+        agent.machine.kill();
+        SiteSnapshot.Builder ledger = agent.ledger.snapshot().toBuilder();
+        ledger.getBudgetBuilder().clearRevision();
+        SiteImage.Builder image = SiteImage.newBuilder().setFormat(1).setListsDeclared(true);
+        SiteImage older = image.setLedger(openedSince ? SiteSnapshot.getDefaultInstance() : ledger.build())
+                .build();
+        ledger.getBudgetBuilder().addDeclarations(declaration(1, 500_000));
+        cluster.foundFrom(openedSince ? image.setLedger(ledger).build() : older);
+        TestAgent upgraded = cluster.agent(0);
+        upgraded.ledger = Ledger.fromSnapshot(ledger.build());
+        cluster.await("the opening", upgraded::owns);
+        if (openedSince) {
+            cluster.foundFrom(older);
+        }
+        cluster.run(5_000);
+
+        assertThat(List.of(upgraded.ledger.budgetKbps(), cluster.ledger(0, 0).budgetKbps()))
+                .containsOnly(500_000L);
+    }
+
+    /** Returns what takes the controllers back to this moment. */
+    private Runnable prepareLoss(boolean byARestore) {
+        cluster.run(500);
+        if (!byARestore) {
+            SimDisk.Copy[] old = cluster.controllers.stream()
+                    .map(machine -> machine.disk().copy())
+                    .toArray(SimDisk.Copy[]::new);
+            return () -> cluster.restartWith(old);
+        }
+        Settings.Builder backup = TestCluster.firstSettings().toBuilder();
+        cluster.read(0, 0, SiteView::dueBudget)
+                .getDeclarationsList()
+                .forEach(one -> backup.addRestoredDeclarationsBuilder().setDeclaration(one));
+        return () -> cluster.found(Generations.restored(backup.build()));
+    }
+
+    private void push(long kbps) {
+        declare(reading(0, kbps));
+    }
+
+    private static Declaration.Builder reading(long sequence, long kbps) {
+        return declaration(sequence, kbps).setSource(Budgets.readingOf("noc")).setLinkReading(true);
+    }
+
+    private void withdraw() {
+        declare(declaration(0, 0).setWithdrawn(true));
+    }
+
+    private void declare(Declaration.Builder declaration) {
+        cluster.run(100);
+        assertThat(cluster.declare(0, 0, declaration.setMadeWallMs(cluster.world.nowMs()))
+                        .getState())
+                .isEqualTo(DeclarationOutcome.State.IN_FORCE);
+    }
+
+    private void assertBudgetIs(long kbps) {
+        cluster.run(10_000);
+        assertThat(agent.owns()).isTrue();
+        assertThat(List.of(agent.ledger.budgetKbps(), cluster.ledger(0, 0).budgetKbps()))
+                .containsOnly(kbps);
+    }
+}

@@ -1,0 +1,174 @@
+package tv.tiercast.cli.up;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tv.tiercast.api.enrol.MachineKeys;
+import tv.tiercast.api.wire.JoinTokens;
+import tv.tiercast.cli.ReadyFile;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.OperationFailedException;
+
+@Command(
+        name = "up",
+        description = {
+            "Runs all the nodes of a site's machine from one file, enrols it, and restarts a node that ends.",
+            "",
+            "SIGTERM or Ctrl-C stops the nodes too. They outlive any other end of this command, such as SIGHUP. The next"
+                    + " one adopts them, and replaces in turn those whose settings or build have changed."
+        })
+public final class UpCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(UpCommand.class);
+    private static final Duration TURN = Duration.ofMillis(50);
+    /** A machine that has keys starts its nodes after this long, though no controller has answered. */
+    private static final Duration WAIT_FOR_NEW_KEYS = Duration.ofSeconds(4);
+
+    private static final Address UNKNOWN_YET = new Address("from-enrolment", 0);
+
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(
+            paramLabel = "FILE",
+            defaultValue = "/etc/tiercast/site.yaml",
+            description = "The machine's YAML file, which docs/site-machines.md describes.")
+    private Path path;
+
+    @Option(names = "--check", description = "Only check the file, and print the nodes' commands.")
+    private boolean check;
+
+    @Override
+    public Integer call() throws IOException {
+        SiteFile file = new SiteFile(path);
+        List<Address> listed = file.controllers();
+        List<NodeLaunch> planned = file.launches(listed.isEmpty() ? List.of(UNKNOWN_YET) : listed);
+        file.token().ifPresent(JoinTokens::parse);
+        if (check) {
+            planned.forEach(
+                    node -> spec.commandLine().getOut().println("tiercast " + String.join(" ", node.arguments())));
+            return 0;
+        }
+        if (!System.getProperty("os.name").equals("Linux")) {
+            throw new BadInputException("up needs Linux");
+        }
+        Path home = Path.of(System.getProperty("tiercast.home"));
+        OwnProcess.skipHooksOnHangUp();
+        OwnProcess.keepOnly(
+                planned.stream().flatMap(node -> node.kind().needs.stream()).collect(Collectors.toSet()),
+                made(file.folder()),
+                List.of(LinuxProcesses.launcherIn(home), "up", "--", path.toString()));
+        Path run = made(file.folder().resolve("run"));
+        try (FileChannel lock =
+                FileChannel.open(run.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (lock.tryLock() == null) {
+                throw new OperationFailedException("another 'tiercast up' is using " + file.folder());
+            }
+            Path ready = run.resolve("site");
+            Files.deleteIfExists(ready);
+            Supplier<List<Address>> controllers = enrol(file);
+            supervise(
+                    () -> file.launches(controllers.get()), new LinuxProcesses(home, run, shareMemory(planned)), ready);
+        }
+        return 0;
+    }
+
+    private static Path made(Path folder) throws IOException {
+        return Files.isDirectory(folder) ? folder : Files.createDirectories(folder);
+    }
+
+    /** Gets keys if there is a new token, has enrolled ones renewed from now on, and returns the controllers' site ports. */
+    private static Supplier<List<Address>> enrol(SiteFile file) {
+        file.token().ifPresent(token -> join(file.keys(), token));
+        if (MachineKeys.isEnrolled(file.keys())) {
+            MachineKeys keys = MachineKeys.open(file.keys());
+            keys.keepRenewed();
+            return file.controllers().isEmpty() ? keys::sitePorts : file::controllers;
+        }
+        if (file.controllers().isEmpty()) {
+            throw new BadInputException("this machine is not enrolled. Give its file a 'token' from 'tiercast enrolment"
+                    + " tokens', or else 'controllers', with folders from 'tiercast keys enrol' in " + file.keys());
+        }
+        return file::controllers;
+    }
+
+    private static void join(Path keys, String token) {
+        if (!MachineKeys.isEnrolled(keys)) {
+            MachineKeys.join(keys, token);
+            return;
+        }
+        Thread joining = new Thread(
+                () -> {
+                    try {
+                        MachineKeys.join(keys, token);
+                    } catch (BadInputException | OperationFailedException e) {
+                        LOG.warn("Keeping the present keys, since the new token gave none: {}", e.getMessage());
+                    }
+                },
+                "joining");
+        joining.setDaemon(true);
+        joining.start();
+        Uninterruptibles.joinUninterruptibly(joining, WAIT_FOR_NEW_KEYS);
+    }
+
+    private static HeapShares shareMemory(List<NodeLaunch> nodes) {
+        long bytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        HeapShares heaps = new HeapShares(bytes >> 20, nodes);
+        if (heaps.machineMib() < heaps.neededMib()) {
+            LOG.warn("These nodes may need {} MiB of memory, and have {}", heaps.neededMib(), heaps.machineMib());
+        }
+        return heaps;
+    }
+
+    private void supervise(Supplier<List<NodeLaunch>> nodes, NodeProcesses processes, Path ready) {
+        Supervisor supervisor = new Supervisor(nodes, processes, nowMs());
+        Thread stop = new Thread(() -> {
+            while (!supervisor.stop(nowMs())) {
+                Uninterruptibles.sleepUninterruptibly(TURN);
+            }
+            ready.toFile().delete();
+        });
+        Runtime.getRuntime().addShutdownHook(stop);
+        try {
+            for (boolean wasReady = false; ; Uninterruptibles.sleepUninterruptibly(TURN)) {
+                boolean isReady = supervisor.tend(nowMs());
+                if (isReady && !wasReady) {
+                    ReadyFile.write(ready);
+                    spec.commandLine()
+                            .getOut()
+                            .println(nodes.get().stream()
+                                    .map(NodeLaunch::name)
+                                    .collect(Collectors.joining(", ", "site ready: ", "")));
+                } else if (wasReady && !isReady) {
+                    ready.toFile().delete();
+                }
+                wasReady = isReady;
+            }
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(stop); // a fault here must not stop the nodes
+        }
+    }
+
+    private static long nowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+}

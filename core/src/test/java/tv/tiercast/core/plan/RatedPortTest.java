@@ -1,0 +1,53 @@
+package tv.tiercast.core.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.ledger.Priority.BASIC;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.site.LineLimit;
+
+/** Screens 1 and 2 are behind a port with a rate, which no survey has listed. */
+class RatedPortTest {
+    private static final int[] LADDER = {400, 1_000, 2_000, 5_000};
+    private static final LineLimit PORT = LineLimit.newBuilder()
+            .setPort("pon")
+            .setKbps(6_000)
+            .addViewer(1)
+            .addViewer(2)
+            .build();
+
+    private final TestSite site = new TestSite(SmallLineups.lineup(4, LADDER, LADDER), 100_000);
+
+    @Test
+    void theCeilingThatAScreenHadBeforeItsRequestDoesNotRaiseItPastThePortsRate() {
+        site.join(1, 1, BASIC, 5_000);
+        site.join(2, 1, BASIC, 5_000);
+        for (int i = 0; i < 12; i++) {
+            ask(1, 5_000);
+            site.takeSurvey();
+            ask(2, 1_000);
+            site.nowMs += 500;
+            site.commit(Work.NONE);
+
+            assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(5_000, 1_000);
+        }
+    }
+
+    @Test
+    void aRequestThatCrossesItsMatesRaiseGetsWhatThatLeaves() {
+        site.join(1, 1, BASIC, 400);
+        site.report(1, TestSite.FAST);
+        site.run(500);
+        ask(2, 5_000);
+
+        assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(5_000, 1_000);
+    }
+
+    private void ask(int channel, int ceilingKbps) {
+        site.settle(Work.of(List.of(site.request(2, channel, "tv", BASIC, LinkState.of(ceilingKbps, 0)).toBuilder()
+                .addRatedPorts(PORT)
+                .build())));
+    }
+}

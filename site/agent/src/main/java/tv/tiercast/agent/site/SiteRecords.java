@@ -1,0 +1,375 @@
+package tv.tiercast.agent.site;
+
+import java.util.List;
+import tv.tiercast.agent.link.ControllerLink;
+import tv.tiercast.agent.link.ForwarderFitness;
+import tv.tiercast.agent.link.ShardRoute;
+import tv.tiercast.core.chain.Chain;
+import tv.tiercast.core.chain.SiteSteward;
+import tv.tiercast.core.fit.Shortage;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.protocol.chain.BrokenRule;
+import tv.tiercast.protocol.chain.SiteReceipt;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.ledger.Owner;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.FromSite;
+import tv.tiercast.protocol.site.KeyNote;
+import tv.tiercast.protocol.site.SiteSummary;
+import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.protocol.standby.Applied;
+import tv.tiercast.runtime.CutStage;
+
+/** Passes a site's events to its {@link SiteSteward}, and tells viewers what that has delivered. */
+final class SiteRecords {
+    /** The planner takes these in the order of their arrival, so they are few enough for it to take in some milliseconds. */
+    private static final int MOST_UNPLANNED = 128;
+
+    /** Counting a shortage looks at every viewer, so a larger site does it less often. */
+    private static final long RECOUNT_MS_PER_VIEWER = 3;
+
+    private static final long LONGEST_RECOUNT_MS = 2_500;
+
+    private static final long ASK_AGAIN_MS = 1_000;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    final KnownSettings settings = new KnownSettings();
+    final ForwarderFitness fitness = new ForwarderFitness();
+    final PlannerInputs inputs;
+    final ChainCourier courier;
+    final ReplicaReports reports;
+
+    private final AgentSite site;
+    private final SiteSteward steward;
+    private final ToldLedger told;
+    private final OwnCuts cuts;
+
+    private boolean inTurn;
+    private boolean tableSeen;
+    private boolean hadStandby;
+    private boolean shutOut;
+    private long askAgainMs = NEVER;
+    private boolean summaryDue;
+    private long reportedKeysVersion;
+    private Shortage shortage = Shortage.NONE;
+    private long countedBudgetKbps;
+    private long recountMs;
+
+    /** New overrides have left viewers misranked, and their caller waits to hear that this has ended. */
+    private boolean awaitedRanks;
+
+    /** As a standby: it has followed moves that the owner may not have told. */
+    private boolean movesUntold;
+
+    SiteRecords(AgentSite site) {
+        this.site = site;
+        inputs = new PlannerInputs(site.audience, site::shard);
+        courier = new ChainCourier(site::shard);
+        reports = new ReplicaReports(site);
+        steward = new SiteSteward(site.id, new StewardsWorld(site, this));
+        told = new ToldLedger(site.audience);
+        cuts = new OwnCuts(steward, site.audience, fitness, site.lane.cuts());
+    }
+
+    boolean isOpen() {
+        return steward.chain() != null;
+    }
+
+    /** Returns whether that is this agent. */
+    boolean onOwner(Owner owner) {
+        boolean self = steward.isSelf(owner);
+        steward.onOwner(owner);
+        return self;
+    }
+
+    Ledger delivered() {
+        return steward.delivered();
+    }
+
+    long lastSeqAllowed() {
+        Chain chain = steward.chain();
+        return chain == null ? 0 : chain.end().throughSeq() + MOST_UNPLANNED;
+    }
+
+    void take(ControllerLink from, ToSite message, long nowMs) {
+        long revision = steward.knownRevision();
+        if (message.hasEntry()) {
+            settings.take(message.getEntry(), site.lane.viewers().ladders().lineup(), message.getEarlierCatalogsList());
+        }
+        if (message.hasDeclared()) {
+            steward.onDeclared(message.getDeclared(), from.framesSinceMs());
+        }
+        if (message.hasGrant()) {
+            site.ownerDetector.onAnswer(nowMs);
+            steward.onGrant(message.getGrant(), from.framesSinceMs());
+            site.observe(message.getGrant().getOwner());
+        }
+        if (message.hasGranted()) {
+            site.ownerDetector.onAnswer(nowMs);
+            if (!reports.takeAnswerToHello(from)) {
+                site.ownerDetector.onRefused(message.getGranted().getEpoch(), nowMs);
+            }
+            site.observe(message.getGranted());
+        }
+        if (message.hasReceipt()) {
+            take(message.getReceipt(), from, nowMs);
+        }
+        if (message.getWantLinkStates() != 0 && site.ownership.owned()) {
+            steward.reportDelivery();
+            reports.sendTo(
+                    from,
+                    reports.header()
+                            .setLinkStates(inputs.linkStates(message.getWantLinkStates()))
+                            .build());
+        }
+        if (steward.knownRevision() > revision) {
+            site.figures.timeCut();
+            cutIfOverloaded();
+        }
+    }
+
+    private void take(SiteReceipt receipt, ControllerLink from, long nowMs) {
+        courier.onReceipt(nowMs);
+        if (receipt.getBroken() == BrokenRule.UNFIT_STEP || receipt.getBroken() == BrokenRule.HISTORY_LOST) {
+            site.lane
+                    .log()
+                    .warn(
+                            site.id,
+                            "opening it again, after the controllers' " + receipt.getBroken() + " "
+                                    + receipt.getDetail());
+        }
+        steward.onReceipt(receipt, from.framesSinceMs());
+        if (receipt.hasOwner()) {
+            site.observe(receipt.getOwner());
+        }
+    }
+
+    void take(ForwarderEvent event, long nowMs) {
+        switch (event.getBodyCase()) {
+            case TABLE -> {
+                tableSeen = true;
+                shutOut = false;
+                fitness.onTable();
+            }
+            case INSTALLED -> cuts.prepareToTell();
+            case REJECTED -> onRejected(event.getRejected(), nowMs);
+            case ROSTER -> hadStandby |= event.getRoster().getEntriesCount() > 1;
+            case APPLIED -> onApplied(event.getApplied());
+            default -> {}
+        }
+        steward.onForwarderEvent(event);
+        tell(nowMs);
+        if (event.hasCapacity() || event.hasInstalled() || event.hasRoster()) {
+            cutIfOverloaded();
+        }
+    }
+
+    void takeForwarderLink(boolean up) {
+        askAgainMs = NEVER;
+        fitness.onLink();
+        cuts.onFailed();
+        steward.onForwarderLink(up);
+    }
+
+    /** Does what is due, and returns when it next has work if no event comes first. */
+    long work(ShardRoute shard, boolean forwarderDown, long nowMs) {
+        if (nowMs >= askAgainMs) {
+            takeForwarderLink(true);
+        }
+        cuts.prepareToTell();
+        fitness.advance(steward.tableVersion(), nowMs);
+        boolean open = steward.role() == SiteSteward.Role.OWNING;
+        if (open) {
+            site.link.follow(delivered().budget(), delivered(), false);
+            site.catchUpIfWanted(delivered(), nowMs);
+        }
+        boolean overloaded = steward.isOverloaded();
+        // A site that is cut off cannot know whether its budget has been cut too.
+        if (overloaded || shard.cutOff(nowMs)) {
+            site.audience.loss().onOverfull(nowMs);
+        }
+        boolean newPeriod = site.countPeriod(open && !forwarderDown && !shard.cutOff(nowMs), nowMs);
+        if (open) {
+            inputs.keepSurveying(newPeriod, told.version(), steward.leastSurveyedVersion(), nowMs);
+        }
+        site.serveViewers(delivered(), !forwarderDown, nowMs);
+        reports.sayHelloIfDue(nowMs);
+        takeTurn();
+        cuts.countObstacles(overloaded, site.ownership.owned() || actsForOwner(), nowMs);
+        tell(nowMs);
+        summaryDue |= newPeriod || site.keyring.version() != reportedKeysVersion;
+        boolean owesSummary = summaryDue && site.ownership.owned();
+        if (owesSummary && site.lane.cuts().holdsLane()) {
+            return 0; // it looks at every viewer
+        } else if (owesSummary) {
+            sendSummary(forwarderDown);
+        }
+        return overloaded || !steward.isSettled() || site.claimer.isSeizing()
+                ? 0
+                : Math.min(steward.dueAtMs(), open ? inputs.nextPartAtMs() : NEVER);
+    }
+
+    /** Sends it to every replica. */
+    void passOn(KeyNote keys, long nowMs) {
+        reports.tellAll(reports.header().setKeyNote(keys));
+    }
+
+    void onTurn() {
+        reports.restart();
+        summaryDue = true;
+    }
+
+    /** Of the forwarder's table, beneath any fallback. */
+    long tableVersion() {
+        return steward.tableVersion();
+    }
+
+    boolean isOverloaded() {
+        return steward.isOverloaded();
+    }
+
+    /** Whether the forwarder has last said that it does not host this site, or not for this agent. */
+    boolean isShutOut() {
+        return shutOut;
+    }
+
+    /** Whether this agent is the standby of an owner that has gone or stands still. */
+    boolean actsForOwner() {
+        return !site.ownership.owned() && site.ownerDetector.isNextInLine() && !site.ownerDetector.ownerIsPrompt();
+    }
+
+    /** Adds what controllers that have lost history may need back. */
+    FromSite.Builder withKept(FromSite.Builder message) {
+        return message.setKeptKeys(site.keyring.kept())
+                .setTableTerms(steward.tableTerms())
+                .setPortsVersion(site.lane.forwarder().portsOf(site.id).getVersion())
+                .setKeepsCatalog(site.lane.controllers().keepsCatalog());
+    }
+
+    boolean hasHadStandby() {
+        return hadStandby;
+    }
+
+    boolean hasSeenTable() {
+        return tableSeen;
+    }
+
+    boolean isInTurn() {
+        return inTurn;
+    }
+
+    void onCutSent(Ledger cut) {
+        cuts.onSent(cut);
+    }
+
+    /** The voided work is planned again at once, and the last survey would only expire with it again. */
+    void onExpired() {
+        long nowMs = site.lane.clock().nowMs();
+        inputs.onExpired(nowMs);
+        inputs.survey(told.version(), nowMs);
+    }
+
+    void onOpened(Ledger opened) {
+        long nowMs = site.lane.clock().nowMs();
+        told.follow(opened, false, nowMs);
+        site.audience.onOpened(opened, nowMs);
+        inputs.onOpened(opened.owner());
+        inputs.survey(told.version(), nowMs);
+        summaryDue = true;
+    }
+
+    void onDelivered(List<SiteRecord> records) {
+        told.onDelivered(records);
+        summaryDue |= awaitedRanks;
+    }
+
+    private void takeTurn() {
+        if (courier.noticeNewRoute()) {
+            steward.onNewLeader();
+        }
+        steward.claim(site.ownership.highestEpoch());
+        inputs.beginTurn();
+        inTurn = true;
+        steward.advance();
+        inTurn = false;
+    }
+
+    /** A cut does not wait for the lane's other events, and nothing is planned ahead of its other sites' cuts. */
+    private void cutIfOverloaded() {
+        if (!cuts.isUnderWay() && steward.isOverloaded() && (site.ownership.owned() || actsForOwner())) {
+            CutStage.HEARD.reachedBy(site.id);
+            steward.advance();
+        }
+    }
+
+    private void tell(long nowMs) {
+        summaryDue |= cuts.noticeDelivery(nowMs);
+        Ledger tellable = steward.tellable();
+        movesUntold |= tellable != null && told.follow(tellable, steward.isDoubted(), nowMs);
+        if (movesUntold && actsForOwner()) {
+            movesUntold = false;
+            site.audience.tellLastMoves(nowMs);
+        }
+    }
+
+    private void onApplied(Applied applied) {
+        if (applied.hasNote()) {
+            site.onNote(applied.getNote(), applied.getVersion(), delivered().owner());
+        }
+        if (steward.chain() == null) {
+            told.onDelivered(applied.getRecordsList());
+        }
+    }
+
+    private void onRejected(Rejected rejected, long nowMs) {
+        Rejected.Cause cause = rejected.getCause();
+        if (cuts.isUnderWay() && cause != Rejected.Cause.WRONG_VERSION && cause != Rejected.Cause.FALLEN_BACK) {
+            fitness.onRefused(nowMs);
+        }
+        cuts.onFailed();
+        if (cause == Rejected.Cause.NOT_ALLOWED) {
+            shutOut = true;
+            askAgainMs = Math.min(askAgainMs, nowMs + ASK_AGAIN_MS);
+        }
+        if (shutOut || cause == Rejected.Cause.MALFORMED || cause == Rejected.Cause.OVER_BUDGET) {
+            site.lane.log().warn(site.id, "the forwarder refused a call (" + cause + "): " + rejected.getDetail());
+        }
+    }
+
+    /** It is counted again if the budget has changed, or once the site's size allows. */
+    private Shortage shortage(Lineup catalog, long nowMs) {
+        Ledger delivered = delivered();
+        if (nowMs >= recountMs || delivered.budgetKbps() != countedBudgetKbps) {
+            shortage = Shortage.of(catalog, delivered, inputs.newest());
+            countedBudgetKbps = delivered.budgetKbps();
+            recountMs = nowMs + Math.min(LONGEST_RECOUNT_MS, delivered.size() * RECOUNT_MS_PER_VIEWER);
+        }
+        return shortage;
+    }
+
+    private void sendSummary(boolean forwarderDown) {
+        summaryDue = false;
+        boolean newKeys = reportedKeysVersion != site.keyring.version();
+        reportedKeysVersion = site.keyring.version();
+        SiteSummary.Builder summary = SiteSummary.newBuilder()
+                .setEntryVersion(settings.version())
+                .setKnownRevision(steward.knownRevision())
+                .setOpen(steward.role() == SiteSteward.Role.OWNING)
+                .setForwarderDown(forwarderDown);
+        if (site.link.kbps() != Long.MAX_VALUE) {
+            summary.setLinkKbps(site.link.kbps());
+        }
+        SiteTerms.Wanted wanted = settings.wanted();
+        if (summary.getOpen() && wanted != null) {
+            summary.setShortage(
+                    shortage(wanted.catalog(), site.lane.clock().nowMs()).toMessage());
+        }
+        summary.addAllMisranked(site.audience.misranked(delivered()));
+        awaitedRanks = summary.getMisrankedCount() > 0 && newKeys;
+        cuts.describeIn(summary);
+        reports.send(summary);
+    }
+}

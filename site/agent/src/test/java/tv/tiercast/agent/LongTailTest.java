@@ -1,0 +1,68 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tv.tiercast.protocol.chain.SiteAppend;
+import tv.tiercast.protocol.viewer.Answer;
+
+/** Ten requests are unanswered, each in a record of its own. */
+class LongTailTest extends SiteThatPlans {
+    @Test
+    void noRecordIsSentTwiceToControllersThatAreOnlyLate() {
+        controllers.commitMs = 4_000;
+        List<Player> askers = askTenTimes();
+        for (int i = 0; i < 5; i++) {
+            rig.run(1_000);
+            controllers.term++;
+        }
+
+        assertThat(askers).allMatch(asker -> asker.settled.getOutcome() == Answer.Outcome.ADMITTED);
+        assertThat(controllers.appends).flatMap(SiteAppend::getStepsList).hasSize(10);
+    }
+
+    @Test
+    void thoseThatALeaderHasLostGoToTheNextAfterOneQuestion() {
+        controllers.settlesRequests = false;
+        List<Player> askers = askTenTimes();
+        rig.run(2_000);
+        controllers.settlesRequests = true;
+        controllers.term++;
+        controllers.announce();
+        rig.run(40);
+
+        assertThat(askers).allMatch(asker -> !asker.session.busy());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 10", "true, 2"})
+    void theyGatherBehindABusyLeaderButNotBehindSlowDisks(boolean busy, int appends) {
+        controllers.commitMs = 400;
+        controllers.announcedCommitMs = 400;
+        controllers.busy = busy;
+        List.of(6, 7, 8).forEach(viewer::tune);
+
+        List<Player> askers = askTenTimes();
+        rig.run(1_000);
+
+        assertThat(askers).allMatch(asker -> !asker.session.busy());
+        assertThat(controllers.appends)
+                .filteredOn(append -> append.getStepsCount() > 0)
+                .hasSize(appends);
+    }
+
+    private List<Player> askTenTimes() {
+        controllers.appends.clear();
+        List<Player> askers = LongStream.range(10, 20).mapToObj(rig::player).toList();
+        for (Player asker : askers) {
+            asker.reporting = false;
+            asker.ask(5);
+            rig.run(3);
+        }
+        return askers;
+    }
+}

@@ -1,0 +1,66 @@
+package tv.tiercast.forwarder;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.Concerns;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.vitals.Concern;
+
+/**
+ * What the forwarder itself reads of a site's uplink. It counts only where there is no monitor, since whoever runs one has
+ * said how the link is to be read. See journal/reading-its-own-uplink.md.
+ */
+final class OwnReading {
+    /** No certificate can have this name. */
+    static final String NAME = "(forwarder)";
+
+    /** A monitor that knows of no limit leaves nothing on the disk, so it is given time to dial. */
+    private static final long MONITORS_DIAL_US = 10_000_000;
+
+    private static final long MONITORED = Long.MAX_VALUE;
+    private static final long RUN = 1;
+    private static final LinkCapacity NO_FIGURE =
+            LinkCapacity.newBuilder().setRun(RUN).build();
+
+    private final SiteReadings readings;
+    private @Nullable LinkCapacity newest;
+    private long countsFromUs;
+    private boolean counts;
+
+    OwnReading(SiteReadings readings, long nowUs) {
+        this.readings = readings;
+        this.countsFromUs = nowUs + MONITORS_DIAL_US;
+    }
+
+    void set(LinkCapacity reading) {
+        newest = reading.toBuilder().setRun(RUN).build();
+    }
+
+    void onMonitor(LinkCapacity reading, long nowUs) {
+        countsFromUs = SiteReadings.withdraws(reading) ? nowUs + MONITORS_DIAL_US : MONITORED;
+    }
+
+    /** Gives the reading or takes it back, and returns whether it has done either. */
+    boolean review(long nowUs, long wallMs) {
+        boolean stands = readings.has(NAME);
+        LinkCapacity due =
+                countsFromUs != MONITORED && (stands || (nowUs >= countsFromUs && readings.isEmpty())) ? newest : null;
+        counts = due != null;
+        // A saved reading outlasts a restart, unless it turns out that nothing reads the uplink any more.
+        if (!counts && !(stands && (countsFromUs == MONITORED || nowUs >= countsFromUs))) {
+            return false;
+        }
+        readings.onReading(this, NAME, due != null ? due : NO_FIGURE, wallMs);
+        return true;
+    }
+
+    List<Concern> concerns() {
+        if (!counts || newest == null || newest.getDoubt().isEmpty()) {
+            return List.of();
+        }
+        return List.of(Concern.newBuilder()
+                .setName(Concerns.MONITOR_SILENT)
+                .setDetail("its forwarder cannot read the uplink, so see --read-uplink: " + newest.getDoubt())
+                .build());
+    }
+}

@@ -1,0 +1,230 @@
+package tv.tiercast.forwarder;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.forwarder.ForwarderRig.install;
+import static tv.tiercast.forwarder.ForwarderRig.place;
+import static tv.tiercast.forwarder.ForwarderRig.record;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.forwarder.plane.DrivenPlane;
+import tv.tiercast.forwarder.plane.Flow;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.forwarder.plane.SwitchDriver.Order;
+import tv.tiercast.forwarder.plane.SwitchDriver.Result;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.forwarder.Open;
+import tv.tiercast.protocol.forwarder.Watch;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.runtime.Identity.Role;
+
+/** Record N moves a viewer to group N, so the switch shows how far it has been brought. */
+class DrivenPlaneTest {
+    private final Set<Entry> entries = new HashSet<>();
+    private final Set<Flow> joined = new HashSet<>();
+    private final List<Order> orders = new ArrayList<>();
+    private final ForwarderRig rig = new ForwarderRig(
+            1, (site, loop, clockUs) -> new DrivenPlane(this::drive, () -> Map.of(1L, "p1", 2L, "p2"), loop, clockUs));
+    private ForwarderRig.Peer agent = rig.connect(Role.AGENT, "agent", "0");
+    private Set<String> ports = Set.of("p1", "p2");
+    private long delayMs = 1;
+    private String error;
+    private int version;
+
+    @Test
+    void nobodyHearsOfAChangeBeforeASlowDriverHasMadeIt() {
+        move(1);
+        ForwarderRig.Peer standby = rig.connect(Role.AGENT, "standby", "0");
+        standby.call(0, ForwarderCall.newBuilder().setOpen(Open.newBuilder().setFollow(true)));
+        standby.call(0, ForwarderCall.newBuilder().setWatch(Watch.getDefaultInstance()));
+        delayMs = 5_000;
+        move(1);
+        move(1);
+        ForwarderRig.Peer late = rig.connect(Role.AGENT, "late", "0");
+        late.call(0, ForwarderCall.newBuilder().setOpen(Open.getDefaultInstance()));
+        rig.world.runFor(ofSeconds(4));
+
+        assertThat(List.of(agent, standby, late))
+                .extracting(DrivenPlaneTest::heardBy)
+                .containsExactly(1L, 1L, 0L);
+        assertThat(alarmsOf(standby)).singleElement().asString().contains("it is slow");
+        delayMs = 1;
+        rig.world.runFor(ofSeconds(3));
+        assertThat(List.of(agent, standby, late))
+                .extracting(DrivenPlaneTest::heardBy)
+                .containsOnly(3L);
+        assertThat(alarmsOf(standby)).isEmpty();
+        assertThat(standby.events)
+                .flatMap(event -> event.getDelivery().getHoldingsList())
+                .allMatch(held -> held.getHandoffKbpsCount() == 0);
+    }
+
+    @Test
+    void whateverTheDriverDoesNoConfirmationRunsAheadOfTheSwitch() {
+        Random random = new Random(1);
+        for (int step = 0; step < 500; step++) {
+            error = random.nextInt(4) == 0 ? "no" : null;
+            delayMs = random.nextInt(random.nextInt(10) == 0 ? 3_000 : 50);
+            move(1);
+            rig.world.runFor(ofMillis(random.nextInt(300)));
+
+            assertThat(joined.stream().mapToLong(Flow::group).max().orElse(0)).isGreaterThanOrEqualTo(heardBy(agent));
+        }
+        error = null;
+        delayMs = 1;
+        rig.world.runFor(ofSeconds(5));
+
+        assertThat(agent.events)
+                .filteredOn(ForwarderEvent::hasInstalled)
+                .map(event -> event.getInstalled().getVersion())
+                .hasSize(500)
+                .isSorted();
+        assertThat(entries).containsExactly(new Entry("p1", new Flow(500, 0)));
+        assertThat(joined).containsExactly(new Flow(500, 0));
+    }
+
+    @Test
+    void aRefusedChangeIsNotTakenForDoneAfterARestart() {
+        move(1);
+        error = "no room";
+        move(1);
+        rig.restart();
+        agent = rig.connect(Role.AGENT, "again", "0");
+        agent.call(0, ForwarderCall.newBuilder().setOpen(Open.getDefaultInstance()));
+        rig.world.runFor(ofSeconds(5));
+        assertThat(agent.events)
+                .filteredOn(event -> event.hasTable() || event.hasCounters())
+                .allMatch(ForwarderEvent::hasSavedVersion);
+        agent.call(0, ForwarderCall.newBuilder().setOpen(Open.newBuilder().setHaveVersion(2)));
+        assertThat(heardBy(agent)).isZero();
+        assertThat(alarmsOf(agent)).singleElement().asString().contains("no room");
+
+        error = null;
+        rig.world.runFor(ofSeconds(2));
+        assertThat(heardBy(agent)).isEqualTo(2);
+        assertThat(joined).containsExactly(new Flow(2, 0));
+    }
+
+    @Test
+    void anOldDisksTableNeverReachesTheSwitchIfTheAgentHasALaterOne() {
+        move(1);
+        rig.restart();
+        orders.clear();
+        agent = rig.connect(Role.AGENT, "again", "0");
+        agent.call(0, ForwarderCall.newBuilder().setOpen(Open.newBuilder().setHaveVersion(2)));
+        assertThat(agent.events)
+                .anyMatch(event -> event.getTable().getSnapshot().getVersion() == 1);
+
+        move(1);
+        assertThat(orders).flatMap(Order::join).containsExactly(new Flow(2, 0));
+    }
+
+    @Test
+    void aTableThatWasHeldHasTheReadingThatOvertookIt() {
+        move(1);
+        delayMs = 2_000;
+        move(1);
+        ForwarderRig.Peer late = rig.connect(Role.AGENT, "late", "0");
+        late.call(0, ForwarderCall.newBuilder().setOpen(Open.getDefaultInstance()));
+        rig.connect(Role.MONITOR, "monitor", "0")
+                .call(
+                        0,
+                        ForwarderCall.newBuilder()
+                                .setSetCapacity(LinkCapacity.newBuilder().setKbps(4_000)));
+        rig.world.runFor(ofSeconds(5));
+
+        assertThat(late.last(ForwarderEvent::hasTable, ForwarderEvent::getTable)
+                        .getCapacity()
+                        .getKbps())
+                .isEqualTo(4_000);
+    }
+
+    @Test
+    void aPortThatTheSwitchLacksHoldsUpNoOther() {
+        ports = Set.of("p2");
+        assertThat(agent.open(0).getSnapshot().getVersion()).isZero();
+        move(1);
+        move(2);
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(heardBy(agent)).isEqualTo(2);
+        assertThat(entries).containsExactly(new Entry("p2", new Flow(2, 0)));
+        assertThat(agent.last(event -> event.getCounters().hasPorts(), ForwarderEvent::getCounters)
+                        .getPorts()
+                        .getViewersList())
+                .containsExactly(2L);
+    }
+
+    @Test
+    void theSwitchIsLeftAloneWithoutATableAndMendedWithOne() {
+        agent.open(0);
+        rig.world.runFor(ofSeconds(10));
+        assertThat(orders).isNotEmpty().noneMatch(Order::whole);
+
+        move(1);
+        entries.clear();
+        rig.world.runFor(ofSeconds(32));
+        assertThat(entries).hasSize(1);
+    }
+
+    /** An order that fails is done in part. An empty one never fails. */
+    private void drive(Order order, Consumer<Result> then) {
+        orders.add(order);
+        Result result = new Result(order.join().isEmpty() ? null : error, ports);
+        rig.world.after(ofMillis(delayMs), () -> {
+            if (order.whole()) {
+                entries.clear();
+            }
+            entries.addAll(order.add());
+            if (result.error() == null) {
+                entries.removeAll(order.remove());
+                joined.removeIf(flow -> order.whole() || order.leave().contains(flow));
+                joined.addAll(order.join());
+            }
+            then.accept(result);
+        });
+    }
+
+    private void move(long viewer) {
+        version++;
+        Change change = place(viewer, 1, 1_000 + version, Reason.BUDGET).toBuilder()
+                .setAddress((long) version << 16)
+                .build();
+        agent.call(0, ForwarderCall.newBuilder().setInstall(install(1, record(0, version, 100_000, change))));
+    }
+
+    /** The newest version that the peer has been told is delivered. */
+    private static long heardBy(ForwarderRig.Peer peer) {
+        return peer.events.stream()
+                .filter(event -> !event.hasSavedVersion())
+                .mapToLong(event -> event.getInstalled().getVersion()
+                        + event.getTable().getSnapshot().getVersion()
+                        + event.getApplied().getVersion()
+                        + event.getDelivery().getVersion())
+                .max()
+                .orElse(0);
+    }
+
+    private static List<String> alarmsOf(ForwarderRig.Peer peer) {
+        return peer
+                .last(event -> event.getCounters().hasVitals(), ForwarderEvent::getCounters)
+                .getVitals()
+                .getConcernsList()
+                .stream()
+                .filter(concern -> concern.getName().equals("multicast"))
+                .map(Concern::getDetail)
+                .toList();
+    }
+}

@@ -1,0 +1,83 @@
+package tv.tiercast.relay.linux;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.relay.phone.TcpGauge;
+
+/** Tells a gauge what the kernel has counted of one connection. Only that connection's thread may use it. */
+final class TcpCounters {
+    /** Netty's own reading of {@code struct tcp_info} ends before these fields. */
+    private static final RawUnixChannelOption TCP_INFO = new RawUnixChannelOption("TCP_INFO_WHOLE", 6, 11, 184);
+
+    private static final int UNACKED_AT = 24;
+    private static final int BYTES_ACKED_AT = 120;
+    private static final int NOTSENT_BYTES_AT = 144;
+    private static final int MIN_RTT_AT = 148;
+    private static final int BUSY_TIME_AT = 168;
+    private static final int RWND_LIMITED_AT = 176;
+
+    private static final long READ_AFTER_MS = 200;
+
+    private final EpollSocketChannel channel;
+    private @Nullable TcpGauge gauge;
+    private @Nullable Future<?> nextReading;
+    private long readNanos;
+    private long ackedBytes;
+    private long busyUs;
+    private boolean idle = true;
+    private boolean beganIdle;
+
+    TcpCounters(EpollSocketChannel channel) {
+        this.channel = channel;
+    }
+
+    void reportTo(TcpGauge next) {
+        gauge = next;
+    }
+
+    void beforeWriting() {
+        if (idle) {
+            readNanos = System.nanoTime();
+        } else {
+            read();
+        }
+        beganIdle = idle;
+        idle = false;
+        readSoon();
+    }
+
+    void read() {
+        if (gauge == null || !channel.isActive()) {
+            return;
+        }
+        ByteBuffer info = channel.config().getOption(TCP_INFO).clear().order(ByteOrder.nativeOrder());
+        long acked = info.getLong(BYTES_ACKED_AT);
+        long busy = info.getLong(BUSY_TIME_AT) - info.getLong(RWND_LIMITED_AT);
+        // After a pause of this thread, nobody can tell when those bytes were sent.
+        if (System.nanoTime() - readNanos < SECONDS.toNanos(1)) {
+            gauge.add(acked - ackedBytes, busy - busyUs, beganIdle ? Math.max(0, info.getInt(MIN_RTT_AT)) : 0);
+        }
+        readNanos = System.nanoTime();
+        ackedBytes = acked;
+        busyUs = busy;
+        beganIdle = false;
+        idle = info.getInt(UNACKED_AT) == 0 && info.getInt(NOTSENT_BYTES_AT) == 0 && channel.isWritable();
+        if (!idle) {
+            readSoon();
+        }
+    }
+
+    private void readSoon() {
+        if (nextReading != null) {
+            nextReading.cancel(false);
+        }
+        nextReading = channel.eventLoop().schedule(this::read, READ_AFTER_MS, MILLISECONDS);
+    }
+}

@@ -1,0 +1,201 @@
+package tv.tiercast.relay.phone;
+
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tv.tiercast.client.Measurement;
+import tv.tiercast.protocol.Reasons;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.relay.PhoneNote;
+import tv.tiercast.relay.play.ProxyViewer;
+import tv.tiercast.relay.play.Showing;
+import tv.tiercast.relay.play.Showings;
+import tv.tiercast.relay.play.StreamSink;
+import tv.tiercast.runtime.Allowance;
+import tv.tiercast.runtime.Loop;
+
+/** One viewer that has shown a genuine ticket. It has one stream at a time, which outlasts its connections for a while. */
+final class Phone {
+    static final int MOST_CONNECTIONS = 6;
+
+    /** Within this time a player that comes back has its place still, even at a site that is full or cut off. */
+    private static final long LINGER_MS = 15_000;
+
+    private static final int CALLS_PER_S = 10;
+    private static final long CALLS_BURST_MS = 3_000;
+
+    /** Asking again would not help, so these end the stream. Any other refusal brings the slate. */
+    private static final Map<Reason, Integer> FINAL_REFUSALS = Map.of(
+            Reason.TICKET_EXPIRED, HTTP_FORBIDDEN,
+            Reason.NOT_ENTITLED, HTTP_FORBIDDEN,
+            Reason.STOPPED, HTTP_FORBIDDEN,
+            Reason.UNPLAYABLE, HTTP_FORBIDDEN,
+            Reason.UNKNOWN_CHANNEL, HTTP_NOT_FOUND);
+
+    final ProxyViewer viewer;
+
+    private final Showings showings;
+    private final Loop loop;
+    private final TcpGauge gauge;
+    private final Allowance calls = new Allowance(CALLS_PER_S, CALLS_BURST_MS);
+    private final List<PhoneConnection> connections = new ArrayList<>();
+    private final long createdMs;
+    private @Nullable Playing playing;
+    private long heardMs;
+
+    private final class Playing implements StreamSink {
+        final int channel;
+        final PhoneOutlet outlet;
+        final Segmenter segmenter;
+        final Showing showing;
+
+        Playing(int channel, PhoneOutlet outlet) {
+            this.channel = channel;
+            this.outlet = outlet;
+            segmenter = new Segmenter(outlet);
+            showing = showings.open(channel, this);
+            showing.setViewer(viewer);
+        }
+
+        @Override
+        public void send(byte[] packets, int length) {
+            if (finalRefusal() == null) {
+                segmenter.take(packets, length);
+                outlet.sendDue(loop.nowMs());
+            }
+        }
+
+        /** A viewer that has the channel already may watch on, whatever becomes of its request. */
+        @Nullable
+        Reason finalRefusal() {
+            Reason refusal = viewer.refusal();
+            return refusal != null && FINAL_REFUSALS.containsKey(refusal) && viewer.admittedChannel() != channel
+                    ? refusal
+                    : null;
+        }
+
+        @Override
+        public Measurement measure() {
+            return gauge.take(viewer.assignment().getKbps(), loop.nowMs());
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    Phone(ProxyViewer viewer, Showings showings, Loop loop) {
+        this.viewer = viewer;
+        this.showings = showings;
+        this.loop = loop;
+        createdMs = loop.nowMs();
+        heardMs = createdMs;
+        gauge = new TcpGauge(createdMs);
+    }
+
+    /** Returns false, and refuses the call, if it is one too many. */
+    boolean hear(PhoneCall call) {
+        heardMs = loop.nowMs();
+        connections.removeIf(each -> !each.isOpen() || each.equals(call.connection()));
+        connections.add(call.connection());
+        if (connections.size() > MOST_CONNECTIONS) {
+            connections.remove(0).close();
+        }
+        call.connection().belongTo(gauge);
+        if (!calls.draw(1, heardMs - createdMs)) {
+            call.refuse(PhoneConnection.TOO_MANY_REQUESTS, "a viewer may make " + CALLS_PER_S + " requests a second");
+            return false;
+        }
+        return true;
+    }
+
+    /** 0 if it has no stream. */
+    int channel() {
+        return playing == null ? 0 : playing.channel;
+    }
+
+    /** Its stream, if that is HLS. */
+    @Nullable
+    HlsOutlet hls() {
+        return playing != null && playing.outlet instanceof HlsOutlet hls ? hls : null;
+    }
+
+    /** Ends its last stream. */
+    Showing play(int channel, PhoneOutlet outlet) {
+        stop();
+        playing = new Playing(channel, outlet);
+        return playing.showing;
+    }
+
+    /** Goes on with the last relay's stream. One of TS has broken, so only its place is kept. */
+    void resume(PhoneNote note) {
+        Showing showing = play(
+                note.getChannel(),
+                note.hasNextSegment() ? new HlsOutlet(note.getNextSegment(), true) : PhoneOutlet.UNREAD);
+        viewer.recall();
+        viewer.inherit(note.getAssignment());
+        if (note.hasPosition()) {
+            showing.resume(note.getPosition());
+        }
+    }
+
+    Optional<PhoneNote> note() {
+        return Optional.ofNullable(playing).map(stream -> {
+            PhoneNote.Builder note = PhoneNote.newBuilder()
+                    .setTicket(viewer.ticket().toText())
+                    .setDevice(viewer.device())
+                    .setChannel(stream.channel)
+                    .setAssignment(viewer.assignment());
+            Optional.ofNullable(stream.showing.position()).ifPresent(note::setPosition);
+            Optional.ofNullable(hls()).ifPresent(hls -> note.setNextSegment(hls.unusedNumber()));
+            return note.build();
+        });
+    }
+
+    /** Call it ten times a second. */
+    void tend() {
+        if (playing != null) {
+            heardMs = playing.outlet.isRead() ? loop.nowMs() : heardMs;
+            Reason refusal = playing.finalRefusal();
+            if (refusal != null) {
+                stop(FINAL_REFUSALS.getOrDefault(refusal, HTTP_FORBIDDEN), Reasons.describe(refusal));
+            } else if (isSilent()) {
+                stop();
+            }
+        }
+        viewer.tend();
+    }
+
+    /** Whether it has left, and can be forgotten. */
+    boolean hasGone() {
+        return isSilent() && viewer.isIdle();
+    }
+
+    /** Leaves its session, if it has one, to the next relay. */
+    void close() {
+        connections.forEach(PhoneConnection::close);
+        stop();
+        viewer.close();
+    }
+
+    private boolean isSilent() {
+        return loop.nowMs() - heardMs >= LINGER_MS;
+    }
+
+    private void stop() {
+        stop(HTTP_CONFLICT, Phones.REPLACED);
+    }
+
+    private void stop(int status, String why) {
+        if (playing != null) {
+            playing.outlet.end(status, why);
+            showings.close(playing.showing);
+            playing = null;
+        }
+    }
+}

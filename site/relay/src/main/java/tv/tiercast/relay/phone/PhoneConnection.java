@@ -1,0 +1,28 @@
+package tv.tiercast.relay.phone;
+
+import com.google.protobuf.ByteString;
+
+/** One TCP connection of a phone. No call blocks, and any does nothing once it has closed. */
+public interface PhoneConnection {
+    int TOO_MANY_REQUESTS = 429;
+
+    /** The caller's IP address. */
+    String host();
+
+    /** It has shown a genuine ticket. The gauge learns how its writes fare from now on. */
+    void belongTo(TcpGauge gauge);
+
+    void answer(String type, ByteString body);
+
+    void refuse(int status, String why);
+
+    /** Adds to a transport stream, which is an answer that never ends. */
+    void stream(ByteString burst);
+
+    /** How many bursts the kernel has not yet taken. */
+    int backlog();
+
+    boolean isOpen();
+
+    void close();
+}

@@ -1,0 +1,202 @@
+package tv.tiercast.relay.phone;
+
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import tv.tiercast.client.ViewerPort;
+import tv.tiercast.protocol.relay.ChannelGuide;
+import tv.tiercast.protocol.relay.PhoneNote;
+import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.relay.RelaySettings;
+import tv.tiercast.relay.play.ProxyViewer;
+import tv.tiercast.relay.play.Showings;
+import tv.tiercast.runtime.Loop;
+
+/** A site's phones, for as long as one relay serves them. Only the relay's loop may use it. */
+public final class Phones {
+    static final String REPLACED = "another player has begun to watch as this viewer";
+
+    private static final int MOST = 1_000;
+    private static final long FULL_SHOWN_MS = 60_000;
+
+    private final Loop loop;
+    private final ViewerPort agent;
+    private final Showings showings;
+    private final RelaySettings settings;
+    private final Supplier<ChannelGuide> guide;
+    private final LongPredicate isBox;
+    private final TicketChecks checks;
+    private final Map<Long, Phone> byViewer = new LinkedHashMap<>();
+    private long fullUntilMs = Long.MIN_VALUE;
+    private boolean closed;
+
+    public Phones(
+            Loop loop,
+            ViewerPort agent,
+            Showings showings,
+            RelaySettings settings,
+            Supplier<ChannelGuide> guide,
+            LongPredicate isBox) {
+        this.loop = loop;
+        this.agent = agent;
+        this.showings = showings;
+        this.settings = settings;
+        this.guide = guide;
+        this.isBox = isBox;
+        checks = new TicketChecks(agent, loop);
+    }
+
+    public void onCall(PhoneCall call) {
+        Ticket ticket = call.ticket();
+        Phone known = byViewer.get(ticket.viewer());
+        if (ticket.site() != settings.site()) {
+            call.refuse(
+                    HTTP_FORBIDDEN,
+                    "the ticket is for site " + ticket.site() + ", and this is site " + settings.site());
+        } else if (known != null && known.viewer.holds(ticket)) {
+            serve(call);
+        } else {
+            checks.check(call, lapsed -> {
+                if (lapsed && byViewer.containsKey(ticket.viewer())) {
+                    call.refuse(
+                            HTTP_FORBIDDEN,
+                            "the ticket has expired or is revoked, and its viewer watches with another");
+                } else {
+                    serve(call);
+                }
+            });
+        }
+    }
+
+    /** Goes on with the last relay's phones, whose tickets that relay has checked. */
+    public void resume(List<PhoneNote> notes) {
+        notes.forEach(note ->
+                phoneOf(Ticket.parse(note.getTicket()), note.getDevice()).resume(note));
+    }
+
+    public List<PhoneNote> notes() {
+        return byViewer.values().stream().flatMap(each -> each.note().stream()).toList();
+    }
+
+    /** Whether it has turned a phone away for lack of room in the last minute. */
+    public boolean wasFull() {
+        return loop.nowMs() < fullUntilMs;
+    }
+
+    /** Call it ten times a second. */
+    public void tend() {
+        for (Phone phone : List.copyOf(byViewer.values())) {
+            phone.tend();
+            if (phone.hasGone() || isBox.test(phone.viewer.number())) {
+                byViewer.remove(phone.viewer.number());
+                phone.close();
+            }
+        }
+    }
+
+    /** Stops sending, and leaves the sessions to the next relay. */
+    public void close() {
+        closed = true;
+        byViewer.values().forEach(Phone::close);
+    }
+
+    private void serve(PhoneCall call) {
+        long viewer = call.ticket().viewer();
+        if (closed) {
+            call.connection().close();
+        } else if (isBox.test(viewer)) {
+            call.refuse(HTTP_CONFLICT, "viewer " + viewer + " is a set-top box in the ports table");
+        } else if (!byViewer.containsKey(viewer) && byViewer.size() >= MOST) {
+            refuseAsFull(call, "a relay serves at most " + MOST + " phones");
+        } else if (guide.get().getChannelsCount() == 0) {
+            call.refuse(HTTP_UNAVAILABLE, "the site has not heard of any channel yet");
+        } else {
+            Phone phone = phoneOf(call.ticket(), call.device());
+            if (phone.hear(call)) {
+                answer(call, phone);
+            }
+        }
+    }
+
+    private void answer(PhoneCall call, Phone phone) {
+        HlsOutlet running = phone.channel() == call.channel() ? phone.hls() : null;
+        switch (call.kind()) {
+            case LIST_OF_TS, LIST_OF_HLS -> ChannelM3u.send(call, guide.get());
+            case TS -> start(call, phone, new TsOutlet(call.connection()));
+            case HLS_START -> {
+                if (running != null || start(call, phone, newHls())) {
+                    phone.viewer.renew(call.ticket(), call.device());
+                    HlsOutlet.sendMaster(call, topKbps(call.channel()));
+                }
+            }
+            case HLS_PLAYLIST -> {
+                // A player that was left running must not take the stream back. One that was paused may start it again.
+                HlsOutlet outlet = running != null ? running : newHls();
+                if (running == null && phone.channel() != 0) {
+                    call.refuse(HTTP_CONFLICT, REPLACED);
+                } else if (running != null || start(call, phone, outlet)) {
+                    outlet.sendPlaylist(call);
+                }
+            }
+            case HLS_SEGMENT -> {
+                if (running != null) {
+                    running.sendSegment(call);
+                } else {
+                    call.refuse(HTTP_NOT_FOUND, "that stream has ended");
+                }
+            }
+        }
+    }
+
+    /** The numbers rise faster than segments can, so that a player which comes back after a pause sees later ones. */
+    private HlsOutlet newHls() {
+        return new HlsOutlet(Math.floorMod(loop.nowMs() / Segmenter.SHORTEST_MS, 1 << 30), false);
+    }
+
+    /** Returns false if it has refused the call. */
+    private boolean start(PhoneCall call, Phone phone, PhoneOutlet outlet) {
+        if (!guide.get().containsChannels(call.channel())) {
+            call.refuse(HTTP_NOT_FOUND, "there is no channel " + call.channel());
+            return false;
+        }
+        if (outlet instanceof HlsOutlet && !hasRoomForSegments(call.channel(), phone)) {
+            refuseAsFull(call, "the relay has no memory for another HLS stream; ask for the channel as TS");
+            return false;
+        }
+        phone.viewer.renew(call.ticket(), call.device());
+        phone.play(call.channel(), outlet);
+        return true;
+    }
+
+    /** Any viewer may come to have its channel's top tier. */
+    private boolean hasRoomForSegments(int channel, Phone asker) {
+        long kbps = topKbps(channel);
+        for (Phone other : byViewer.values()) {
+            kbps += other.hls() == null || other.equals(asker) ? 0 : topKbps(other.channel());
+        }
+        return kbps * (HlsOutlet.KEPT_MS + Segmenter.LONGEST_MS) / 8 <= settings.cacheBytes();
+    }
+
+    private int topKbps(int channel) {
+        return guide.get()
+                .getChannelsOrDefault(channel, ChannelGuide.Entry.getDefaultInstance())
+                .getTopKbps();
+    }
+
+    private void refuseAsFull(PhoneCall call, String why) {
+        fullUntilMs = loop.nowMs() + FULL_SHOWN_MS;
+        call.refuse(HTTP_UNAVAILABLE, why);
+    }
+
+    private Phone phoneOf(Ticket ticket, String device) {
+        return byViewer.computeIfAbsent(
+                ticket.viewer(), viewer -> new Phone(new ProxyViewer(agent, loop, ticket, device), showings, loop));
+    }
+}

@@ -1,0 +1,335 @@
+package tv.tiercast.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.relay.phone.PhoneCall.Kind.HLS_PLAYLIST;
+import static tv.tiercast.relay.phone.PhoneCall.Kind.HLS_SEGMENT;
+import static tv.tiercast.relay.phone.PhoneCall.Kind.HLS_START;
+import static tv.tiercast.relay.phone.PhoneCall.Kind.LIST_OF_HLS;
+import static tv.tiercast.relay.phone.PhoneCall.Kind.LIST_OF_TS;
+import static tv.tiercast.relay.phone.PhoneCall.Kind.TS;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.client.receive.PacedPlayer;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ticket.MasterKeys;
+import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.protocol.ticket.Ticket;
+import tv.tiercast.protocol.ts.TsPackets;
+import tv.tiercast.relay.phone.PhoneCall;
+import tv.tiercast.relay.phone.PhoneConnection;
+import tv.tiercast.relay.phone.TcpGauge;
+import tv.tiercast.simulator.Machine;
+
+class PhonesTest {
+    private static final Ticket TICKET = ticket(7);
+
+    private final RelayRig rig = new RelayRig();
+    private final Machine first = rig.startRelay("first");
+
+    @Test
+    void aPhoneIsAdmittedAndSeesTheSlateWhileItIsParked() {
+        Reply stream = call(TS, 2, TICKET);
+        assertThat(stream.shownAfter(2_000)).isEqualTo(2);
+
+        rig.agent.move(7, 0);
+        assertThat(stream.shownAfter(4_000)).isEqualTo(RelayRig.SLATE);
+        rig.agent.move(7, 1_000);
+        assertThat(stream.shownAfter(4_000)).isEqualTo(2);
+        assertThat(rig.agent.requests).containsExactly("7:2");
+        assertUnbroken(stream.body);
+    }
+
+    @Test
+    void itKeepsItsPlaceForAWhileAndThenLeaves() {
+        call(TS, 2, TICKET).open = false;
+        rig.run(10_000);
+        rig.agent.refusal = Reason.CUT_OFF;
+        Reply again = call(TS, 2, TICKET);
+        assertThat(again.shownAfter(2_000)).isEqualTo(2);
+
+        again.open = false;
+        rig.run(17_000);
+        assertThat(rig.agent.requests).containsExactly("7:2", "7:0");
+    }
+
+    @Test
+    void aRefusalForBudgetBringsTheSlateUntilThereIsRoom() {
+        rig.agent.refusal = Reason.BUDGET;
+        Reply stream = call(TS, 2, TICKET);
+        assertThat(stream.shownAfter(5_000)).isEqualTo(RelayRig.SLATE);
+        assertThat(RelayRig.markIn(stream.body.toByteArray())).isEqualTo(RelayRig.SLATE);
+
+        rig.agent.refusal = null;
+        assertThat(stream.shownAfter(7_000)).isEqualTo(2);
+    }
+
+    @Test
+    void aRefusalThatWillLastIsAnError() {
+        rig.addRow(9, "p1", Priority.STANDARD);
+        assertThat(call(TS, 999, TICKET).status).isEqualTo(404);
+        assertThat(call(TS, 2, ticket(9)).text()).contains("set-top box");
+        assertThat(call(TS, 2, new SiteKey(3, ScriptedAgent.KEY.toMessage()).issue(7, Priority.BASIC, 0))
+                        .text())
+                .contains("for site 3");
+        assertThat(rig.agent.requests).isEmpty();
+
+        rig.agent.refusal = Reason.TICKET_EXPIRED;
+        assertThat(call(TS, 2, TICKET).status).isEqualTo(403);
+        assertThat(call(HLS_PLAYLIST, 2, TICKET).status).isEqualTo(403);
+    }
+
+    @Test
+    void anExpiredTicketLeavesItsViewersStreamAlone() {
+        Ticket expired = new SiteKey(0, ScriptedAgent.KEY.toMessage()).issue(TICKET.viewer(), Priority.STANDARD, 1);
+        rig.agent.lapsedClaims = expired.claimBytes();
+        call(TS, 2, TICKET);
+
+        assertThat(call(TS, 2, expired).status).isEqualTo(403);
+        assertThat(call(TS, 3, expired).status).isEqualTo(403);
+        assertThat(rig.agent.requests).containsExactly(TICKET.viewer() + ":2");
+    }
+
+    @Test
+    void aWrongTicketGetsNothingAndLeavesItsViewerAlone() {
+        Ticket wrong = new SiteKey(0, MasterKeys.generate(1, () -> 2)).issue(7, Priority.STANDARD, 0);
+        Reply stream = call(TS, 2, TICKET);
+
+        for (PhoneCall.Kind kind : PhoneCall.Kind.values()) {
+            assertThat(call(kind, 3, wrong).status).isEqualTo(403);
+        }
+        List<Reply> many =
+                IntStream.range(0, 40).mapToObj(each -> send(TS, 3, 0, wrong)).toList();
+        assertThat(stream.shownAfter(3_000)).isEqualTo(2);
+        assertThat(many).filteredOn(each -> each.status == 429).hasSize(14);
+        assertThat(rig.agent.requests).containsExactly("7:2");
+    }
+
+    @Test
+    void withoutAnAgentOnlyAKnownTicketPlays() {
+        call(TS, 2, TICKET);
+        rig.agent.machine.kill();
+        Reply stranger = call(TS, 2, ticket(8));
+
+        assertThat(call(TS, 2, TICKET).shownAfter(2_000)).isEqualTo(2);
+        assertThat(stranger.status).isEqualTo(503);
+    }
+
+    @Test
+    void aViewerHasOneStreamAndAnOldPlayerCannotTakeItBack() {
+        Reply stream = call(TS, 1, TICKET);
+        call(HLS_START, 2, TICKET);
+        assertThat(stream.open).isFalse();
+
+        Reply newest = call(TS, 3, ScriptedAgent.KEY.issue(7, Priority.PREMIUM, 0));
+        assertThat(call(HLS_PLAYLIST, 2, TICKET).status).isEqualTo(409);
+        assertThat(newest.shownAfter(3_000)).isEqualTo(3);
+    }
+
+    @Test
+    void aStreamThatIsOpenedAgainOnAnotherDeviceIsPlannedForThatOne() {
+        call(HLS_START, 2, TICKET);
+        rig.agent.refusal = Reason.CUT_OFF;
+        rig.door.accept(new PhoneCall(HLS_START, 2, 0, TICKET, "tv", "https://relay", new Reply()));
+        rig.run(100);
+        rig.agent.move(7, 1_000);
+        rig.run(1_000);
+        rig.agent.refusal = null;
+        rig.run(8_000);
+
+        assertThat(rig.agent.devices).containsEntry(7L, "tv");
+        assertThat(rig.agent.requests).containsExactly("7:2", "7:2", "7:2");
+    }
+
+    @Test
+    void segmentsBeginWithTheTablesAndAKeyFrameAndJoinUp() {
+        assertThat(call(HLS_START, 2, TICKET).text()).endsWith("2/live.m3u8?ticket=" + TICKET.toText() + "\n");
+        rig.run(5_000);
+        rig.agent.move(7, 0);
+        rig.run(9_000);
+        Reply playlist = call(HLS_PLAYLIST, 2, TICKET);
+        List<Long> numbers = segmentsIn(playlist);
+        List<ByteString> segments =
+                numbers.stream().map(number -> segment(number).body).toList();
+
+        assertThat(playlist.text()).contains("#EXT-X-MEDIA-SEQUENCE:" + numbers.get(0));
+        assertThat(segments)
+                .hasSizeGreaterThan(3)
+                .extracting(ByteString::toByteArray)
+                .allSatisfy(bytes -> {
+                    assertThat(TsPackets.pid(bytes, 0)).isZero();
+                    assertThat(TsPackets.pid(bytes, TsPackets.BYTES)).isEqualTo(PacedPlayer.MAP_PID);
+                    assertThat(TsPackets.isRandomAccess(bytes, 2 * TsPackets.BYTES))
+                            .isTrue();
+                });
+        assertUnbroken(ByteString.copyFrom(segments));
+        assertThat(segment(numbers.get(0) - 1).status).isEqualTo(200);
+        assertThat(segment(numbers.get(0) - 10).status).isEqualTo(404);
+    }
+
+    @Test
+    void theNextRelayGoesOnWithThePlaylistAndGivesUpWhoeverDoesNotReturn() {
+        rig.startRelay("second");
+        call(HLS_START, 2, TICKET);
+        call(TS, 3, ticket(8));
+        rig.run(8_000);
+        List<Long> before = segmentsIn(call(HLS_PLAYLIST, 2, TICKET));
+        first.kill();
+        rig.serving = "second";
+        rig.run(4_000);
+        long next = segmentsIn(call(HLS_PLAYLIST, 2, TICKET)).get(0);
+
+        assertThat(next - before.get(before.size() - 1)).isBetween(1L, 3L);
+        assertThat(RelayRig.markIn(segment(next).body.toByteArray())).isEqualTo(2);
+        rig.run(13_000);
+        assertThat(rig.agent.requests).containsExactly("7:2", "8:3", "8:0");
+    }
+
+    @Test
+    void aReaderThatFallsBehindIsSentNothingUntilItHasCaughtUp() {
+        Reply slow = call(TS, 2, TICKET);
+        Reply other = call(TS, 2, ticket(8));
+        slow.backlog = 16;
+        rig.run(3_000);
+        slow.body = ByteString.EMPTY;
+
+        assertThat(other.shownAfter(20_000)).isEqualTo(2);
+        assertThat(slow.body).isEmpty();
+        slow.backlog = 0;
+        assertThat(slow.shownAfter(3_000)).isEqualTo(2);
+        assertThat(TsPackets.isRandomAccess(slow.body.toByteArray(), 2 * TsPackets.BYTES))
+                .isTrue();
+    }
+
+    @Test
+    void requestsConnectionsAndMemoryAreBounded() {
+        call(LIST_OF_TS, 0, TICKET);
+        List<Reply> many = IntStream.range(0, 40)
+                .mapToObj(each -> send(LIST_OF_TS, 0, 0, TICKET))
+                .toList();
+        rig.run(10);
+        assertThat(many).filteredOn(each -> each.status == 200).hasSize(31);
+        assertThat(many).filteredOn(each -> each.open).hasSize(6);
+
+        assertThat(call(HLS_START, RelayRig.HUGE_CHANNEL, ticket(8)).status).isEqualTo(200);
+        assertThat(call(HLS_START, RelayRig.HUGE_CHANNEL, ticket(9)).status).isEqualTo(503);
+        rig.run(1_000);
+        assertThat(rig.faults).singleElement().asString().contains("turned phones away");
+    }
+
+    @Test
+    void aChannelsNameStaysTextInTheList() {
+        assertThat(call(LIST_OF_HLS, 0, TICKET).text().lines().limit(3))
+                .containsExactly(
+                        "#EXTM3U",
+                        "#EXTINF:-1 tvg-chno=\"1\",'Télé' 1",
+                        "https://relay/channels/1.m3u8?ticket=" + TICKET.toText());
+    }
+
+    private static Ticket ticket(long viewer) {
+        return ScriptedAgent.KEY.issue(viewer, Priority.STANDARD, 0);
+    }
+
+    private Reply call(PhoneCall.Kind kind, int channel, Ticket ticket) {
+        Reply reply = send(kind, channel, 0, ticket);
+        rig.run(500);
+        return reply;
+    }
+
+    private Reply segment(long number) {
+        Reply reply = send(HLS_SEGMENT, 2, number, TICKET);
+        rig.run(10);
+        return reply;
+    }
+
+    private Reply send(PhoneCall.Kind kind, int channel, long segment, Ticket ticket) {
+        Reply reply = new Reply();
+        rig.door.accept(new PhoneCall(kind, channel, segment, ticket, "phone", "https://relay", reply));
+        return reply;
+    }
+
+    private static List<Long> segmentsIn(Reply playlist) {
+        return Pattern.compile("(?m)^(\\d+)\\.ts")
+                .matcher(playlist.text())
+                .results()
+                .map(found -> Long.parseLong(found.group(1)))
+                .toList();
+    }
+
+    private static void assertUnbroken(ByteString stream) {
+        byte[] bytes = stream.toByteArray();
+        Map<Integer, Integer> counts = new HashMap<>();
+        for (int at = 0; at < bytes.length; at += TsPackets.BYTES) {
+            if (TsPackets.hasContent(bytes, at)) {
+                int count = TsPackets.continuity(bytes, at);
+                assertThat(counts.put(TsPackets.pid(bytes, at), count)).isIn(null, (count - 1) & 0xF);
+            }
+        }
+    }
+
+    private final class Reply implements PhoneConnection {
+        int status;
+        ByteString body = ByteString.EMPTY;
+        int backlog;
+        boolean open = true;
+
+        String text() {
+            return body.toStringUtf8();
+        }
+
+        /** The channel, or the slate, in the last second of that time. */
+        int shownAfter(long ms) {
+            rig.run(ms - 1_000);
+            int from = body.size();
+            rig.run(1_000);
+            assertThat(body.size()).isGreaterThan(from);
+            return RelayRig.markIn(body.substring(from).toByteArray());
+        }
+
+        @Override
+        public String host() {
+            return "192.0.2.9";
+        }
+
+        @Override
+        public void belongTo(TcpGauge gauge) {}
+
+        @Override
+        public void answer(String type, ByteString bytes) {
+            stream(bytes);
+        }
+
+        @Override
+        public void refuse(int code, String why) {
+            status = code;
+            body = ByteString.copyFromUtf8(why);
+        }
+
+        @Override
+        public void stream(ByteString burst) {
+            status = 200;
+            body = body.concat(burst);
+        }
+
+        @Override
+        public int backlog() {
+            return backlog;
+        }
+
+        @Override
+        public boolean isOpen() {
+            return open;
+        }
+
+        @Override
+        public void close() {
+            open = false;
+        }
+    }
+}

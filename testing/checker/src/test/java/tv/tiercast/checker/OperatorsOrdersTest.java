@@ -1,0 +1,112 @@
+package tv.tiercast.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.checker.history.RunEvent;
+import tv.tiercast.checker.history.ViewerStop;
+import tv.tiercast.protocol.forwarder.Holding;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.viewer.Answer;
+
+/** Stories in which a site does more, or less, than the operator has asked of it. */
+class OperatorsOrdersTest {
+    @Test
+    void onlyAStoppedViewerMayLoseItsSessionAndItMust() {
+        Holding.Builder gone = Story.holds(4, 0, 0, Reason.STOPPED);
+        assertThat(stopping(4).at(3).delivers(gone).waitsUntil(12).broken()).isEmpty();
+        assertThat(stopping(1).at(3).delivers(gone).waitsUntil(12).broken()).containsOnly("never_dropped", "durable");
+    }
+
+    @Test
+    void aTicketWithoutPackagesIsEntitledToAll() {
+        assertThat(Story.twoViewers()
+                        .at(3)
+                        .asks(4, 1)
+                        .hears(4, Answer.Outcome.REFUSED, Reason.NOT_ENTITLED)
+                        .broken())
+                .containsOnly("never_dropped");
+    }
+
+    @Test
+    void aBroadcastMustBeAskedForAndLeaveNobodyOut() {
+        SiteRecord.Builder record = SiteRecord.newBuilder();
+        record.getBudgetBuilder().getTiersBuilder().getEmergencyBuilder().setChannel(1);
+        assertThat(String.join(
+                        "\n", Story.chainOfTwo().at(3).commits(record).install().findings()))
+                .contains("nobody asked for", "during an emergency broadcast on channel 1");
+    }
+
+    @Test
+    void theMarkOfABroadcastsEndExcusesNoOtherRecord() {
+        assertThat(Story.chainOfTwo()
+                        .at(3)
+                        .commits(SiteRecord.newBuilder().setUnheard(true))
+                        .install()
+                        .broken())
+                .containsOnly("cut_off");
+    }
+
+    @Test
+    void norDoesItAfterAGap() {
+        Story story = Story.chainOfTwo().at(3).restartsForwarder("empty");
+        assertThat(story.shows(story.delivery().setWhole(true).setVersion(0))
+                        .commits(SiteRecord.newBuilder().setUnheard(true))
+                        .install()
+                        .findings())
+                .anyMatch(line -> line.contains("no end of a broadcast in a cut-off called for"));
+    }
+
+    @Test
+    void aCutOffSiteComesBackOnlyToLowestTiers() {
+        for (int kbps : new int[] {400, 1_500}) {
+            Story story = Story.chainOfTwo()
+                    .at(3)
+                    .commits(SiteRecord.newBuilder().setUnheard(true), Story.holds(4, 2, kbps, Reason.BUDGET))
+                    .install();
+            assertThat(story.findings().stream().anyMatch(line -> line.contains("back to a lowest tier")))
+                    .isEqualTo(kbps > 400);
+        }
+    }
+
+    @Test
+    void aStoppedViewerMayNotComeBackForAWhile() {
+        assertThat(stopping(4)
+                        .at(3)
+                        .delivers(Story.holds(4, 0, 0, Reason.STOPPED))
+                        .waitsUntil(9)
+                        .joins(4, 2, 4_500)
+                        .at(10)
+                        .delivers(Story.holds(4, 0, 0, Reason.STOPPED))
+                        .waitsUntil(16)
+                        .broken())
+                .containsOnly("durable");
+    }
+
+    @Test
+    void handoffsMayUseTheRoomOfAPlannedCutOnlyUntilItStarts() {
+        assertThat(handingOffUnderACutThatStartsAt(10)).isEmpty();
+        assertThat(handingOffUnderACutThatStartsAt(3)).containsOnly("handoff");
+    }
+
+    private static List<String> handingOffUnderACutThatStartsAt(int startS) {
+        return Story.twoViewers()
+                .plans(6_000, startS)
+                .at(2.9)
+                .budget(6_000)
+                .delivers(Story.holds(4, 2, 400, Reason.BUDGET).addHandoffKbps(4_500))
+                .at(3.7)
+                .delivers()
+                .broken();
+    }
+
+    private static Story stopping(long viewer) {
+        ViewerStop.Builder stop = ViewerStop.newBuilder().setViewer(viewer);
+        return Story.twoViewers()
+                .at(2)
+                .run(RunEvent.newBuilder().setStop(stop))
+                .run(RunEvent.newBuilder().setStop(stop.setConfirmed(true)));
+    }
+}
