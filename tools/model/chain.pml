@@ -78,7 +78,7 @@ int sent[AGENTS];
 int behind[AGENTS];
 byte applied[AGENTS];
 bit broken[AGENTS]; /* an install was rejected, so only a void may follow */
-bit own[AGENTS]; /* it delivered its copy itself, and sent nothing later */
+bit own[AGENTS]; /* it delivered its copy itself, and so has told of nothing later */
 int logBase[AGENTS];
 int logEnd[AGENTS];
 
@@ -124,7 +124,7 @@ inline hear(ledger) {
 
 /* A tenure ends with the forwarder's link, or when the agent learns that it has been replaced. */
 inline standDown(a) {
-    own[a] = (role[a] == OWNING -> !sent[a] : own[a] && !sent[a]);
+    own[a] = own[a] || role[a] == OWNING;
     role[a] = STANDING_BY; sent[a] = 0; behind[a] = 0; applied[a] = 0; broken[a] = 0; planned[a] = 0;
     logBase[a] = 0; logEnd[a] = 0; next[a] = 0; stored[a] = 0
 }

@@ -107,7 +107,7 @@ public final class ChainKeeper {
             return grant.build();
         }
         long endEpoch = chain.end().owner().getEpoch();
-        if (!Opening.tableAloneCounts(claim.getWholeTableEpoch(), endEpoch)) {
+        if (endEpoch == 0 || endEpoch != claim.getWholeTableEpoch()) {
             grant.setChain(chain.toMessage());
         }
         return grant.setFirstVersion(firstVersion)

@@ -41,25 +41,23 @@ final class Opening {
      * @param table as the forwarder has it after the fence, or a newer copy
      * @param delivered the same under its fallback, if one stands
      * @param stored null if the grant came without it
-     * @param alone whether the {@link #tableAloneCounts table alone counts}
+     * @param alone whether the table {@link TableCopy#isWholeUnder is whole}
      */
     Opening(Ledger table, Ledger delivered, @Nullable Chain stored, boolean alone) {
         Chain log = alone ? null : stored;
         logged = stored == null ? null : stored.end();
-        newest = log != null && log.end().version() > table.version()
-                ? log.end()
-                : WayBack.withOwnChannels(delivered, stored);
+        newest = log != null && isLater(log.end(), table) ? log.end() : WayBack.withOwnChannels(delivered, stored);
         // Release 0.5.0 named no revision, and its log does not say what was delivered.
-        boolean logIsSurer = log != null
-                && log.base().version() > table.version()
-                && log.base().budget().getRevision() > 0;
+        boolean logIsSurer =
+                log != null && isLater(log.base(), table) && log.base().budget().getRevision() > 0;
         sure = log != null && logIsSurer ? log.base() : delivered;
         beforeFallback = !logIsSurer && delivered.version() > table.version() ? table : null;
     }
 
-    /** Whether the log can add nothing to a table: what it has beyond it was never delivered, so nobody has heard of it. */
-    static boolean tableAloneCounts(long wholeTableEpoch, long endEpoch) {
-        return wholeTableEpoch != 0 && wholeTableEpoch == endEpoch;
+    /** Versions order only one history. A log that was restored counts on by itself, but under no later owner. */
+    private static boolean isLater(Ledger one, Ledger other) {
+        int byEpoch = Long.compare(one.owner().getEpoch(), other.owner().getEpoch());
+        return byEpoch != 0 ? byEpoch > 0 : one.version() > other.version();
     }
 
     /** An older catalog would take away channels and tiers that viewers have. */

@@ -56,13 +56,16 @@ final class SiteOpener implements Tenure {
         if (copy.isShutOut()) {
             return Outcome.REPLACED;
         }
-        boolean alone = Opening.tableAloneCounts(copy.wholeEpoch(), endEpoch);
+        boolean alone = copy.isWholeUnder(endEpoch);
         if ((!alone && log == null) || !appender.isWithin(VersionSpans.REPAIRING)) {
             return Outcome.OPEN_AGAIN;
         }
         if (proposal == null || isOutdated(proposal)) {
             // One opening is under way at a time, so that a reading which wobbles cannot flood a shrunken link.
             if (appender.wasAnswered() && parts.world().hasTimeToPlan()) {
+                if (alone) {
+                    copy.onOpeningAlone();
+                }
                 propose(new Opening(copy.table(), copy.delivered(), log, alone));
             }
         } else if (appender.storedVersion() >= proposal.ledger.version()

@@ -1,6 +1,8 @@
 package tv.tiercast.core.chain;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
@@ -29,6 +31,10 @@ final class TableCopy {
 
     private final ForwarderCalls calls;
     private final SiteLimits limits;
+
+    /** This agent's epochs under which no request was answered that the table lacks. Only their owner could have done that. */
+    private final Set<Long> answeredEpochs = new HashSet<>();
+
     private Ledger table;
     private @Nullable FallbackOverlay fallback;
     private Match match = Match.UNKNOWN;
@@ -104,9 +110,21 @@ final class TableCopy {
         return confirmedVersion;
     }
 
-    /** The epoch of the table's owner if no later step can have been delivered under it, or else 0. */
+    /** The epoch of the table's owner if {@link #isWholeUnder} that, or else 0. */
     long wholeEpoch() {
-        return unbroken || isOwn() ? table.owner().getEpoch() : 0;
+        long epoch = table.owner().getEpoch();
+        return isWholeUnder(epoch) ? epoch : 0;
+    }
+
+    /** Whether a log that ends under this epoch can add nothing: no owner has told of what it has beyond the table. */
+    boolean isWholeUnder(long endEpoch) {
+        return answeredEpochs.contains(endEpoch)
+                || (unbroken && endEpoch != 0 && endEpoch == table.owner().getEpoch());
+    }
+
+    /** The agent has proposed an opening from this table alone. The log may end with that, though it is never installed. */
+    void onOpeningAlone() {
+        answeredEpochs.add(ownEpoch);
     }
 
     /** Whether the forwarder goes on doubting its table until it has taken a record. */
@@ -155,6 +173,8 @@ final class TableCopy {
         lacking = false;
         confirmedVersion = delivered.version();
         ownVersion = sentVersion;
+        answeredEpochs.clear();
+        answeredEpochs.add(delivered.owner().getEpoch());
     }
 
     /** Starts again on a new link, or after the agent has ended a role. */

@@ -3,6 +3,8 @@ package tv.tiercast.core.chain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.core.chain.ModelViewer.Request;
 import tv.tiercast.core.chain.SiteSteward.Role;
 import tv.tiercast.core.lineup.Lineup;
@@ -373,10 +375,57 @@ class OpeningTest extends ScriptedChain {
         assertThat(shard.keeper.isInForce(shard.keeper.declared().revision())).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"CRITICAL, false", "BASIC, false", "CRITICAL, true"})
+    void aJoinThatItsOwnerNeverAnsweredIsJudgedAgainAfterTheForwardersRestart(Priority priority, boolean emptyDisk) {
+        standby();
+        ModelViewer joiner = site.addViewer("tv", priority);
+        owner.toForwarder.hold(true);
+        Request join = site.ask(joiner, 2);
+        await(() -> !owner.toForwarder.isEmpty());
+
+        forwarder.restart(emptyDisk ? 0 : forwarder.ownDisk());
+        site.readLink(LOWEST_KBPS);
+        owner.toForwarder.hold(false);
+        await(() -> joiner.pending == null);
+
+        assertThat(joiner.refused).isSameAs(join);
+        assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS);
+    }
+
     @Test
-    void anOwnerWithAnUnconfirmedInstallDoesNotTakeItsOwnCopyForWhole() {
+    void aWithdrawnCutThatNeverReachedTheForwarderMovesNobodyAfterItsRestart() {
+        owner.toForwarder.hold(true);
+        shard.declare(5_000);
+        await(() -> kbpsIn(shard.end(), tv) == 4_500);
+        shard.declare(ModelShard.UPLINK_KBPS);
+        run(100);
+
+        forwarder.restart(forwarder.ownDisk());
+        owner.toForwarder.hold(false);
+        await(() -> owner.openings == 2);
+
+        assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
+    }
+
+    @Test
+    void norDoesOneInAnOpeningThatASecondRestartOvertook() {
+        site.tripMs = 300;
+        run(1_000);
+        forwarder.restart(forwarder.ownDisk());
+        site.readLink(5_000);
+        await(() -> kbpsIn(shard.end(), tv) == 4_500);
+
+        forwarder.restart(forwarder.ownDisk());
+        site.readLink(ModelShard.UPLINK_KBPS);
+        await(() -> owner.openings == 2);
+
+        assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
+    }
+
+    @Test
+    void aJoinThatAnOldDiskLostBeforeItWasConfirmedIsPlannedAgain() {
         int oldDisk = forwarder.ownDisk();
-        site.refusesEarlierRequests = true;
         owner.forwarderEvents.hold(true);
         Request join = site.ask(newcomer, 2);
         await(() -> holds(forwarder.table, join));

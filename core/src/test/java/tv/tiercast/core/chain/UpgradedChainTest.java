@@ -28,7 +28,7 @@ class UpgradedChainTest {
                     .build());
 
     private final ModelSite site = new ModelSite(1, CATALOG);
-    private final Ledger log = new Ledger(ModelSite.ID);
+    private Ledger log = new Ledger(ModelSite.ID);
 
     @Test
     void afterAForwardersRestartEveryViewerStartsFromTheLowerOfItsTiersInTheLogAndTheDeliveredTable() {
@@ -53,6 +53,17 @@ class UpgradedChainTest {
                 .setBudget(DECLARED.toBuilder().setLinkKbps(2_000))
                 .addChanges(placed(2, 2, 800)));
         commit(SiteRecord.newBuilder().setBudget(DECLARED));
+
+        assertThat(open(table, null, true).snapshot().getKbpsList()).containsExactly(800, 9_000);
+    }
+
+    @Test
+    void aRestoredLogThatHasCountedPastTheTableWithoutAnOwnerDropsNobody() {
+        Ledger table = commitTwoViewers();
+        log = new Ledger(ModelSite.ID);
+        while (log.version() <= table.version()) {
+            commit(SiteRecord.newBuilder().setBudget(DECLARED));
+        }
 
         assertThat(open(table, null, true).snapshot().getKbpsList()).containsExactly(800, 9_000);
     }
