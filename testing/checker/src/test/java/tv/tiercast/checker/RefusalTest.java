@@ -58,6 +58,22 @@ class RefusalTest {
     }
 
     @Test
+    void aViewersNextRequestEndsItsClaimEvenIfTheRefusalIsSeenOnlyLater() {
+        for (boolean asksAgain : new boolean[] {true, false}) {
+            SiteRecord.Builder refusal = SiteRecord.newBuilder();
+            refusal.addRefusalsBuilder().setViewer(2).setChannel(4).setReason(BUDGET);
+            Story story = new Story().budget(400).at(1).measures(1, 600).joins(1, 1, 400);
+            story.at(10).asks(2, 4).commits(refusal).hears(2, REFUSED, BUDGET);
+            if (asksAgain) {
+                story.asks(2, 1);
+            }
+            story.at(11).install().budget(800).delivers().joins(14, 3, 400);
+
+            assertThat(story.broken().contains("priority")).isEqualTo(!asksAgain);
+        }
+    }
+
+    @Test
     void roomIsKeptForTheLowestTierOfThePresentCatalog() {
         for (boolean dearer : new boolean[] {true, false}) {
             Story story = freedAfterARefusal(1_200);

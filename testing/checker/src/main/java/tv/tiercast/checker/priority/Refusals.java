@@ -12,6 +12,7 @@ import tv.tiercast.checker.replay.Commit.Refused;
 import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedViewer;
+import tv.tiercast.checker.replay.Request;
 
 /** Judges refusals for budget, and the 10 s after each in which the room that comes free is kept for its priority. */
 final class Refusals {
@@ -37,9 +38,21 @@ final class Refusals {
         claims.add(new Claim(
                 request,
                 lackedKbps,
-                request.viewer().requestsSentBy(commit.acceptedUs()),
+                requestsUpTo(request, commit.acceptedUs()),
                 commit.decidedAfterUs(),
                 commit.acceptedUs()));
+    }
+
+    /** A refusal that a restart has hidden is seen only with the opening. Its viewer may have heard it, and asked again, by then. */
+    private static int requestsUpTo(Refused refused, long seenUs) {
+        int sent = refused.viewer().requestsSentBy(seenUs);
+        for (int count = sent; count > 0; count--) {
+            Request request = refused.viewer().requests().get(count - 1);
+            if (request.channel() == refused.channel()) {
+                return request.settledUs() < seenUs ? count : sent;
+            }
+        }
+        return sent;
     }
 
     /** Records have gone by unseen, and room may be kept for any request of that time that was not admitted. */

@@ -18,10 +18,4 @@ class OpenSeedsTest {
     void aRegroupingLowersNobodyWhoCouldStay() {
         assertThat(Simulation.run(702_897, Mix.DEFAULT).problems()).isEmpty();
     }
-
-    @Test
-    @KnownBug("After a forwarder's restart, room that was kept for a refused request goes to a lower priority.")
-    void roomForARefusedRequestOutlastsAnOpening() {
-        assertThat(Simulation.run(718_489, Mix.DEFAULT).problems()).isEmpty();
-    }
 }
