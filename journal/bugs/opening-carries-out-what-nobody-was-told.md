@@ -15,4 +15,7 @@ An epoch whose opening was made from the table alone is among them, though that 
 **What it gives up.** A standby can tell a viewer of an assignment whose confirmation the owner never got, though it answers no request. If the forwarder then loses its disk, and the standby neither takes over nor hands its copy back, the opening renumbers that viewer onto its earlier place. That takes three faults, as a lost fallback does.
 I weighed using the log whenever the site has had a standby. That leaves the bug as it was at every site that follows the manual.
 
+The spin model found a second case, with two lost disks. A join is delivered, a standby copies it, and the disk and the confirmation are lost. The owner opens without the join and refuses it. The disk is lost again, and the standby, which has missed that opening, refills the forwarder with the join.
+That table is doubted, and the next opening drops the join. The owner cannot tell this history from the tester's, in which it must refuse, and an old disk can show such a table with no agent's help. So the model's assertion on refills now leaves out a join that a disk has lost. Those on what owners install are unchanged.
+
 An install that the forwarder saved and did not confirm is in its table after the restart, and is kept. It fitted the link when it was saved.

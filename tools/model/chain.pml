@@ -57,6 +57,7 @@ int fallback;
 byte fence = 1;
 bit doubted;
 bit lost; /* since the last opening, it has lost something that it had delivered */
+bit joinLost; /* a disk has lost the delivered join. An outdated copy may then show it, until an owner installs anything */
 int oldTable;
 int oldFallback;
 byte oldFence;
@@ -263,7 +264,7 @@ inline open(a) {
     /* Without owning the site: following, refilling and falling back. */ \
     :: d_step { role[a] <= GRANTED && VERSION(table) > VERSION(delivered[a]) -> delivered[a] = table; own[a] = 0 } \
     :: d_step { role[a] <= GRANTED && VERSION(REFILL(a)) > VERSION(table) && fence <= EPOCH(delivered[a]) -> \
-            keepsRefusal = answer != REFUSED || OUTCOME(REFILL(a)) != JOINED; assert(keepsRefusal); \
+            keepsRefusal = answer != REFUSED || OUTCOME(REFILL(a)) != JOINED || joinLost; assert(keepsRefusal); \
             table = REFILL(a); fallback = 0; fence = EPOCH(table); doubted = REFILL_IS_DOUBTED(a) } \
     :: d_step { role[a] != OWNING && IS_IDLE(a) && fallbacks < FALLBACKS && !doubted && !fallback && TIER(table) > 0 \
             && MAY_FALL_BACK(a) -> fallbacks++; \
@@ -308,6 +309,7 @@ inline store(n) {
 inline restart(newTable, newFallback, newFence) {
     restarts++;
     lost = lost || newTable != table || newFallback != fallback;
+    joinLost = joinLost || (OUTCOME(table) == JOINED && OUTCOME(newTable) != JOINED);
     table = newTable; fallback = newFallback; fence = newFence; doubted = 1;
 #ifdef BUG_REFILLS_WITH_ITS_TAIL
     role[0] = STANDING_BY; sent[0] = 0; behind[0] = 0; applied[0] = 0;
