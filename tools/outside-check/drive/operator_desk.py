@@ -10,6 +10,7 @@ from record import now
 
 # A site needs about 220,000 kbit/s for every goal, and 22,000 for the lowest tiers. None withdraws.
 BUDGETS_KBPS = (12_000, 26_000, 50_000, 100_000, 150_000, 190_000, 400_000, None)
+BETWEEN_READS_S = 0.4
 COLUMNS = ("viewer", "number", "channel", "kbps", "request_key", "priority")
 
 
@@ -55,21 +56,23 @@ class Desk:
         ledger = wait_until("a ledger", self.read_ledger)
         return sum(kbps for _, kbps in set(zip(ledger["channel"], ledger["kbps"])))
 
-    def read_until(self, stop):
+    def read_until(self, stop, controller):
+        """Each controller needs a reader of its own, since one that is paused keeps its reader waiting."""
+        time.sleep(BETWEEN_READS_S * CONTROLLERS.index(controller))
         while not stop.is_set():
-            self.read_ledger()
-            self._read_declarations()
-            time.sleep(0.4)
+            self.read_ledger(controller=controller)
+            self._read_declarations(controller)
+            time.sleep(BETWEEN_READS_S * len(CONTROLLERS))
 
-    def _read_declarations(self) -> None:
+    def _read_declarations(self, controller: str) -> None:
         sent = now()
-        site = self._api.call(random.choice(CONTROLLERS), f"/v1/sites/{self.site}")
+        site = self._api.call(controller, f"/v1/sites/{self.site}")
         if site and "budget" in site and not site["summary"]["stale"]:
             self._recorder.add("due", site=self.site, sent=sent, budget=site["budget"])
 
-    def read_ledger(self, final=False):
+    def read_ledger(self, final=False, controller=None):
         sent = now()
-        ledger = self._api.call(random.choice(CONTROLLERS), f"/v1/sites/{self.site}/ledger")
+        ledger = self._api.call(controller or random.choice(CONTROLLERS), f"/v1/sites/{self.site}/ledger")
         if ledger:
             rows = list(zip(*(ledger[column] for column in COLUMNS)))
             fields = {"version": ledger["version"], "budget": ledger.get("budget"), "rows": rows}

@@ -75,7 +75,8 @@ class _Run:
         self.faults.copy_disks()
         self.desks = [Desk(site, self.api, self.recorder, self.seed) for site in network.SITES]
         for desk in self.desks:
-            self._spawn(desk.read_until, self.over)
+            for controller in CONTROLLERS:
+                self._spawn(desk.read_until, self.over, controller)
 
     def side_by_side(self, *jobs):
         for thread in [self._spawn(job) for job in jobs]:
