@@ -237,6 +237,14 @@ class ChecksTest(unittest.TestCase):
             doctors = *robbed(5500, 31), beside, enters, change("low reports", kbps=link_kbps)
             self.assertEqual(broken, bool(complaints(priority.freed_room_goes_to_higher_ones_first, *doctors)))
 
+    def test_a_move_up_into_an_open_group_takes_a_claims_room_unless_staying_would_exceed_the_budget(self):
+        for had_kbps, budget_kbps, broken in ((1000, 3900, True), (1000, 3899, False), (400, 3299, True)):
+            open_group = row(FORGER, 6, 2500, channel=LOW)
+            before = change("low resumes", rows=[row(LOW, 6, had_kbps, RECOVERY), open_group])
+            enters = change("high raised", rows=[row(LOW, 7, 2500, RECOVERY)])
+            found = complaints(priority.freed_room_goes_to_higher_ones_first, *robbed(budget_kbps, 31), before, enters)
+            self.assertEqual(broken, any("record 7" in complaint for complaint in found))
+
     def test_a_change_takes_uplink_if_its_viewer_could_share_a_group_where_it_is(self):
         for link_kbps, broken in ((AMPLE_KBPS, False), (600, True)):
             beside = change("low resumes", rows=[row(HIGH, 6, 1000, RECOVERY), row(LOW, 6, 400, channel=HIGH)])

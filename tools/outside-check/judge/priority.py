@@ -125,7 +125,19 @@ def _gainers(commit: Commit) -> list[Placement]:
     asked = [p for p in commit.placements if p.requested]
     with commit.ledger.supposing({p.viewer: p.old for p in commit.placements} if asked else {}):
         opened = [p for p in asked if p.new and not commit.ledger.sends(p.new)]
-    return opened + [p for p in commit.placements if p.is_move and p.new and p.new.kbps > p.had_kbps]
+    risen = [p for p in commit.placements if p.is_move and p.new and p.new.kbps > p.had_kbps]
+    return opened + [p for p in risen if not _is_displaced(commit, p)]
+
+
+def _is_displaced(commit: Commit, move: Placement) -> bool:
+    """Whether it entered a group that was being sent, because the budget has no room for its own.
+
+    It could only have been lowered instead, and would then have been passed over for that very group.
+    """
+    with commit.ledger.supposing({move.viewer: move.old}):
+        if move.had_kbps <= LOWEST or not move.new or not commit.ledger.sends(move.new):
+            return False
+        return commit.ledger.cost() > commit.budget
 
 
 def _take(e: Evidence, commit: Commit, priority: int, takers: list[Placement]) -> list[tuple[bool, str | None]]:

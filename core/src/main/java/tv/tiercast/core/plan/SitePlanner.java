@@ -9,6 +9,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.Reserves;
+import tv.tiercast.core.plan.draft.BarredRises;
 import tv.tiercast.core.plan.draft.CohortRoster;
 import tv.tiercast.core.plan.draft.Decision;
 import tv.tiercast.core.plan.draft.Draft;
@@ -49,9 +50,10 @@ public final class SitePlanner {
             CohortRoster roster,
             Work work,
             @Nullable LongList changed,
-            OfferBar bar) {
+            OfferBar bar,
+            BarredRises barred) {
         Draft draft() {
-            return new Draft(ledger, lineup, links, roster);
+            return new Draft(ledger, lineup, links, roster, barred);
         }
 
         /** With more viewers whose links have changed, or null. */
@@ -62,7 +64,7 @@ public final class SitePlanner {
                 all = new LongArrayList(changed);
                 all.addAll(more);
             }
-            return new Occasion(ledger, lineup, links, roster, work, all, bar);
+            return new Occasion(ledger, lineup, links, roster, work, all, bar, barred);
         }
     }
 
@@ -167,7 +169,7 @@ public final class SitePlanner {
         CohortRoster roster = rosterFor(lineup);
         roster.noteChanges(ledger, changed);
         LinkSource links = measurements.asSource(fresh, siteNowMs);
-        Occasion now = new Occasion(ledger, lineup, links, roster, work, changed, new OfferBar());
+        Occasion now = new Occasion(ledger, lineup, links, roster, work, changed, new OfferBar(), new BarredRises());
         Decision decision = decide(now, holds);
         while (decision == null) {
             survey = null;

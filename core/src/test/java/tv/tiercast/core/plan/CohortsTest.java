@@ -14,6 +14,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.draft.BarredRises;
 import tv.tiercast.core.plan.draft.ChannelAudience;
 import tv.tiercast.core.plan.draft.CohortRoster;
 import tv.tiercast.core.plan.draft.Draft;
@@ -71,8 +72,9 @@ class CohortsTest {
 
         void check(Ledger ledger) {
             roster.noteChanges(ledger, measurements.takeChanges());
-            Draft kept = new Draft(ledger, lineup, measurements.asSource(true, 0), roster);
-            Draft fresh = new Draft(ledger, lineup, measurements.asSource(true, 0), new CohortRoster(lineup, false));
+            Draft kept = new Draft(ledger, lineup, measurements.asSource(true, 0), roster, new BarredRises());
+            Draft fresh = new Draft(
+                    ledger, lineup, measurements.asSource(true, 0), new CohortRoster(lineup, false), new BarredRises());
             int viewers = 0;
             for (Ladder ladder : lineup.ladders()) {
                 ChannelAudience audience = new ChannelAudience(kept, ladder);
@@ -81,7 +83,7 @@ class CohortsTest {
                 }
             }
             assertThat(viewers).isEqualTo(ledger.size());
-            kept = new Draft(ledger, lineup, measurements.asSource(true, 0), roster);
+            kept = new Draft(ledger, lineup, measurements.asSource(true, 0), roster, new BarredRises());
             for (int slot = 0; slot < ledger.size(); slot++) {
                 assertThat(traitsOf(kept, kept.standInAt(slot)))
                         .isEqualTo(traitsOf(fresh, fresh.seatOf(ledger.viewer(slot))));

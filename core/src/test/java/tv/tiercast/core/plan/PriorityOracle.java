@@ -230,6 +230,7 @@ final class PriorityOracle {
             judgeTakenRoom(held, after, bestChanged, anyFell, admitted, taker);
             judgeRises(after, admitted, taker);
         }
+        judgeRides(held, after, admitted);
         if (held.loadKbps() <= after.budgetKbps()) {
             judgeParking(held, after, admitted);
         }
@@ -445,6 +446,17 @@ final class PriorityOracle {
             if (tiers != 0) {
                 SiteState raised = after.with(viewer.at(ladder.kbps(Integer.numberOfTrailingZeros(tiers))));
                 require(raised.stayKbps(taker + 1) <= after.budgetKbps(), "a lower priority rose beside it", viewer);
+            }
+        }
+    }
+
+    /** A move into an open group spends nothing, but the group can then be closed only by undoing that move. */
+    private void judgeRides(SiteState held, SiteState after, Set<Long> admitted) {
+        RiseOracle rises = new RiseOracle(held, after, admitted);
+        for (Watcher viewer : after.viewers()) {
+            if (viewer.kbps() > 0 && !admitted.contains(viewer.id()) && rises.anyBelow(viewer.rank())) {
+                Watcher claimant = claimant(viewer, CLAIM_AT_LEAST_MS, claimedLink(viewer));
+                require(rises.lostBy(claimant) == 0, "a lower priority rose into its room", viewer);
             }
         }
     }

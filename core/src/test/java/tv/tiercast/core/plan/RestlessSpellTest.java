@@ -5,6 +5,7 @@ import static tv.tiercast.protocol.ledger.Priority.BASIC;
 
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.plan.draft.BarredRises;
 import tv.tiercast.core.plan.draft.CohortRoster;
 import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.hold.SiteHolds;
@@ -37,7 +38,8 @@ class RestlessSpellTest {
                 site.ledger,
                 site.lineup,
                 site.measurements.asSource(true, site.nowMs),
-                new CohortRoster(site.lineup, true));
+                new CohortRoster(site.lineup, true),
+                new BarredRises());
         holds.reviewed(draft, true, bindsAfterwards, false);
     }
 }

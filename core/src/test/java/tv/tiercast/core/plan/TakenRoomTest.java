@@ -24,10 +24,7 @@ class TakenRoomTest {
         site.join(3, 3, STANDARD, 400);
         site.join(4, 2, BASIC, 4500);
         site.tune(5, 4, "tv", BASIC);
-        site.report(1, LinkState.of(4500, 0));
-        site.takeSurvey();
-        site.commit(Work.NONE);
-        site.report(1, LinkState.NONE);
+        fallSilentWanting(site, 1, 4500);
         site.report(2, TestSite.FAST);
         site.report(3, LinkState.of(1500, 0));
 
@@ -36,6 +33,50 @@ class TakenRoomTest {
         SiteState state = site.state();
         assertThat(site.kbps(1)).isEqualTo(2500);
         assertThat(state.with(state.find(1).at(4500)).stayKbps(3)).isLessThanOrEqualTo(10_800);
+    }
+
+    /** The critical viewer's step fits only if the group of 2,500 on channel 2 closes. */
+    @Test
+    void nobodyMovesUpIntoAnOpenGroupThatAHigherPrioritysClaimWouldClose() {
+        TestSite site = new TestSite(LINEUP, 4900);
+        site.join(1, 1, CRITICAL, 1500);
+        site.join(2, 2, STANDARD, 2500);
+        site.join(3, 2, STANDARD, 400);
+        site.tune(5, 4, "tv", BASIC);
+        fallSilentWanting(site, 1, 2500);
+        site.report(3, LinkState.of(2500, 0));
+
+        site.run(6_000);
+
+        assertThat(site.kbps(2)).isEqualTo(2500);
+        assertThat(site.kbps(3)).isLessThan(2500);
+        site.run(20_000);
+        assertThat(site.kbps(3)).as("once the claim has lapsed").isEqualTo(2500);
+    }
+
+    @Test
+    void aBarredMoveHoldsUpNoneThatCostsTheClaimNothing() {
+        TestSite site = new TestSite(LINEUP, 5300);
+        site.join(1, 1, CRITICAL, 1500);
+        site.join(2, 2, STANDARD, 2500);
+        site.join(3, 2, STANDARD, 400);
+        site.join(4, 1, STANDARD, 400);
+        site.tune(5, 4, "tv", BASIC);
+        fallSilentWanting(site, 1, 2500);
+        site.report(3, LinkState.of(2500, 0));
+        site.report(4, LinkState.of(1500, 0));
+
+        site.run(6_000);
+
+        assertThat(site.kbps(3)).isLessThan(2500);
+        assertThat(site.kbps(4)).isEqualTo(1500);
+    }
+
+    private static void fallSilentWanting(TestSite site, long viewer, int kbps) {
+        site.report(viewer, LinkState.of(kbps, 0));
+        site.takeSurvey();
+        site.commit(Work.NONE);
+        site.report(viewer, LinkState.NONE);
     }
 
     /** The phone is left alone on a tier above its goal, and the premium viewer's step fits only once it is regrouped. */

@@ -111,6 +111,16 @@ public final class ChannelAudience {
         recount(seat, before, draft.classify(seat, ladder));
     }
 
+    /** Puts a seat back on the tier that it holds, without whatever it has been granted. */
+    public void takeBack(Seat seat) {
+        Preference before = seat.preference();
+        draft.move(seat, seat.heldKbps);
+        seat.entitledKbps = seat.heldKbps;
+        seat.cause = Seat.Cause.OWN;
+        moves++;
+        recount(seat, before, draft.classify(seat, ladder));
+    }
+
     /** Moves down to this tier all who are above it, and need no more for their goal. */
     public void endRides(int tier) {
         for (int i = 0; i < size; i++) {

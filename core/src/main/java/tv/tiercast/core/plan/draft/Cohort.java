@@ -53,6 +53,7 @@ final class Cohort extends Seat {
     void reset() {
         kbps = heldKbps;
         entitledKbps = heldKbps;
+        barredTiers = 0;
         cause = Cause.OWN;
         viewers = members;
         edited = false;

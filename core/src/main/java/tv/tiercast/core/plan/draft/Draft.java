@@ -33,6 +33,7 @@ public final class Draft {
     public final MenuCache cache;
     public final List<Refusal> refusals = new ArrayList<>();
     public final List<Renewal> renewals = new ArrayList<>(0);
+    public final BarredRises barred;
     final LinkSource links;
 
     private final CohortRoster roster;
@@ -47,9 +48,10 @@ public final class Draft {
     private long loadKbps;
     private int size;
 
-    public Draft(Ledger ledger, Lineup lineup, LinkSource links, CohortRoster roster) {
+    public Draft(Ledger ledger, Lineup lineup, LinkSource links, CohortRoster roster, BarredRises barred) {
         roster.undoEdits();
         this.roster = roster;
+        this.barred = barred;
         this.ledger = ledger;
         this.lineup = lineup;
         this.newLineup = !lineup.isThatOf(ledger);
@@ -89,18 +91,6 @@ public final class Draft {
     public boolean overfillsLine() {
         overfillsLine = overfillsLine || links.lines().tighten(this);
         return overfillsLine;
-    }
-
-    /** Keeps a seat's viewers below its tier until the next survey. If that is news, the draft must be made again. */
-    public boolean capBelow(Seat seat) {
-        if (!seat.isCohort()) {
-            return links.lines().capBelow(seat.viewer, seat);
-        }
-        boolean any = false;
-        for (int slot = firstSlotOf(seat); slot != Ledger.NONE; slot = nextSlotOf(seat, slot)) {
-            any |= links.lines().capBelow(ledger.viewer(slot), seat);
-        }
-        return any;
     }
 
     void forEachRaised(LongConsumer action) {
@@ -339,6 +329,14 @@ public final class Draft {
 
     /** Works out a seat's preference, and returns it. */
     public Preference classify(Seat seat, Ladder ladder) {
+        int tiers = barred.tiers(seat);
+        if (tiers != 0) {
+            // A request may join any open group.
+            seat.barredTiers = tiers & ~(seat.request == null ? ladder.upTo(seat.heldKbps) : tiersInLedger(ladder));
+            if (seat instanceof Cohort cohort) {
+                roster.noteEdit(cohort);
+            }
+        }
         if (seat.edited || !seat.isCohort()) {
             seat.classify(ladder, cache);
         }
@@ -364,7 +362,7 @@ public final class Draft {
     /** Gives a seat a picture for the least uplink: its best open group, or else its lowest option, if it has one. */
     public void seatCheaply(Seat seat, Ladder ladder) {
         classify(seat, ladder);
-        int options = seat.wish().options();
+        int options = seat.hope().options();
         int open = openTiers(ladder) & options;
         int tier = seat.wish().bestOf(open != 0 ? open : Integer.lowestOneBit(options), Preference.PARKED);
         move(seat, tier == Preference.PARKED ? 0 : ladder.kbps(tier));
@@ -375,7 +373,7 @@ public final class Draft {
     /** Gives a classified seat the right to a tier, and puts it there or in an open or reserved group that is as good. */
     public void grant(Seat seat, Ladder ladder, int tier) {
         Preference wish = seat.wish();
-        int open = wish.bestOf(openTiers(ladder) | ladder.reserved(), Preference.PARKED);
+        int open = seat.hope().bestOf(openTiers(ladder) | ladder.reserved(), Preference.PARKED);
         move(seat, ladder.kbps(wish.penalty(open) == wish.penalty(tier) ? open : tier));
         // A viewer whose tier is no longer an option is entitled to its best one already.
         int entitled = ladder.tierOf(seat.entitledKbps);
@@ -389,9 +387,10 @@ public final class Draft {
     /** The channel's tiers that have members. */
     public int openTiers(Ladder ladder) {
         ChannelEdits edits = editsByChannel.get(ladder.number());
-        if (edits != null) {
-            return edits.openTiers(ladder);
-        }
+        return edits == null ? tiersInLedger(ladder) : edits.openTiers(ladder);
+    }
+
+    private int tiersInLedger(Ladder ladder) {
         int tiers = 0;
         Groups groups = ledger.groups();
         for (int group = groups.first(ladder.number()); group != Ledger.NONE; group = groups.next(group)) {

@@ -31,8 +31,6 @@ public final class LineLimits {
     private @Nullable Long2ObjectOpenHashMap<List<LineLimit>> linesByViewer;
     private boolean newCaps;
     private long cappedVersion;
-    /** Of the record being planned. Any other request brings a link state of its own. */
-    private long cappedAsker = -1;
 
     /** {@code onChange} is told of each viewer whose cap begins or ends. */
     public LineLimits(LongConsumer onChange) {
@@ -54,7 +52,6 @@ public final class LineLimits {
     public void onPlanned(long version) {
         cappedVersion = newCaps ? version : cappedVersion;
         newCaps = false;
-        cappedAsker = -1;
     }
 
     /** A viewer's link state, under its cap. */
@@ -67,7 +64,7 @@ public final class LineLimits {
      * too, but without the records that are on their way. Raises are held to these ports until a survey has seen the request.
      */
     int mostKbps(Draft draft, SiteRequest request) {
-        long mostKbps = request.getViewer() == cappedAsker ? capOf(cappedAsker) : LinkState.NO_CEILING;
+        long mostKbps = LinkState.NO_CEILING;
         for (LineLimit port : request.getRatedPortsList()) {
             List<Seat> seats = port.getViewerList().stream().map(draft::seatOf).toList();
             long roomKbps =
@@ -79,14 +76,6 @@ public final class LineLimits {
         }
         asked.add(request, draft.ledger.version() + 1);
         return (int) mostKbps;
-    }
-
-    /** Caps a viewer for another cause than its line, and returns whether that is news. */
-    boolean capBelow(long viewer, Seat seat) {
-        cappedAsker = seat.request == null ? cappedAsker : viewer;
-        boolean lowers = cap(viewer, seat.kbps - 1);
-        newCaps |= lowers;
-        return lowers;
     }
 
     /** Caps screens on each line that a draft overfills. Returns whether it did, which it can do only so often. */

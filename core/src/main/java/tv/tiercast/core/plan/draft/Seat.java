@@ -54,6 +54,9 @@ public sealed class Seat permits Cohort {
     /** The tier that it has a right to keep. It gets no better one at anyone's cost until that is granted. */
     int entitledKbps;
 
+    /** See {@link BarredRises}. */
+    int barredTiers;
+
     int kbps;
     int viewers = 1;
     /** The draft counts it among its edits. */
@@ -123,6 +126,15 @@ public sealed class Seat permits Cohort {
         return Objects.requireNonNull(wish);
     }
 
+    /** The wish, less the tiers that it may not move up into. */
+    public Preference hope() {
+        return unbarred(wish());
+    }
+
+    private Preference unbarred(Preference whole) {
+        return whole.reachedBy(~barredTiers | Integer.lowestOneBit(whole.options()));
+    }
+
     /** What the solver is told: the wish, less whatever has not been granted. */
     public Preference preference() {
         return Objects.requireNonNull(preference);
@@ -167,6 +179,7 @@ public sealed class Seat permits Cohort {
     void follow(Seat cohort) {
         kbps = cohort.kbps;
         entitledKbps = cohort.entitledKbps;
+        barredTiers = cohort.barredTiers;
         cause = cohort.cause;
         wish = cohort.wish;
         preference = cohort.preference;
@@ -185,7 +198,7 @@ public sealed class Seat permits Cohort {
         if (kbps == 0) {
             riding = cache.preference(ladder, -1, 0, 0, rank);
         } else {
-            riding = wish.accepts(entitled) ? wish.contentWith(entitled) : wish;
+            riding = unbarred(wish.accepts(entitled) ? wish.contentWith(entitled) : wish);
         }
         // Nothing can lower a viewer from its lowest tier, so it need not ride up for its own sake, and rides are often
         // undone. But where devices have different lowest tiers, its ride may spare another the slate.

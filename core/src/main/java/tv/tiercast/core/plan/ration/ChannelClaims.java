@@ -87,6 +87,16 @@ final class ChannelClaims {
         return rows[rank * WIDTH + STEPS] == 0 ? ChannelsByRate.UNLISTED : rows[rank * WIDTH + LEAST_STEP_KBPS];
     }
 
+    /** Whether some move of a rank needs more than the first of these rooms, and fits in the second. */
+    boolean hasStepBetween(int rank, long smallerKbps, long largerKbps) {
+        for (int i = rows[rank * WIDTH + FIRST_STEP], end = i + rows[rank * WIDTH + STEPS]; i < end; i++) {
+            if (steps[i] >> Integer.SIZE > smallerKbps && steps[i] >> Integer.SIZE <= largerKbps) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /**
      * The rate of the dearest group that one viewer of a rank could have opened within this room, or 0. It takes no credit for
      * the group that the viewer would leave, since others may keep that open.

@@ -46,11 +46,10 @@ final class ClaimSearch {
         for (int rank = 0; rank < Priorities.COUNT; rank++) {
             several |= shared[rank] | (staying & held[rank]);
             staying |= held[rank];
-            int fallen = withFallen(ladder, staying, rank);
             claims.startRank(
                     rank,
                     staying,
-                    ChannelSurvey.costKbps(ladder, fallen == NO_SET ? openTiers : fallen),
+                    fallenKbps(ladder, staying, rank, openTiers),
                     resumable[rank] != 0,
                     ChannelSurvey.costKbps(ladder, Integer.lowestOneBit(resumable[rank])));
             for (int i = 0; i < wishCount; i++) {
@@ -62,6 +61,19 @@ final class ClaimSearch {
             }
         }
         return claims;
+    }
+
+    /** As {@link ChannelClaims#stayKbps}, with these tiers carried besides. */
+    int stayKbps(ChannelAudience audience, int openTiers, int rank, int tiers, int maxGroups) {
+        this.maxGroups = maxGroups;
+        count(audience, openTiers, Seat::wish);
+        int staying = Arrays.stream(held, 0, rank + 1).reduce(tiers, (some, more) -> some | more);
+        return fallenKbps(audience.ladder, staying, rank, openTiers);
+    }
+
+    private int fallenKbps(Ladder ladder, int staying, int rank, int openTiers) {
+        int fallen = withFallen(ladder, staying, rank);
+        return ChannelSurvey.costKbps(ladder, fallen == NO_SET ? openTiers : fallen);
     }
 
     private void count(ChannelAudience audience, int openTiers, Function<Seat, Preference> silentClaim) {

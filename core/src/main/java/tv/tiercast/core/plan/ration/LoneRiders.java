@@ -1,7 +1,6 @@
 package tv.tiercast.core.plan.ration;
 
 import tv.tiercast.core.plan.draft.ChannelAudience;
-import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
 
 /**
@@ -24,24 +23,14 @@ final class LoneRiders {
      * Where devices play different tiers, such a group can be the cheapest that serves all. Returns whether it has kept a rank's
      * riders out of one. A draft that saves uplink, or gives a picture, takes no claim's room by that.
      */
-    static boolean cap(SurveyedDraft site, int rank) {
+    static boolean bar(SurveyedDraft site, int rank) {
         if (site.draft.loadKbps() <= site.draft.ledger.loadKbps() || site.draft.changesPictures()) {
             return false;
         }
         boolean any = false;
         for (int number : site.draft.editedChannels().toIntArray()) {
             ChannelSurvey channel = site.survey.get(number);
-            any |= channel != null && cap(site.draft, site.audience(channel.ladder), rank);
-        }
-        return any;
-    }
-
-    private static boolean cap(Draft draft, ChannelAudience audience, int rank) {
-        int tiers = tiersOf(audience);
-        boolean any = false;
-        for (int i = 0; i < audience.size(); i++) {
-            Seat seat = audience.seat(i);
-            any |= seat.rank == rank && (audience.ladder.bitOf(seat.kbps()) & tiers) != 0 && draft.capBelow(seat);
+            any |= channel != null && site.draft.barred.bar(number, rank, tiersOf(site.audience(channel.ladder)));
         }
         return any;
     }

@@ -32,7 +32,7 @@ public final class OfferBar {
         }
     }
 
-    /** For a draft whose riders have been capped. */
+    /** For a draft in which some rises have just been barred. */
     void redraft() {
         draftRejected = true;
     }

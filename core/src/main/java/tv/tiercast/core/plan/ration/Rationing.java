@@ -62,6 +62,7 @@ public final class Rationing {
         this.claims = new WaitingClaims(site, holds);
         this.budgetKbps = holds.budgetKbps();
         this.recovering = holds.isWave();
+        this.denied = !draft.barred.channels().isEmpty();
         if (whole) {
             draft.prefetch();
         }
@@ -235,13 +236,17 @@ public final class Rationing {
         site.survey.outdated.clear();
         // What a viewer is given becomes what it holds, which may change its preference.
         draft.forEachRearrangedChannel(site.survey.outdated::add);
+        site.survey.outdated.addAll(draft.barred.channels());
         return new Decision(draft, new MoveReasons(cut ? Priorities.COUNT : favouredRank, recovering), settled);
     }
 
-    /** Returns whether the draft stands. No rank may open a group unless the claims above it still fit beside what it has. */
+    /** Returns whether the draft stands. No rank may open or enter a group unless the claims above it still fit beside what it has. */
     private boolean judge() {
         if (fits > judgedFits) {
             LoneRiders.regroup(site);
+        }
+        if (!draft.barred.channels().isEmpty() && new Risers(site, claims).returnTheExempt(budgetKbps)) {
+            fit();
         }
         if (bar.hasRejected() || draft.overfillsLine()) {
             return false;
@@ -253,9 +258,12 @@ public final class Rationing {
             } else if (!bar.hasRejected()
                     && bar.bars(opener)
                     && !claims.fitBeside(opener)
-                    && LoneRiders.cap(site, opener)) {
+                    && LoneRiders.bar(site, opener)) {
                 bar.redraft();
             }
+        }
+        if (!bar.hasRejected() && new Risers(site, claims).changeBars()) {
+            bar.redraft();
         }
         judgedFits = fits;
         return !bar.hasRejected();

@@ -164,9 +164,9 @@ final class UplinkOffer {
     }
 
     private static boolean gains(ChannelAudience audience, Seat seat, int tiers) {
-        Preference wish = seat.wish();
+        Preference hope = seat.hope();
         int tier = audience.tierOf(seat);
-        return !wish.staysOn(tier, tiers) && wish.penalty(wish.bestOf(tiers, seat.heldTier())) < wish.penalty(tier);
+        return !hope.staysOn(tier, tiers) && hope.penalty(hope.bestOf(tiers, seat.heldTier())) < hope.penalty(tier);
     }
 
     /** Starts a channel on the best item that costs no more than what it keeps now, and returns what that saves. */
@@ -180,7 +180,7 @@ final class UplinkOffer {
             Seat seat = audience.seat(i);
             int tier = audience.tierOf(seat);
             boolean offered = eligible.test(seat);
-            Preference preference = offered ? seat.wish() : withRides ? seat.ridingPreference() : seat.preference();
+            Preference preference = offered ? seat.hope() : withRides ? seat.ridingPreference() : seat.preference();
             anyCouldRide |= !offered && !preference.equals(seat.ridingPreference());
             if (keepsEquals && Levels.shortfall(seat.rank) == level && preference.accepts(tier)) {
                 preference = preference.noWorseThan(tier);
@@ -205,7 +205,7 @@ final class UplinkOffer {
         for (int i = 0; i < audience.size(); i++) {
             Seat seat = audience.seat(i);
             if (eligible.test(seat) && (gains(audience, seat, tiers) || (regrouping && keepsGainOfRide(seat, tiers)))) {
-                audience.grant(seat, seat.wish().bestOf(tiers, seat.heldTier()));
+                audience.grant(seat, seat.hope().bestOf(tiers, seat.heldTier()));
                 any = true;
             } else if (regrouping && rides(seat, tiers)) {
                 audience.ride(seat, tiers);
@@ -217,8 +217,8 @@ final class UplinkOffer {
 
     /** The offer has paid for a rider's place among these tiers. Unless that is granted, the end of its ride takes it back. */
     private static boolean keepsGainOfRide(Seat seat, int tiers) {
-        Preference wish = seat.wish();
-        return seat.ridesUp() && wish.penalty(wish.bestOf(tiers, seat.heldTier())) < wish.penalty(seat.heldTier());
+        Preference hope = seat.hope();
+        return seat.ridesUp() && hope.penalty(hope.bestOf(tiers, seat.heldTier())) < hope.penalty(seat.heldTier());
     }
 
     /** Nobody is parked to resume others of its own priority. */
@@ -227,7 +227,7 @@ final class UplinkOffer {
             Seat seat = audience.seat(i);
             if (seat.kbps() > 0
                     && Levels.parking(seat.rank) <= level
-                    && (seat.wish().usable() & tiers) == 0) {
+                    && (seat.hope().usable() & tiers) == 0) {
                 return true;
             }
         }
@@ -238,6 +238,6 @@ final class UplinkOffer {
     private static boolean rides(Seat seat, int tiers) {
         return seat.kbps() > 0
                 && (seat.preference().usable() & tiers) == 0
-                && (seat.wish().options() & tiers) != 0;
+                && (seat.hope().options() & tiers) != 0;
     }
 }

@@ -66,6 +66,24 @@ final class WaitingClaims {
         return rank == 0 || aboveEach(rank, rank)[rank].keptKbps <= Math.max(0, roomKbps(rank, budgetKbps));
     }
 
+    /** Whether each move that a viewer of a rank could make alone would still fit in so much less room. */
+    boolean fitWithout(int rank, long takenKbps) {
+        return passedOver(rank, budgetKbps).stream().allMatch(channel -> fitWithout(channel, rank, takenKbps));
+    }
+
+    /** The same for one channel's viewers. */
+    boolean fitWithout(ChannelSurvey channel, int rank, long takenKbps) {
+        long roomKbps = stepRoomKbps(rank, budgetKbps);
+        return !of(channel).hasStepBetween(rank, roomKbps - takenKbps, roomKbps);
+    }
+
+    /** What it takes from a rank's room if these groups of a channel stay open when lower ranks fall. */
+    int keepingOpenKbps(ChannelSurvey channel, int rank, int tiers) {
+        int kbps = site.survey.claimSearch.stayKbps(
+                site.audience(channel.ladder), channel.openTiers, rank, tiers, draft.lineup.maxGroups());
+        return Math.max(0, kbps - of(channel).stayKbps(rank));
+    }
+
     /** For each rank above one, the load if it and those above it stay where they are, and all others fall. */
     long[] stayKbps(int rank) {
         long[] stayKbps = new long[rank];

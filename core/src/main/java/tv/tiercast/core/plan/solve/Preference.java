@@ -128,8 +128,9 @@ public final class Preference {
             int tier = Integer.numberOfTrailingZeros(rest);
             left[tier] = tier == Integer.numberOfTrailingZeros(options) ? parkedPenalty : UNUSABLE;
         }
-        // The key has no bits to spare.
-        return new Preference(HashCommon.murmurHash3(firstHash + missing), rank, parkedPenalty, left);
+        // The key has no bits to spare, so a hash stands in. It leaves those of a floor free.
+        long hashed = HashCommon.murmurHash3(firstHash + missing) & ~(31L << FLOOR_SHIFT);
+        return new Preference(hashed, rank, parkedPenalty, left);
     }
 
     public int options() {

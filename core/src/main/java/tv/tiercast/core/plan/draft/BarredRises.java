@@ -1,0 +1,54 @@
+package tv.tiercast.core.plan.draft;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import tv.tiercast.core.ledger.Priorities;
+
+/** The groups that lower ranks may not move up into, in one record. Their goals and claims stay as they are. */
+public final class BarredRises {
+    private final Int2ObjectMap<int[]> tiersByRank = new Int2ObjectOpenHashMap<>(0);
+
+    private final LongSet exemptGroups = new LongOpenHashSet(0);
+
+    /** Bars a rank and all below it from these tiers of a channel, and returns whether that is news. */
+    public boolean bar(int channel, int firstRank, int tiers) {
+        if ((tiers & ~tiers(channel, firstRank)) == 0) {
+            return false;
+        }
+        int[] barred = tiersByRank.computeIfAbsent(channel, first -> new int[Priorities.COUNT]);
+        for (int rank = firstRank; rank < barred.length; rank++) {
+            barred[rank] |= tiers;
+        }
+        return true;
+    }
+
+    /** Lifts the bars for the group that a seat held, and returns whether any kept the seat from an option. */
+    public boolean exempt(Seat seat) {
+        return (seat.barredTiers & seat.wish().options()) != 0 && exemptGroups.add(heldGroup(seat));
+    }
+
+    public boolean isExempt(Seat seat) {
+        return exemptGroups.contains(heldGroup(seat));
+    }
+
+    public IntSet channels() {
+        return tiersByRank.keySet();
+    }
+
+    int tiers(Seat seat) {
+        int tiers = tiers(seat.channel, seat.rank);
+        return tiers == 0 || isExempt(seat) ? 0 : tiers;
+    }
+
+    private static long heldGroup(Seat seat) {
+        return (long) seat.channel << Integer.SIZE | Integer.toUnsignedLong(seat.heldKbps);
+    }
+
+    private int tiers(int channel, int rank) {
+        int[] barred = tiersByRank.get(channel);
+        return barred == null ? 0 : barred[rank];
+    }
+}
