@@ -9,3 +9,6 @@
 **Fix.** If the viewer had heard the refusal before it was seen, later requests are counted from the refused one.
 
 **Test.** `RefusalTest.aViewersNextRequestEndsItsClaimEvenIfTheRefusalIsSeenOnlyLater` fails without the fix, and still demands the finding if the viewer does not ask again. With this checker, the seed also passes on the product that it had failed on. The pinned seed is removed.
+
+**A second reading.** The lead, a model too, traced the same seed without knowing of this, and came to the same cause. Its fix (`167b1e4e`) ended the claim when a record carried out the later request. One fix is enough, so that one was taken out.
+Seed 702897 was traced with it, and is the lost raise (KB3). The owner died as the forwarder returned on an old disk, the opening took back a delivered move from 2,500 to 4,500, and with `max_groups` of 2 the viewer then fell to 400.

@@ -57,30 +57,6 @@ class RefusalTest {
         assertThat(freedAfterARefusal(1_200).joins(14, 3, 400).broken()).containsExactly("priority");
     }
 
-    /** A viewer can ask again before the record that refused it is delivered, as when an opening carries that record. */
-    @Test
-    void keptRoomEndsOnceALaterRequestIsAdmittedThatWasSentBeforeTheRefusalWasDelivered() {
-        for (boolean admitted : new boolean[] {true, false}) {
-            Story story = twoViewers().budget(800).delivers(holds(1, 1, 400, BUDGET), holds(4, 2, 400, BUDGET));
-            story.at(9)
-                    .asks(2, 4)
-                    .asks(2, 1)
-                    .at(10)
-                    .commits(Story.refusal(2, 4))
-                    .install();
-            if (admitted) {
-                story.delivers(holds(2, 1, 400, Reason.REQUESTED));
-            }
-            assertThat(story.at(11)
-                            .budget(1_200)
-                            .delivers()
-                            .joins(14, 3, 400)
-                            .broken()
-                            .contains("priority"))
-                    .isEqualTo(!admitted);
-        }
-    }
-
     @Test
     void aViewersNextRequestEndsItsClaimEvenIfTheRefusalIsSeenOnlyLater() {
         for (boolean asksAgain : new boolean[] {true, false}) {

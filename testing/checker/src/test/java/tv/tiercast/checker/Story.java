@@ -171,18 +171,12 @@ final class Story {
 
     /** The viewer asks, and a record refuses it for budget. */
     Story refuses(long viewer, int channel) {
-        return asks(viewer, channel)
-                .commits(refusal(viewer, channel))
-                .install()
-                .hears(viewer, Answer.Outcome.REFUSED, Reason.BUDGET);
-    }
-
-    static SiteRecord.Builder refusal(long viewer, int channel) {
-        return SiteRecord.newBuilder()
+        SiteRecord.Builder record = SiteRecord.newBuilder()
                 .addRefusals(Refusal.newBuilder()
                         .setViewer(viewer)
                         .setChannel(channel)
                         .setReason(Reason.BUDGET));
+        return asks(viewer, channel).commits(record).install().hears(viewer, Answer.Outcome.REFUSED, Reason.BUDGET);
     }
 
     static void addReport(RecentReports.Builder reports, double ageS, int delayMs, int bandwidthKbps) {

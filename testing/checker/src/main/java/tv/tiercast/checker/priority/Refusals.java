@@ -146,7 +146,6 @@ final class Refusals {
 
     /** No lower priority's request may take room that has come free for a refused request. A resumption may, and so may the way back. */
     void checkRoomWasKept(Commit commit, PassedOver state) {
-        claims.removeIf(claim -> isReplaced(claim, commit));
         for (Claim claim : claims) {
             ReplayedViewer viewer = claim.request.viewer();
             List<Placement> lower = stands(claim, commit, state)
@@ -179,14 +178,6 @@ final class Refusals {
                 return;
             }
         }
-    }
-
-    /** Whether the commit carries out a later request of the viewer, which may have been sent before the refusal was seen. */
-    private static boolean isReplaced(Claim claim, Commit commit) {
-        ReplayedViewer viewer = claim.request.viewer();
-        return commit.placements().stream().anyMatch(placed -> placed.viewer().equals(viewer) && !placed.isMove())
-                && claim.requestsSent > 0
-                && viewer.requests().get(claim.requestsSent - 1).channel() != claim.request.channel();
     }
 
     /** The viewer's next request takes its place. */
