@@ -75,8 +75,7 @@ def known_bugs() -> Iterator[Job]:
     races = {script for script in folder.glob("*/*.py") if is_listed(script, folder / "races.txt")}
     for script in sorted(folder.glob("*/*.py")):
         yield Job(f"known-bugs/{script.parent.name}/{script.stem}", on_the_rig(script),
-                  ROOT, SCRIPT_CORES, partial(judge_known_bug, script in races),
-                  tries=1 if script in races else 3, limit_s=300)
+                  ROOT, SCRIPT_CORES, judge_known_bug, tries=3 if script in races else 1, limit_s=300)
 
 
 def limits() -> Iterator[Job]:
@@ -112,13 +111,11 @@ def is_listed(script: Path, listing: Path) -> bool:
     return listing.exists() and str(script.relative_to(listing.parent)) in listing.read_text().split()
 
 
-def judge_known_bug(is_race: bool, status: int, output: str) -> Verdict:
-    # Python exits with 1 for an exception too.
-    crashed = re.search(r"^\w+Error\b.*\s*\Z", output, re.MULTILINE)
-    if status == BUG_STANDS and not crashed:
+def judge_known_bug(status: int, output: str) -> Verdict:
+    """Python exits with 1 for an exception too, so the rig's verdict must be there as well."""
+    if status == BUG_STANDS and re.search(r"^BUG: ", output, re.MULTILINE):
         return Verdict(1, 0, "fails as expected")
-    note = "did not show its bug" if status == PRODUCT_IS_RIGHT else "could not be set up"
-    return Verdict(1, 0, f"a race that {note}") if is_race else Verdict(0, 1, note)
+    return Verdict(0, 1, "did not show its bug" if status == PRODUCT_IS_RIGHT else "could not be set up")
 
 
 def test_classes(root: Path, apart: Collection[str]) -> Iterator[Job]:

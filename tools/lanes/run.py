@@ -28,7 +28,9 @@ def excerpt(log: Path) -> str:
     failures = next((n for n, line in enumerate(lines) if line.startswith("Failures (")), len(lines))
     skipped = [line for line in lines[:failures] if re.search(r" \[[AS]\]", line)]
     told = [line for line in [*skipped, *lines[failures:]] if not re.match(r"\s+(org\.junit|java\.base|MethodSource)|\[ +\d|$", line)]
-    return "\n".join("    " + line[:400] for line in told[:EXCERPT_LINES] or lines[-EXCERPT_LINES:])
+    if len(told) > 2 * EXCERPT_LINES:  # a command's output ends with its verdict
+        told = [*told[:EXCERPT_LINES], "...", *told[-EXCERPT_LINES:]]
+    return "\n".join("    " + line[:400] for line in told or lines[-EXCERPT_LINES:])
 
 
 def summary(results: list[Result], seconds: float, cores: int) -> str:

@@ -31,11 +31,10 @@ class Judging(unittest.TestCase):
         self.assertEqual(jobs.judge_junit(1, 0, junit_output()).failed, 1)
         self.assertEqual(jobs.judge_junit(0, 0, "a test called System.exit(0)").failed, 1)
 
-    def test_a_script_must_show_its_bug_unless_it_is_a_race(self) -> None:
-        self.assertEqual(jobs.judge_known_bug(False, 1, "the budget was lost\n").failed, 0)
-        self.assertEqual(jobs.judge_known_bug(False, 0, "").failed, 1)
-        self.assertEqual(jobs.judge_known_bug(False, 1, "Traceback\nKeyError: 'site'\n").failed, 1)
-        self.assertEqual(jobs.judge_known_bug(True, 0, "").failed, 0)
+    def test_a_script_passes_only_by_showing_its_bug(self) -> None:
+        self.assertEqual(jobs.judge_known_bug(1, "BUG: the budget was lost\n").failed, 0)
+        for status, output in (0, "OK: kept\n"), (1, "Traceback\nKeyError: 'site'\n"), (1, "usage\n"), (2, "SET-UP FAILED\n"), (124, ""):
+            self.assertEqual(jobs.judge_known_bug(status, output).failed, 1)
 
 
 class Running(unittest.TestCase):
