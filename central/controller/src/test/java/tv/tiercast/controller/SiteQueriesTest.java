@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.controller.TestCluster.BASE_KBPS;
 import static tv.tiercast.controller.TestCluster.declaration;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,6 +125,34 @@ class SiteQueriesTest {
         int link = LinkState.of(2_500, 0);
         agent.linkStates.addViewer(1).addLink(link);
         assertThat(cluster.reply(0, 1, COPY).getCopy().getLinksList()).startsWith(link, LinkState.NONE);
+    }
+
+    @Test
+    void manyQueriesShareALargeSitesLinkStates() throws Exception {
+        agent.open(20_000);
+        int link = LinkState.of(2_500, 0);
+        agent.linkStates.addViewer(1).addLink(link);
+        byte[] lookUp = Query.newBuilder()
+                .setViewer(FindViewer.newBuilder().setViewer(1).setSite(1))
+                .setAskOwner(true)
+                .build()
+                .toByteArray();
+        List<CompletableFuture<QueryAnswer>> answers = new ArrayList<>();
+        for (int ms = 0; ms < 1_000; ms++) {
+            answers.add(cluster.operator(0).query(1, lookUp));
+            cluster.run(1);
+        }
+        cluster.run(50);
+
+        for (CompletableFuture<QueryAnswer> answer : answers) {
+            assertThat(answer).isDone();
+            assertThat(Reply.parseFrom(answer.join().bytes()).getViewers(0).getLink())
+                    .isEqualTo(link);
+        }
+        assertThat(agent.all(message -> message.getWantLinkStates() != 0))
+                .hasSizeLessThanOrEqualTo(101)
+                .filteredOn(question -> !question.getWithoutStates())
+                .hasSize(3);
     }
 
     @Test

@@ -91,7 +91,12 @@ final class WritingAgent implements LinkHandler {
         platform = machine.boot();
         loop = platform.newLoop("lane");
         for (int id = 0; id < 4; id++) {
-            new Redialer(platform.network(), TestCluster.member(id).siteAddress(), loop, 1000, this);
+            new Redialer(
+                    platform.network(),
+                    TestCluster.member(id).siteAddress(),
+                    loop,
+                    1000,
+                    platform.network().paced(this));
         }
         loop.every(250, MILLISECONDS, this::beat);
         cluster.await("a leader", () -> links.size() >= 2 && presence.hasLeader() && links.containsKey(leader()));
@@ -310,7 +315,8 @@ final class WritingAgent implements LinkHandler {
         summary.setEntryVersion(
                 Math.max(summary.getEntryVersion(), message.getEntry().getConfigVersion()));
         if (message.getWantLinkStates() != 0 && answersSurveys) {
-            sendTo(relay == null ? from : relay, header().setLinkStates(linkStates.setId(message.getWantLinkStates())));
+            LinkStates.Builder answer = message.getWithoutStates() ? LinkStates.newBuilder() : linkStates;
+            sendTo(relay == null ? from : relay, header().setLinkStates(answer.setId(message.getWantLinkStates())));
         }
     }
 }

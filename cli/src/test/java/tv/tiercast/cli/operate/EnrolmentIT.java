@@ -28,7 +28,7 @@ import tv.tiercast.runtime.real.RealPlatform;
 
 class EnrolmentIT {
     /** A renewal takes about 7 s to reach every link, and has a quarter of this before the alarm. */
-    private static final int LIFE_S = Integer.getInteger("tiercast.certificateLifeS", 60);
+    private static final int LIFE_S = Integer.getInteger("tiercast.certificateLifeS", 30);
 
     private static final int VIEWERS = 100;
     private static final long BETWEEN_REQUESTS_MS = 10;

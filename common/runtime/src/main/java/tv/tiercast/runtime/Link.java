@@ -5,11 +5,39 @@ import org.jspecify.annotations.Nullable;
 
 /** An open, ordered stream of frames. It may stall without notice, and may close at any time. */
 public interface Link {
+    long MAX_QUEUED_BYTES = 256L << 20;
+
+    /** When a frame goes, on a link that is {@link Network#paced paced}. Frames of one precedence keep their order. */
+    enum Precedence {
+        /** At once. It is for signs of life, which must be small and few. */
+        AHEAD,
+        IN_TURN,
+        /** Only while no other waits. */
+        BEHIND
+    }
+
     /**
      * Queues a frame, which the caller must not change afterwards. Any thread may call it. A frame
      * for a closed link is dropped, and a link with more than 256 MiB queued is closed.
      */
     void send(byte[] frame);
+
+    default void send(byte[] frame, Precedence precedence) {
+        send(frame);
+    }
+
+    /** Whether a frame that is sent ahead now would overtake one that was sent in turn. */
+    default boolean hasBacklog() {
+        return false;
+    }
+
+    /** The link that carries this one's pieces; itself unless it is paced. */
+    default Link carrier() {
+        return this;
+    }
+
+    /** Has the link close at a longer frame, before it buffers that. Call it on the link's loop. */
+    default void limitFrames(int bytes) {}
 
     /** Writes what is queued now, if the caller is on the link's loop. Otherwise that waits until the loop's turn ends. */
     default void flush() {}

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -44,7 +45,7 @@ public final class LinkGuard {
 
     private final Predicate<Revocation> genuine;
     private final Map<Link, Ends> links = new LinkedHashMap<>();
-    private final Map<Link, Function<List<String>, byte[]>> informed = new HashMap<>();
+    private final Map<Link, Consumer<List<String>>> informed = new HashMap<>();
     private final Map<Link, Runnable> redialled = new HashMap<>();
     private final Map<String, Revocation> byName = new TreeMap<>();
 
@@ -89,10 +90,11 @@ public final class LinkGuard {
 
     /** Sends the revocations on this link, now and whenever they change. Its own is the last that a peer hears. */
     public synchronized void keepInformed(Link link, Function<List<String>, byte[]> frameOf) {
-        if (links.containsKey(link)) {
-            informed.put(link, frameOf);
+        if (links.containsKey(link.carrier())) {
+            Consumer<List<String>> inform = all -> link.send(frameOf.apply(all), Link.Precedence.AHEAD);
+            informed.put(link.carrier(), inform);
             if (!byName.isEmpty()) {
-                link.send(frameOf.apply(revocations()));
+                inform.accept(revocations());
             }
         }
     }
@@ -176,7 +178,7 @@ public final class LinkGuard {
         }
         if (changed) {
             List<String> all = revocations();
-            informed.forEach((link, frameOf) -> link.send(frameOf.apply(all)));
+            informed.values().forEach(inform -> inform.accept(all));
             for (Map.Entry<Link, Ends> open : List.copyOf(links.entrySet())) {
                 if (isRevoked(open.getValue().peer)) {
                     close(open.getKey(), open.getValue().peer.certificate() + " is revoked");

@@ -9,6 +9,14 @@ public interface LinkHandler {
     /** Called once for each link that was opened. */
     void onClose(Link link);
 
+    /**
+     * A {@link Redialer} has opened a link in place of one that is still open. Returns true to go on hearing both, and move
+     * over by itself. Otherwise it is told that the one has closed and the other opened.
+     */
+    default boolean onRenewed(Link next) {
+        return false;
+    }
+
     /** A dial ended without a link. */
     default void onDialFailed(String cause) {}
 }

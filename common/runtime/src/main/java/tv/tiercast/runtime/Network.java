@@ -20,6 +20,11 @@ public interface Network {
     /** Tries once to open a link; {@link Redialer} keeps trying. */
     void dial(Address address, Loop loop, LinkHandler handler);
 
+    /** For both ends of a link that may be thin: makes the handler's links obey each frame's {@link Link.Precedence}. */
+    default LinkHandler paced(LinkHandler handler) {
+        return new PacedLinks(handler);
+    }
+
     /** Opens a UDP port (port 0: any free one). Throws if the address is taken. */
     DatagramPort bind(Address address, Loop loop, DatagramHandler handler);
 

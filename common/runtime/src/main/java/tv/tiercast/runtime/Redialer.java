@@ -24,6 +24,10 @@ public final class Redialer {
     private final LinkHandler handler;
     private final Loop.Timer silenceTimer;
     private @Nullable Link link;
+
+    /** The one before it, from which the handler is moving over. */
+    private @Nullable Link outgoing;
+
     private final RecentLines failures = new RecentLines();
     private long retryMs = FIRST_RETRY_MS;
     private int silentChecks;
@@ -82,15 +86,22 @@ public final class Redialer {
         public void onOpen(Link opened) {
             dialling = false;
             Link replaced = link;
+            boolean movesOver = replaced != null && outgoing == null && handler.onRenewed(opened);
             if (replaced != null) {
                 link = null;
-                handler.onClose(replaced);
                 loop.schedule(OVERLAP_MS, MILLISECONDS, replaced::close);
+                if (movesOver) {
+                    outgoing = replaced;
+                } else {
+                    handler.onClose(replaced);
+                }
             }
             link = opened;
             network.guard().onRenewal(opened, () -> loop.execute(Redialer.this::renew));
             silentChecks = 0;
-            handler.onOpen(opened);
+            if (!movesOver) {
+                handler.onOpen(opened);
+            }
             if (closed) {
                 opened.close();
             }
@@ -98,18 +109,22 @@ public final class Redialer {
 
         @Override
         public void onFrame(Link from, byte[] frame) {
-            if (!from.equals(link)) {
-                return;
+            if (from.equals(link)) {
+                silentChecks = 0;
+                retryMs = FIRST_RETRY_MS;
+                failures.forget();
             }
-            silentChecks = 0;
-            retryMs = FIRST_RETRY_MS;
-            failures.forget();
-            handler.onFrame(from, frame);
+            if (from.equals(link) || from.equals(outgoing)) {
+                handler.onFrame(from, frame);
+            }
         }
 
         @Override
         public void onClose(Link gone) {
-            if (gone.equals(link)) {
+            if (gone.equals(outgoing)) {
+                outgoing = null;
+                handler.onClose(gone);
+            } else if (gone.equals(link)) {
                 link = null;
                 handler.onClose(gone);
                 if (!dialling) {

@@ -294,7 +294,7 @@ public final class LinkFilter extends LossWindow {
         return count == 0 ? nowMs : measuredMs(count - 1);
     }
 
-    /** The state for a survey. */
+    /** The state for a survey. Only {@code count} may be of a later time, since hold-downs run by {@code nowMs}. */
     int state(int[] ladderKbps, int presentKbps, int count, long nowMs) {
         set(TIER_KBPS, presentKbps);
         set(LINE_LOAD_KBPS, 0);
@@ -341,9 +341,9 @@ public final class LinkFilter extends LossWindow {
     }
 
     /** The state for a join or channel change. The viewer is placed anyway, so the best guess beats caution. */
-    int stateForRequest(int[] ladderKbps, int presentKbps, boolean sameChannel, long nowMs) {
+    int stateForRequest(int[] ladderKbps, int presentKbps, boolean sameChannel, long nowMs, long aheadMs) {
         set(TIER_KBPS, presentKbps);
-        int count = count(nowMs);
+        int count = count(nowMs + aheadMs);
         if (count == 0) {
             return LinkState.NONE;
         }
@@ -353,7 +353,8 @@ public final class LinkFilter extends LossWindow {
         }
         boolean lossHasLasted = is(DROPPED_FOR_LOSS) && !(sameChannel && overlooksLoss(count, nowMs));
         int lossPpm = lossHasLasted ? ownEventsPpm(count) : 0;
-        double offerKbps = has(0, CAPACITY) ? bestGuessKbps(nowMs) : trialKbps(ladderKbps, sameChannel, count, nowMs);
+        double offerKbps =
+                has(0, CAPACITY) ? bestGuessKbps(nowMs + aheadMs) : trialKbps(ladderKbps, sameChannel, count, nowMs);
         int allowed = sameChannel ? allowedKbps(count, nowMs) : allowedOnAnyChannelKbps(nowMs);
         return held(ladderKbps, offerKbps, allowed, lossPpm, count);
     }

@@ -56,7 +56,7 @@ public final class LinkSurvey {
         int fresh = viewer.countForSurvey(nowMs, aheadMs);
         oldestMs = Math.min(oldestMs, viewer.oldestMs(fresh, nowMs));
         viewer.attribute(upstream, channel, presentKbps, fresh);
-        return viewer.timeSilence(viewer.state(ladderKbps, presentKbps, fresh, nowMs), fresh, countedMs);
+        return viewer.timeSilence(viewer.state(ladderKbps, presentKbps, fresh, nowMs - aheadMs), fresh, countedMs);
     }
 
     /** No measurement behind any state since {@link #begin} is older; the time given to it if there is none. */
@@ -73,18 +73,25 @@ public final class LinkSurvey {
      * @param presentKbps the tier that the viewer holds on its present channel; 0 for a join
      */
     public int forRequest(LinkFilter viewer, int presentChannel, int[] ladderKbps, int presentKbps, long nowMs) {
-        attribute(viewer, presentChannel, presentKbps, nowMs);
-        return viewer.stateForRequest(ladderKbps, presentKbps, false, nowMs);
+        return forRequest(viewer, presentChannel, false, ladderKbps, presentKbps, nowMs, 0);
     }
 
     /** The same for a request for the channel that the viewer has, which ends none of its hold-downs. */
     public int forRepeatedChannel(LinkFilter viewer, int channel, int[] ladderKbps, int presentKbps, long nowMs) {
-        attribute(viewer, channel, presentKbps, nowMs);
-        return viewer.stateForRequest(ladderKbps, presentKbps, true, nowMs);
+        return forRequest(viewer, channel, true, ladderKbps, presentKbps, nowMs, 0);
     }
 
-    private void attribute(LinkFilter viewer, int channel, int kbps, long nowMs) {
+    /** Either of those, from only the reports that will still be fresh in {@code aheadMs}. */
+    public int forRequest(
+            LinkFilter viewer,
+            int presentChannel,
+            boolean sameChannel,
+            int[] ladderKbps,
+            int presentKbps,
+            long nowMs,
+            long aheadMs) {
         upstream.review(nowMs);
-        viewer.attribute(upstream, channel, kbps, viewer.count(nowMs));
+        viewer.attribute(upstream, presentChannel, presentKbps, viewer.count(nowMs + aheadMs));
+        return viewer.stateForRequest(ladderKbps, presentKbps, sameChannel, nowMs, aheadMs);
     }
 }

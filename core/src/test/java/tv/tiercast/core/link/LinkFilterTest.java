@@ -182,6 +182,22 @@ class LinkFilterTest {
     }
 
     @Test
+    void aStateThatIsDatedAheadEndsNoHoldDownEarly() {
+        filter.moved(4500, 800, Reason.OWN_LINK, 0);
+        for (long nowMs = 1000; nowMs <= 11_000; nowMs += 1000) {
+            filter.report(nowMs, nowMs, 10_000, ABSENT, 0, 0);
+        }
+
+        survey.begin(11_000 + 1400, 1400);
+        assertThat(LinkState.ceilingKbps(survey.survey(filter, 1, LADDER, 800))).isEqualTo(800);
+        assertThat(LinkState.ceilingKbps(survey.forRequest(filter, 1, true, LADDER, 800, 11_000, 1400)))
+                .isEqualTo(800);
+
+        survey.begin(12_000 + 1400, 1400);
+        assertThat(LinkState.ceilingKbps(survey.survey(filter, 1, LADDER, 800))).isEqualTo(4500);
+    }
+
+    @Test
     void oneLostReportBehindASlowPathCostsNoRaise() {
         for (long nowMs = 1000; nowMs <= 5000; nowMs += 1000) {
             filter.report(nowMs, nowMs, 10_000, ABSENT, 0, 0);

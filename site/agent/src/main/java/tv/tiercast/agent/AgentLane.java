@@ -177,6 +177,11 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     }
 
     @Override
+    public void onForwarderLinkRenewed() {
+        sites.values().forEach(GuardedSite::onForwarderLinkRenewed);
+    }
+
+    @Override
     public void onForwarderEvent(ForwarderEvent event) {
         GuardedSite guarded = sites.get(event.getSite());
         if (guarded != null) {

@@ -77,8 +77,11 @@ final class AgentRig {
     }
 
     AgentRig(long seed, DataPlane.Factory planes) {
+        this(new World(seed), planes);
+    }
 
-        world = new World(seed);
+    private AgentRig(World world, DataPlane.Factory planes) {
+        this.world = world;
         master = MasterKeys.generate(1, world.random()::nextLong);
         cluster = machine("controllers", Role.CONTROLLER);
         forwarder = machine("forwarder", Role.FORWARDER);
@@ -99,6 +102,12 @@ final class AgentRig {
                 TimeUnit.SECONDS,
                 () -> toForwarder(ForwarderCall.newBuilder().setWatch(Watch.getDefaultInstance())));
         run(500);
+    }
+
+    static AgentRig withPacedLinks() {
+        World world = new World(1);
+        world.network().paceLinks();
+        return new AgentRig(world, ByteCounters.FACTORY);
     }
 
     /** An agent that takes the site from a healthy owner. */

@@ -138,6 +138,18 @@ class ReopeningTest extends SiteThatPlans {
     }
 
     @Test
+    void aStandbyThatHearsOfTheGrantLongBeforeTheOwnerLeavesItTheSite() {
+        startStandby();
+        controllers.lostGrants = Integer.MAX_VALUE;
+        rig.forwarder.restart();
+        rig.run(6_000);
+        controllers.lostGrants = 0;
+
+        assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
+        assertThat(controllers.owner().getEpoch()).isEqualTo(2);
+    }
+
+    @Test
     void anOwnerWithoutAForwarderUsesUpNoEpochs() {
         rig.forwarder.kill();
         rig.run(10_000);

@@ -142,7 +142,7 @@ final class ScriptedControllers {
         loop = platform.newLoop("controllers");
         for (Address address : listen) {
             addresses.add(platform.network()
-                    .listen(address, () -> loop, new Replica(addresses.size()))
+                    .listen(address, () -> loop, platform.network().paced(new Replica(addresses.size())))
                     .address());
         }
 

@@ -3,8 +3,10 @@ package tv.tiercast.simulator;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.runtime.Identity;
@@ -16,7 +18,7 @@ public final class Machine {
     private final World world;
     private final int index;
     private final String name;
-    private final @Nullable Identity identity;
+    private @Nullable Identity identity;
     private final SplittableRandom random;
     private final SimDisk disk;
     private final SkewedClock clock = new SkewedClock();
@@ -123,6 +125,15 @@ public final class Machine {
     }
 
     /** Started and not dead; it may be paused. */
+    /** Gives it a new certificate, and has its process replace one link a second, as a real one does. */
+    public void renewCertificate() {
+        Identity old = identity();
+        identity = new Identity(old.role(), old.name(), old.sites(), old.serial() + "1", old.issued(), old.expires());
+        SimProcess running = requireNonNull(process);
+        running.newLoop("renewal")
+                .every(1, TimeUnit.SECONDS, () -> running.network().guard().sweep(identity(), Instant.EPOCH));
+    }
+
     public boolean isRunning() {
         return process != null;
     }

@@ -3,6 +3,7 @@ package tv.tiercast.simulator;
 import static java.util.Objects.requireNonNull;
 
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.runtime.Identity;
@@ -13,7 +14,6 @@ import tv.tiercast.runtime.Network;
 
 /** One end of a link, with the frames that it has sent and that are still under way. */
 final class SimLink implements Link, SimProcess.Resource {
-    private static final long MAX_QUEUED_BYTES = 256L << 20;
     private static final long SOCKET_BUFFER_BYTES = 64 << 10;
 
     /** Where a link ends. */
@@ -56,6 +56,7 @@ final class SimLink implements Link, SimProcess.Resource {
         SimLink there = new SimLink(network, timeline, caller, called.process.machine());
         SimLink back = new SimLink(network, timeline, called, caller.process.machine());
         there.dialled = dialled;
+        caller.process.network().guard().admit(there, caller.process.machine().identity(), there.peer(), Instant.EPOCH);
         there.attach(back);
         back.attach(there);
     }
@@ -149,12 +150,13 @@ final class SimLink implements Link, SimProcess.Resource {
         if (!closed) {
             closed = true;
             end.process.release(this);
+            end.process.network().guard().onClosed(this);
             end.loop.enqueue(this, () -> end.handler.onClose(this));
         }
     }
 
     private void transmit(byte @Nullable [] frame) {
-        Segment segment = new Segment(timeline.nowNanos() + route.drawDelayNanos(), frame);
+        Segment segment = new Segment(route.takeTurn(frame == null ? 0 : frame.length) + route.drawDelayNanos(), frame);
         underWay.add(segment);
         underWayBytes += frame == null ? 0 : frame.length;
         if (!arriving) {

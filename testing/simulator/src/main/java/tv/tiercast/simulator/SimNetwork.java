@@ -33,6 +33,7 @@ public final class SimNetwork {
     private final List<List<SimRoute>> routes = new ArrayList<>();
     private final List<Partition> partitions = new ArrayList<>();
     private DatagramFaults datagramFaults = DatagramFaults.NONE;
+    private boolean paces;
     private Tap frameTap = (from, to, bytes) -> bytes;
     private Tap frameWatcher = (from, to, bytes) -> bytes;
     private Tap datagramTap = (from, to, bytes) -> bytes;
@@ -46,6 +47,21 @@ public final class SimNetwork {
     public void setRoundTrip(Machine one, Machine other, Duration roundTrip) {
         route(one, other).setDelayNanos(roundTrip.toNanos() / 2);
         route(other, one).setDelayNanos(roundTrip.toNanos() / 2);
+    }
+
+    /** Paces the links of nodes that start from now on. Otherwise frames stay whole and in order, so that taps can read them. */
+    public void paceLinks() {
+        paces = true;
+    }
+
+    boolean paces() {
+        return paces;
+    }
+
+    /** The links between the two machines share this rate in each direction, with a queue of any length. */
+    public void setKbps(Machine one, Machine other, long kbps) {
+        route(one, other).setKbps(kbps);
+        route(other, one).setKbps(kbps);
     }
 
     /** Silently stalls links and drops datagrams, both ways, between the two sides. */

@@ -21,6 +21,8 @@ final class SimRoute {
     private final List<SimLink> links = new ArrayList<>();
     private long delayNanos;
     private int blocks;
+    private long nanosPerByte;
+    private long freeNanos = Long.MIN_VALUE;
 
     SimRoute(SimEventQueue timeline, SplittableRandom random, Machine from) {
         this.timeline = timeline;
@@ -30,6 +32,16 @@ final class SimRoute {
 
     void setDelayNanos(long delayNanos) {
         this.delayNanos = delayNanos;
+    }
+
+    void setKbps(long kbps) {
+        nanosPerByte = 8_000_000 / kbps;
+    }
+
+    /** Returns when the last of so many bytes leaves, behind those that all the route's links have sent before. */
+    long takeTurn(int bytes) {
+        freeNanos = Math.max(freeNanos, timeline.nowNanos()) + bytes * nanosPerByte;
+        return nanosPerByte == 0 ? timeline.nowNanos() : freeNanos;
     }
 
     long drawDelayNanos() {

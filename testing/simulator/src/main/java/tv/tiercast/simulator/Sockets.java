@@ -88,4 +88,9 @@ final class Sockets implements Network {
                 ? address.resolve()
                 : InetSocketAddress.createUnresolved(address.host(), address.port());
     }
+
+    @Override
+    public LinkHandler paced(LinkHandler handler) {
+        return network.paces() ? Network.super.paced(handler) : handler;
+    }
 }

@@ -1,12 +1,14 @@
 package tv.tiercast.controller.link;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.Counters;
 import tv.tiercast.core.chain.Steps;
+import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.FromSite;
@@ -29,8 +31,8 @@ public final class AgentLink {
     private volatile long configVersion;
     private byte @Nullable [] refusal;
 
-    /** Ticks of the link's loop since the last frame. */
-    int silentTicks;
+    /** Presences since the last frame. */
+    final AtomicInteger silentTicks = new AtomicInteger();
 
     /** The shards that it has spoken for, by {@link LinkLane#bitOf}. */
     long shardBits;
@@ -52,10 +54,24 @@ public final class AgentLink {
     }
 
     public void send(byte[] frame) {
+        send(frame, Link.Precedence.IN_TURN);
+    }
+
+    /** Whether it has sent a frame in the last second. */
+    public boolean isSpeaking() {
+        return open && silentTicks.get() * SiteProtocol.PRESENCE_MS <= 1_000;
+    }
+
+    /** Whether a presence would overtake something. */
+    public boolean hasBacklog() {
+        return link.hasBacklog();
+    }
+
+    void send(byte[] frame, Link.Precedence precedence) {
         if (link.queuedBytes() > MAX_QUEUED_BYTES) {
             drop("it does not read what it is sent");
         } else if (open) {
-            link.send(frame);
+            link.send(frame, precedence);
         }
     }
 

@@ -1,5 +1,7 @@
 package tv.tiercast.controller.link;
 
+import static tv.tiercast.runtime.Link.Precedence.AHEAD;
+
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
@@ -121,7 +123,7 @@ final class LinkLane implements LinkHandler {
         agent.probeKey = probes.issueKey();
         agent.send(
                 ControllerFrame.newBuilder().setProbeKey(agent.probeKey).build().toByteArray());
-        agent.send(Announcements.presence(node.id(), node.clock().likeliestMs(), shards.values()));
+        agent.send(Announcements.presence(node.id(), node.clock().likeliestMs(), shards.values()), AHEAD);
     }
 
     @Override
@@ -130,12 +132,15 @@ final class LinkLane implements LinkHandler {
         if (agent == null || !agent.isOpen()) {
             return;
         }
-        agent.silentTicks = 0;
+        agent.silentTicks.set(0);
         try {
             UnreadFrame unread = UnreadFrame.of(frame);
-            agent.readMs = loop.nowMs();
-            AgentFrame parsed = traffic.readRest(unread.rest(), agent.certificate(), agent.readMs);
-            agent.agentMs = parsed.getNowMs();
+            long nowMs = loop.nowMs();
+            AgentFrame parsed = traffic.readRest(unread.rest(), agent.certificate(), nowMs);
+            if (parsed.getNowMs() >= agent.agentMs) { // or else a heartbeat has overtaken it
+                agent.agentMs = parsed.getNowMs();
+                agent.readMs = nowMs;
+            }
             if (guard.revoke(parsed.getRevocationsList())) {
                 lostSettings.wake();
             }
@@ -147,7 +152,7 @@ final class LinkLane implements LinkHandler {
                         UnreadFrame.siteOf(unread.messages().get(0)),
                         SiteProtocol.mismatch(parsed.getProtocol(), SiteProtocol.VERSION));
             } else {
-                route(agent, admitted(agent, unread.messages()));
+                route(agent, admitted(agent, unread.messages(), nowMs));
             }
         } catch (BadInputException e) {
             agent.drop(String.valueOf(e.getMessage()));
@@ -167,12 +172,12 @@ final class LinkLane implements LinkHandler {
     }
 
     /** Parses those that the agent may send. It is told of the others, unless they are only too many. */
-    private List<FromSite> admitted(AgentLink agent, List<ByteString> encoded) throws IOException {
+    private List<FromSite> admitted(AgentLink agent, List<ByteString> encoded, long nowMs) throws IOException {
         List<FromSite> admitted = new ArrayList<>(encoded.size());
         for (ByteString bytes : encoded) {
             int site = UnreadFrame.siteOf(bytes);
             try {
-                FromSite message = traffic.read(bytes, SiteTraffic.accountOf(site, agent, node.fleet()), agent.readMs);
+                FromSite message = traffic.read(bytes, SiteTraffic.accountOf(site, agent, node.fleet()), nowMs);
                 if (message == null) {
                     node.counters().count(Counter.MESSAGES_THROTTLED);
                 } else if (agent.mayServe(site)) {
@@ -246,7 +251,7 @@ final class LinkLane implements LinkHandler {
     private void beat(List<AgentLink> due) {
         for (AgentLink agent : due) {
             agent.repeatRefusal();
-            if (++agent.silentTicks > MAX_SILENT_TICKS) {
+            if (agent.silentTicks.incrementAndGet() > MAX_SILENT_TICKS) {
                 agent.drop("it has been silent for " + MAX_SILENT_TICKS * SiteProtocol.PRESENCE_MS / 1000 + " s");
             }
         }
@@ -259,14 +264,17 @@ final class LinkLane implements LinkHandler {
             byte[] presence = Announcements.presence(node.id(), node.clock().likeliestMs(), shards.values());
             long nowMs = loop.nowMs();
             // Two encoded frames in a row read as one.
-            agents.forEach(agent -> agent.send(Bytes.concat(presence, echo(agent, nowMs))));
+            agents.forEach(agent -> agent.send(Bytes.concat(presence, echo(agent, nowMs)), AHEAD));
         }
     }
 
     private static byte[] echo(AgentLink agent, long nowMs) {
         Echo.Builder echo =
                 Echo.newBuilder().setAgentMs(agent.agentMs).setHeldMs(agent.agentMs == 0 ? 0 : nowMs - agent.readMs);
-        return ControllerFrame.newBuilder().setEcho(echo).build().toByteArray();
+        return ControllerFrame.newBuilder()
+                .setEcho(echo.setOvertakes(agent.hasBacklog()))
+                .build()
+                .toByteArray();
     }
 
     private void announceNetwork() {

@@ -58,7 +58,7 @@ public final class SitePort implements LinkHandler {
     /** Call it once the node knows its fleet. */
     public void listen(Address address) {
         probes.bind(address, lanes.get(0).loop());
-        network.listen(address, this::nextLoop, this);
+        network.listen(address, this::nextLoop, network.paced(this));
     }
 
     /** Tells agents of a change in topology or configuration. Any thread may call it. */

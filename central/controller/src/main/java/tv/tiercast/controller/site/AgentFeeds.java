@@ -42,9 +42,16 @@ final class AgentFeeds {
 
         boolean askedForPorts;
 
+        /** It has been sent one, and has not yet spoken as the owner. */
+        boolean lacksGrant;
+
         Agent(AgentLink link) {
             this.link = link;
             forget();
+        }
+
+        boolean isReadingGrant() {
+            return lacksGrant && link.hasBacklog() && link.isSpeaking();
         }
 
         void forget() {
@@ -74,7 +81,9 @@ final class AgentFeeds {
         if (message.hasClaim() && agent.claimClockId != message.getClockId()) {
             agent.claimClockId = message.getClockId();
             agent.grantAgainMs = Long.MIN_VALUE;
+            agent.lacksGrant = false;
         }
+        agent.lacksGrant &= !(message.hasSummary() && message.getClockId() == agent.claimClockId);
         if (message.getRelay()) {
             agent.relayUntilMs = host.nowMs() + RELAY_MS;
         }
@@ -106,9 +115,11 @@ final class AgentFeeds {
 
     void send(SiteGrant grant) {
         for (Agent agent : agents) {
-            if (agent.claimClockId == grant.getAsker() && looksToUs(agent) && host.nowMs() >= agent.grantAgainMs) {
+            boolean onItsWay = host.nowMs() < agent.grantAgainMs || agent.isReadingGrant();
+            if (agent.claimClockId == grant.getAsker() && looksToUs(agent) && !onItsWay) {
                 agent.grantAgainMs = host.nowMs() + grant.getSerializedSize() / GRANT_BYTES_PER_MS;
                 agent.clockId = grant.getAsker();
+                agent.lacksGrant = true;
                 agent.forget();
                 ToSite.Builder message = newsFor(agent, host.node().fleet()).setGrant(grant);
                 if (owns(agent)) {
@@ -118,6 +129,16 @@ final class AgentFeeds {
                 host.outbox().add(agent.link, message);
             }
         }
+    }
+
+    /** Whether the owner is in touch, and cannot yet speak as the owner because a thin path is still carrying its grant. */
+    boolean isGrantOnItsWay() {
+        for (Agent agent : agents) {
+            if (agent.isReadingGrant() && log.keeper().isGranted(agent.claimClockId)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     void send(SiteReceipt receipt) {

@@ -28,9 +28,13 @@ final class OwnerContact {
         this.heardMs = host.nowMs();
     }
 
-    void onMessage(MessageOrigin origin, FromSite message) {
+    void onSignOfLife() {
         heard = true;
         heardMs = host.nowMs();
+    }
+
+    void onMessage(MessageOrigin origin, FromSite message) {
+        onSignOfLife();
         offset.onSeen(message.getNowMs() - heardMs, heardMs);
         if (origin.link() != null) {
             way = origin;

@@ -71,7 +71,7 @@ public final class StoredSite implements SiteView {
         this.intake = new WriteIntake(log, host, agents, writes, policy);
         this.owner = new OwnerContact(host, false);
         this.revisions = new SiteRevisions(log, host, lost, () -> owner.isConnected() && owner.hasForwarder());
-        this.survey = new OwnerSurvey(host, agents);
+        this.survey = new OwnerSurvey(log, host, question -> owner.ways().forEach(way -> agents.reply(way, question)));
     }
 
     public SiteLog log() {
@@ -163,6 +163,9 @@ public final class StoredSite implements SiteView {
         }
         afterEntry();
         survey.tick();
+        if (agents.isGrantOnItsWay()) {
+            owner.onSignOfLife();
+        }
         if (series.isDue(id(), host.nowMs())) {
             sample();
             log.audit.forgetCopied(host.node().fleet().settings().getAuditCopiedWallMs());
@@ -218,7 +221,7 @@ public final class StoredSite implements SiteView {
     @Override
     public void askOwner(Runnable then) {
         if (isConnected()) {
-            survey.ask(owner, then);
+            survey.ask(then);
         } else {
             then.run();
         }
@@ -347,6 +350,7 @@ public final class StoredSite implements SiteView {
         if (owner().getEpoch() != epoch) {
             owner = new OwnerContact(host, host.isLeading());
             policy.onGranted(id(), owner());
+            survey.onNewOwner();
         }
         agents.send(grant);
     }

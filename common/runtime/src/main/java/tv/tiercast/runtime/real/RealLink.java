@@ -15,6 +15,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
+import java.nio.ByteOrder;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Arrays;
@@ -45,7 +46,6 @@ import tv.tiercast.runtime.keys.Certificates;
 final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Link {
     private static final Logger LOG = LoggerFactory.getLogger(RealLink.class);
     private static final byte[] PREFACE = {'T', 'C', 'S', 'T', 1};
-    private static final long MAX_QUEUED_BYTES = 256L << 20;
     private static final long OPEN_TIMEOUT_S = 5;
     private static final int LEAST_READ_BYTES = 4 << 10;
     private static final int MOST_READ_BYTES = 64 << 10;
@@ -65,6 +65,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
     private volatile boolean closed;
     private volatile @Nullable Identity peer;
     private volatile boolean opened;
+    private int mostFrameBytes = Network.MAX_FRAME_BYTES;
     private String failure = "the other end closed the connection; check that one authority signed both certificates,"
             + " and that ours is neither expired nor revoked";
 
@@ -91,8 +92,7 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
         channel.config()
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(LEAST_READ_BYTES, LEAST_READ_BYTES, MOST_READ_BYTES));
-        channel.pipeline()
-                .addLast(tls, new LengthFieldBasedFrameDecoder(Network.MAX_FRAME_BYTES + 4, 0, 4, 0, 4), this);
+        channel.pipeline().addLast(tls, new Decoder(), this);
     }
 
     @Override
@@ -158,6 +158,11 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
     @Override
     public long queuedBytes() {
         return queuedBytes.get();
+    }
+
+    @Override
+    public void limitFrames(int bytes) {
+        mostFrameBytes = bytes;
     }
 
     @Override
@@ -272,5 +277,21 @@ final class RealLink extends SimpleChannelInboundHandler<ByteBuf> implements Lin
         closed = true;
         guard.onClosed(this);
         loop.guarded(!opened ? () -> onNeverOpened.accept(failure) : () -> handler.onClose(this));
+    }
+
+    private final class Decoder extends LengthFieldBasedFrameDecoder {
+        Decoder() {
+            super(Network.MAX_FRAME_BYTES + 4, 0, 4, 0, 4);
+        }
+
+        @Override
+        protected long getUnadjustedFrameLength(ByteBuf buffer, int offset, int length, ByteOrder order) {
+            long bytes = super.getUnadjustedFrameLength(buffer, offset, length, order);
+            if (bytes > mostFrameBytes && opened && !closed) {
+                LOG.warn("Closing the link with {}: its frame of {} bytes is over the limit", peer().name(), bytes);
+                close();
+            }
+            return bytes;
+        }
     }
 }

@@ -69,6 +69,27 @@ class RealPlatformTest {
     }
 
     @Test
+    void aPacedPortTakesALargeFrameOnlyInPieces() throws Exception {
+        Pki pki = Pki.create(folder);
+        RealPlatform hub = node(pki, "hub", "all");
+        Loop loop = hub.newLoop("links");
+        Address address = hub.network()
+                .listen(Address.loopback(0), () -> loop, hub.network().paced(server))
+                .address();
+        RealPlatform edge = node(pki, "edge", "1");
+        edge.network().dial(address, edge.newLoop("dial"), edge.network().paced(client));
+        assertThat(server.next()).startsWith("open");
+        assertThat(client.next()).startsWith("open");
+        String large = "x".repeat(3 << 20);
+
+        client.link.send(large.getBytes(UTF_8));
+        assertThat(server.next()).isEqualTo(large);
+
+        client.link.carrier().send(large.getBytes(UTF_8));
+        assertThat(server.next()).isEqualTo("closed");
+    }
+
+    @Test
     void aTaskWaitsForTheWriteOfALinkWhoseLoopIsBusy() throws Exception {
         Pki pki = Pki.create(folder);
         connect(node(pki, "hub", "all"), node(pki, "edge", "1"));

@@ -40,7 +40,8 @@ abstract class BatchedLink<T> implements LinkHandler {
         this.heardMs = clock.nowMs();
     }
 
-    abstract MessageLite frameOf(List<T> messages);
+    /** Without messages it is a heartbeat. Returns false if the frame has to wait, and so does not serve as one. */
+    abstract boolean write(Link link, List<T> messages);
 
     abstract MessageLite revocationFrame(List<String> revocations);
 
@@ -48,9 +49,10 @@ abstract class BatchedLink<T> implements LinkHandler {
 
     abstract void onLink(boolean up);
 
-    final void dial(Network network, Address address, Loop loop) {
+    /** {@code handler} is this, or passes its events on to this. */
+    final void dial(Network network, Address address, Loop loop, LinkHandler handler) {
         guard = network.guard();
-        redialer = new Redialer(network, address, loop, SILENCE_MS, this);
+        redialer = new Redialer(network, address, loop, SILENCE_MS, handler);
     }
 
     /** The agent carries revocations between the controllers and its forwarder. */
@@ -75,12 +77,18 @@ abstract class BatchedLink<T> implements LinkHandler {
         return link;
     }
 
+    /** Goes on with another link to the same peer, which knows all that the last has carried. */
+    final void moveTo(Link next) {
+        link = next;
+        requireNonNull(guard).keepInformed(next, all -> revocationFrame(all).toByteArray());
+    }
+
     final long heardMs() {
         return heardMs;
     }
 
     /** Queues a message until {@link #flush}. Without a link it is dropped. */
-    public final void send(T message) {
+    public void send(T message) {
         if (link != null) {
             batch.add(message);
             if (batch.size() >= MAX_BATCH) {
@@ -90,9 +98,12 @@ abstract class BatchedLink<T> implements LinkHandler {
     }
 
     public final void flush(long nowMs) {
-        if (link != null && (!batch.isEmpty() || nowMs - sentMs >= HEARTBEAT_MS)) {
-            link.send(frameOf(batch).toByteArray());
+        if (link != null && !batch.isEmpty()) {
+            sentMs = write(link, batch) ? nowMs : sentMs;
             batch.clear();
+        }
+        if (link != null && nowMs - sentMs >= HEARTBEAT_MS) {
+            write(link, List.of());
             sentMs = nowMs;
         }
     }
@@ -104,8 +115,10 @@ abstract class BatchedLink<T> implements LinkHandler {
             opened.close();
             return;
         }
-        link = opened;
-        requireNonNull(guard).keepInformed(opened, all -> revocationFrame(all).toByteArray());
+        if (link != null) {
+            onClose(link);
+        }
+        moveTo(opened);
         onLink(true);
     }
 
@@ -124,7 +137,7 @@ abstract class BatchedLink<T> implements LinkHandler {
     }
 
     @Override
-    public final void onClose(Link closed) {
+    public void onClose(Link closed) {
         if (closed == link) {
             link = null;
             batch.clear();

@@ -21,7 +21,9 @@ final class ControllerEchoes {
     private long stampMs;
     private long provedMs;
     private long readMs;
+    private long framesStampMs;
     private long framesSinceMs;
+    private boolean overtook;
     private long roundTripMs;
     private long probedMs;
     private long answeredProbeMs;
@@ -41,7 +43,11 @@ final class ControllerEchoes {
         roundTripMs = echo.getAgentMs() == 0 ? 0 : Math.max(0, clock.nowMs() - echo.getAgentMs() - echo.getHeldMs());
         // The hold is on the controller's clock, which may run a little fast.
         long heldMs = Math.min(LONGEST_HOLD_MS, echo.getHeldMs()) * 7 / 8;
-        framesSinceMs = Math.min(echo.getAgentMs() + heldMs, clock.nowMs());
+        overtook = echo.getOvertakes();
+        if (!overtook) {
+            framesStampMs = echo.getAgentMs();
+            framesSinceMs = Math.min(framesStampMs + heldMs, clock.nowMs());
+        }
         prove(echo.getAgentMs(), heldMs);
     }
 
@@ -68,7 +74,12 @@ final class ControllerEchoes {
     }
 
     long framesSinceMs() {
-        return clock.hasSleptSince(readMs) ? 0 : framesSinceMs;
+        return clock.hasSleptSince(framesStampMs) ? 0 : framesSinceMs;
+    }
+
+    /** Whether the newest echo came ahead of frames that the controller has for us. */
+    boolean overtook() {
+        return overtook;
     }
 
     /** Whether the controller has said that it has what the link carried at this time. */

@@ -1,12 +1,16 @@
 package tv.tiercast.agent.link;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.ControllerFrame;
@@ -16,6 +20,7 @@ import tv.tiercast.protocol.site.ShardPresence;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
+import tv.tiercast.runtime.Link.Precedence;
 import tv.tiercast.runtime.Release;
 
 /** A lane's link to one controller, and what that controller last said on it. */
@@ -28,6 +33,12 @@ public final class ControllerLink extends BatchedLink<FromSite> {
 
     /** Longer than a heartbeat, its echo and a usual round trip take together. */
     private static final long BEHIND_MS = 500;
+
+    /** A frame is read only when it is whole, so its first messages should not wait for many more. */
+    private static final int FULL_FRAME_BYTES = 16 << 10;
+
+    /** The longest that the last pieces of a frame are taken to be on their way. */
+    private static final long LAST_PIECES_MS = 1_000;
 
     final Address address;
     final ControllerEchoes echoes;
@@ -43,6 +54,13 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     private long presenceMs;
     private long connections;
 
+    private final List<FromSite> summaries = new ArrayList<>();
+    private int batchBytes;
+    private long batchBeganMs;
+
+    /** When each of the frames was begun that are in this connection's backlog, or have only just left it. */
+    private Queue<Long> backlog = new ArrayDeque<>(0);
+
     ControllerLink(Address address, SiteClock clock, Controllers controllers) {
         super(Identity.Role.CONTROLLER, clock);
         this.address = address;
@@ -56,10 +74,43 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         return connections;
     }
 
-    /** False without a link, or with so much queued on it that summaries are left out. */
+    /** False without a link, or with so much unread on it that summaries are left out. */
     public boolean hasRoom() {
         Link link = link();
-        return link != null && link.queuedBytes() < CONGESTED_BYTES;
+        return link != null && link.carrier().queuedBytes() < CONGESTED_BYTES;
+    }
+
+    /** A summary shows that its site's owner is alive, so it waits behind no backlog. No decision waits for link states. */
+    @Override
+    public void send(FromSite message) {
+        Link link = link();
+        if (link == null) {
+            return;
+        }
+        if (message.hasSummary() && link.hasBacklog()) {
+            if (summaries.isEmpty()) {
+                link.loop().execute(this::sendSummariesAhead);
+            }
+            summaries.add(message);
+        } else if (message.getLinkStates().getViewerCount() > 0) {
+            flush(clock.nowMs());
+            if (link.queuedBytes() < CONGESTED_BYTES) {
+                link.send(frameOf(List.of(message)), Precedence.BEHIND);
+            }
+        } else {
+            addToBatch(message);
+        }
+    }
+
+    /**
+     * Whether what was sent at this time, or its answer, is in a backlog that is moving. A copy on any link would then only
+     * fill a thin path further. The longer the link has gone on since, the longer it may stall.
+     */
+    public boolean isStillCarrying(long sentMs) {
+        return link() != null
+                && sentMs >= openedMs
+                && (echoes.overtook() || (!backlog.isEmpty() && backlog.element() <= sentMs))
+                && echoes.lagMs() <= Math.min(SiteProtocol.CUT_OFF_MS, STALL_MS + 2 * Math.max(0, heardMs() - sentMs));
     }
 
     /** Whether the controller is behind with this link, and has yet to read what it carried at this time. */
@@ -85,13 +136,51 @@ public final class ControllerLink extends BatchedLink<FromSite> {
         return shards.get(shard);
     }
 
+    private void addToBatch(FromSite message) {
+        if (batchBytes + message.getSerializedSize() > FULL_FRAME_BYTES) {
+            flush(clock.nowMs());
+        }
+        if (batchBytes == 0) {
+            batchBeganMs = message.hasFigures() ? clock.nowMs() : message.getNowMs();
+        }
+        batchBytes += message.getSerializedSize();
+        super.send(message);
+    }
+
+    private void sendSummariesAhead() {
+        Link link = link();
+        if (link != null) {
+            link.send(frameOf(summaries), Precedence.AHEAD);
+        }
+        summaries.clear();
+    }
+
     @Override
-    MessageLite frameOf(List<FromSite> messages) {
+    boolean write(Link link, List<FromSite> messages) {
+        link.send(frameOf(messages), messages.isEmpty() ? Precedence.AHEAD : Precedence.IN_TURN);
+        batchBytes = 0;
+        if (messages.isEmpty() || !link.hasBacklog()) {
+            return true;
+        }
+        Queue<Long> frames = backlog;
+        long queuedMs = link.loop().nowMs();
+        Long beganMs = batchBeganMs;
+        frames.add(beganMs);
+        link.afterWriting(() -> link.loop()
+                .schedule(
+                        Math.min(LAST_PIECES_MS, link.loop().nowMs() - queuedMs),
+                        MILLISECONDS,
+                        () -> frames.remove(beganMs)));
+        return false;
+    }
+
+    private byte[] frameOf(List<FromSite> messages) {
         return AgentFrame.newBuilder()
                 .addAllMessages(messages)
                 .setProtocol(SiteProtocol.VERSION)
                 .setNowMs(clock.nowMs())
-                .build();
+                .build()
+                .toByteArray();
     }
 
     @Override
@@ -136,6 +225,8 @@ public final class ControllerLink extends BatchedLink<FromSite> {
     @Override
     void onLink(boolean up) {
         connections++;
+        batchBytes = 0;
+        backlog = new ArrayDeque<>(0);
         openedMs = up ? clock.nowMs() : openedMs;
         presenceMs = 0;
         shards.clear();

@@ -190,7 +190,7 @@ public final class Controllers {
 
     private ControllerLink dial(Address address) {
         ControllerLink link = new ControllerLink(address, clock, this);
-        link.dial(network, routes.apply(address), loop);
+        link.dial(network, routes.apply(address), loop, network.paced(link));
         return link;
     }
 }

@@ -1,5 +1,8 @@
 package tv.tiercast.agent.link;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -39,6 +42,9 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
     public interface Listener {
         void onForwarderLink(boolean up);
 
+        /** The link has been replaced, and no call or answer was lost. What is sent now goes first on the new one. */
+        void onForwarderLinkRenewed();
+
         void onForwarderEvent(ForwarderEvent event);
 
         /** What it has saved, which may be more than we have. */
@@ -46,6 +52,7 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
     }
 
     private final Listener listener;
+    private final LinkRenewal renewal = new LinkRenewal();
 
     /** The sites' newest ports tables, from the controllers or the forwarder. */
     private final Map<Integer, SitePorts> ports = new TreeMap<>();
@@ -65,7 +72,7 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
     }
 
     public void start(Network network, Address address, Loop loop) {
-        dial(network, address, loop);
+        dial(network, address, loop, this);
     }
 
     public boolean down(long nowMs) {
@@ -120,8 +127,55 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
     }
 
     @Override
-    MessageLite frameOf(List<ForwarderCall> calls) {
-        return ToForwarder.newBuilder().addAllCalls(calls).build();
+    boolean write(Link link, List<ForwarderCall> calls) {
+        link.send(ToForwarder.newBuilder()
+                .addAllCalls(renewal.pass(calls))
+                .build()
+                .toByteArray());
+        return true;
+    }
+
+    @Override
+    public boolean onRenewed(Link next) {
+        Link link = link();
+        if (link == null
+                || next.peer().role() != Identity.Role.FORWARDER
+                || !next.peer().name().equals(link.peer().name())) {
+            return false;
+        }
+        renewal.begin(next);
+        next.loop().schedule(LinkRenewal.LONGEST_MS, MILLISECONDS, () -> startAfreshOn(next));
+        return true;
+    }
+
+    @Override
+    public void onClose(Link closed) {
+        Link next = renewal.next();
+        if (closed.equals(next)) {
+            super.onClose(requireNonNull(link()));
+        } else {
+            super.onClose(closed);
+            if (next != null && link() == null) {
+                onOpen(next);
+            }
+        }
+    }
+
+    private void startAfreshOn(Link next) {
+        if (next.equals(renewal.next())) {
+            onClose(requireNonNull(link()));
+        }
+    }
+
+    private void moveOver() {
+        flush(clock.nowMs());
+        moveTo(requireNonNull(renewal.next()));
+        List<ForwarderCall> held = renewal.end();
+        keep(kept);
+        ports.values().forEach(this::sendPorts);
+        listener.onForwarderLinkRenewed();
+        held.forEach(this::send);
+        flush(clock.nowMs());
     }
 
     @Override
@@ -154,12 +208,17 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
                 refuse(Release.TOO_OLD);
                 return;
             }
+            renewal.onEvent(event);
             listener.onForwarderEvent(event);
+        }
+        if (renewal.isDueAfterFrame()) {
+            moveOver();
         }
     }
 
     @Override
     void onLink(boolean up) {
+        renewal.end();
         rosterSeen = false;
         clockKnown = false;
         keep(kept);

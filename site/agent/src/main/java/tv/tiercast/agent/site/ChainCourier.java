@@ -6,11 +6,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.link.ControllerLink;
 import tv.tiercast.agent.link.ShardRoute;
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.site.Attach;
 import tv.tiercast.protocol.site.FromSite;
 
 /**
  * Carries a site's claims and appends to its shard's leader. A repeat takes another replica, in case the direct way is at
- * fault, and never queues behind an unread copy, where it could only add to the work of a controller that is behind.
+ * fault. It never queues behind an unread copy, where it could only add to the work of a controller that is behind, and none
+ * goes while a thin path is still carrying the last.
  */
 final class ChainCourier {
     private static final long LONGEST_PATIENCE_MS = 1_000;
@@ -19,15 +22,18 @@ final class ChainCourier {
     /** No opening is repeated faster than a shrunken link of 10 Mbit/s carries it, and a repeat may go two ways. */
     private static final int BYTES_PER_MS = 625;
 
+    private record Claim(long clockId, Attach attach, ControllerLink link, long sentMs) {}
+
     private final Supplier<ShardRoute> shard;
 
-    /** When each link last carried a repeat, or the oldest append that is unanswered. */
+    /** When each link last carried a repeat, an opening, or the oldest append that is unanswered. */
     private final Map<ControllerLink, Long> copiedMs = new LinkedHashMap<>(4);
 
     private ShardRoute.@Nullable Route route;
     private boolean rerouted;
     private int repeats;
     private int claims;
+    private @Nullable Claim lastClaim;
 
     // One append at a time is timed.
     private boolean timing;
@@ -65,13 +71,14 @@ final class ChainCourier {
     /** Every other one goes through a relay. */
     void sendClaim(FromSite.Builder message) {
         ShardRoute.Route way = shard.get().route();
-        if (way == null) {
+        if (way == null || isOnItsWay(message)) {
             return;
         }
         ControllerLink relay = claims % 2 == 1 ? shard.get().relay(claims / 2) : null;
         claims++;
         ControllerLink first = relay != null ? relay : way.link();
         first.send(message.setRelay(relay != null || way.relay()).build());
+        lastClaim = new Claim(message.getClockId(), message.getAttach(), first, message.getNowMs());
         if (message.getAttach().getStandby() && message.getAttach().getFailedEpoch() == 0) {
             // Each replica times the owner's silence against these claims, so that a new leader need not start again.
             FromSite copy = message.setRelay(false).build();
@@ -83,12 +90,16 @@ final class ChainCourier {
 
     void sendAppend(FromSite.Builder message, boolean repeat, long nowMs) {
         ShardRoute.Route way = shard.get().route();
+        if (repeat
+                && copiedMs.entrySet().stream().anyMatch(copy -> copy.getKey().isStillCarrying(copy.getValue()))) {
+            return;
+        }
         boolean late = repeat && !rerouted;
         repeats += late ? 1 : 0;
         if (way == null) {
             return;
         }
-        if (!timing && !repeat) {
+        if (!repeat && (!timing || message.getAppend().getStepsList().stream().anyMatch(ChainStep::hasOpening))) {
             copiedMs.put(way.link(), nowMs);
         }
         timedMs = timing ? timedMs : nowMs;
@@ -106,6 +117,13 @@ final class ChainCourier {
         if (!repeat || takesCopy(way.link(), nowMs)) {
             way.link().send(message.setRelay(way.relay()).build());
         }
+    }
+
+    private boolean isOnItsWay(FromSite.Builder claim) {
+        return lastClaim != null
+                && lastClaim.clockId == claim.getClockId()
+                && lastClaim.attach.equals(claim.getAttach())
+                && lastClaim.link.isStillCarrying(lastClaim.sentMs);
     }
 
     private boolean takesCopy(ControllerLink link, long nowMs) {

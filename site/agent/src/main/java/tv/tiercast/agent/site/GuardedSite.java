@@ -2,7 +2,11 @@ package tv.tiercast.agent.site;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
+import tv.tiercast.protocol.forwarder.Open;
+import tv.tiercast.protocol.forwarder.Table;
+import tv.tiercast.protocol.standby.Applied;
 
 /**
  * Keeps one site's bad state from stopping the agent, and with it every other site. A site that throws is dropped, and
@@ -22,6 +26,8 @@ public final class GuardedSite {
     private long pauseMs;
     private long resumeAtMs = RUNNING;
     private boolean forwarderUp;
+    /** The next answer is to the read with which a renewed link began. */
+    private boolean rereading;
     /** The forwarder sends it only when it changes. */
     private @Nullable ForwarderEvent roster;
 
@@ -59,13 +65,51 @@ public final class GuardedSite {
 
     public void onForwarderLink(boolean up) {
         forwarderUp = up;
+        rereading = false;
         roster = null;
         run(running -> running.onForwarderLink(up));
     }
 
+    /** The site goes on as it was. It follows its table on the new link, and attends there once that has brought the roster. */
+    public void onForwarderLinkRenewed() {
+        run(running -> {
+            rereading = true;
+            running.ownerDetector.onRoster(null, lane.clock().nowMs());
+            Open.Builder open = Open.newBuilder()
+                    .setFollow(true)
+                    .setReadsCohorts(true)
+                    .setReadsCohortRecords(true)
+                    .setHaveVersion(running.records.tableVersion());
+            lane.forwarder()
+                    .send(ForwarderCall.newBuilder().setSite(id).setOpen(open).build());
+        });
+    }
+
     public void onForwarderEvent(ForwarderEvent event) {
         roster = event.hasRoster() ? event : roster;
-        run(running -> running.onForwarderEvent(event));
+        boolean reread = rereading && (event.hasTable() || event.hasRejected());
+        rereading &= !reread;
+        if (!reread) {
+            run(running -> running.onForwarderEvent(event));
+        } else if (event.hasTable()) {
+            catchUpWith(event.getTable());
+        }
+    }
+
+    /** Stands in for the news that came on the old link after the lane had left it. */
+    private void catchUpWith(Table table) {
+        Applied.Builder applied = Applied.newBuilder()
+                .setVersion(table.getSnapshot().getVersion())
+                .setNote(table.getNote());
+        if (table.hasFallback()) {
+            applied.setFallback(table.getFallback());
+        }
+        onForwarderEvent(
+                ForwarderEvent.newBuilder().setSite(id).setApplied(applied).build());
+        onForwarderEvent(ForwarderEvent.newBuilder()
+                .setSite(id)
+                .setCapacity(table.getCapacity())
+                .build());
     }
 
     private AgentSite newSite() {

@@ -207,7 +207,9 @@ final class OwnerFailureDetector implements AgentAddresses {
         if (!ownerIsAlive()) {
             boolean overdue =
                     nowMs - epochSinceMs >= NEW_OWNER_MS && lane.forwarder().timeUs(nowMs) >= NEW_FORWARDER_US;
-            return ownerSeen || overdue ? "the forwarder no longer hears its agent" : null;
+            // On a thin path, news of a grant can outrun the grant. The controllers know if its agent has gone silent.
+            boolean awaitsGrant = known.getEpoch() == epoch && colleagues.anyAt(known.getViewerAddress());
+            return ownerSeen || (overdue && !awaitsGrant) ? "the forwarder no longer hears its agent" : null;
         }
         long patienceMs = hearing.unstalledForMs() >= SERVED_MS ? CROSSING_MS : SHARED_LOSS_MS;
         return ownerComplains() && answeredMs > complaintMs && nowMs >= complaintMs + patienceMs

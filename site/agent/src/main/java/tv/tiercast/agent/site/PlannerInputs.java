@@ -15,6 +15,7 @@ import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.site.LinkStates;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.Survey;
+import tv.tiercast.protocol.site.ToSite;
 
 /** Gives a site's planner its viewers' link states and requests, less what would be too old by the time that it is stored. */
 final class PlannerInputs {
@@ -145,15 +146,15 @@ final class PlannerInputs {
     }
 
     private SiteRequest describe(long seq, long nowMs) {
-        SiteRequest request = audience.request(seq, nowMs + aheadMs(nowMs));
+        SiteRequest request = audience.request(seq, nowMs, aheadMs(nowMs));
         return request.getLink() == LinkState.NONE || isUsable(request.getOldestMeasurementMs(), nowMs)
                 ? request
                 : request.toBuilder().clearLink().build();
     }
 
-    LinkStates linkStates(long id) {
-        LinkStates.Builder states = LinkStates.newBuilder().setId(id);
-        if (surveys > 0) {
+    LinkStates linkStates(ToSite question) {
+        LinkStates.Builder states = LinkStates.newBuilder().setId(question.getWantLinkStates());
+        if (surveys > 0 && !question.getWithoutStates()) {
             audience.showLinks(states);
         }
         return states.build();

@@ -121,9 +121,7 @@ final class SiteRecords {
             steward.reportDelivery();
             reports.sendTo(
                     from,
-                    reports.header()
-                            .setLinkStates(inputs.linkStates(message.getWantLinkStates()))
-                            .build());
+                    reports.header().setLinkStates(inputs.linkStates(message)).build());
         }
         if (steward.knownRevision() > revision) {
             site.figures.timeCut();

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.figures.ServiceTally;
 import tv.tiercast.core.ledger.Ledger;
@@ -38,6 +39,10 @@ final class AgentRequestQueue {
     private final Long2ObjectLinkedOpenHashMap<PendingRequest> underWay = new Long2ObjectLinkedOpenHashMap<>(0);
     private final List<PendingRequest> inherited = new ArrayList<>();
     private final LateAnswers lateAnswers = new LateAnswers(this::reply);
+    /** Those that have begun to wait since the last {@link #advance}. */
+    private final List<PendingRequest> arrivals = new ArrayList<>(0);
+
+    private @Nullable Reason lastObstacle;
     private long lastSeq;
     private long pendingCheckMs;
 
@@ -97,6 +102,7 @@ final class AgentRequestQueue {
             tellPending(ask, ask.arrivedMs);
         }
         waiting.add(ask);
+        arrivals.add(ask);
         site.wake();
     }
 
@@ -116,12 +122,9 @@ final class AgentRequestQueue {
     /** Starts the requests that can go, refuses those that must be, and keeps the others' viewers informed. */
     void advance(long nowMs) {
         if (!waiting.isEmpty()) {
-            Reason obstacle = site.obstacle(nowMs);
-            boolean open = obstacle == null && site.caughtUp() && site.flowing();
-            // Thousands may wait behind a full planner, and they can then only run out of time.
-            long fullAtSeq = (open && nowMs < pendingCheckMs) ? site.lastSeqAllowed() : Long.MAX_VALUE;
-            waiting.removeIf(ask -> ask.settled || dispose(ask, open, obstacle, nowMs), () -> lastSeq < fullAtSeq);
+            disposeOfWaiting(nowMs);
         }
+        arrivals.clear();
         if (!inherited.isEmpty() && site.caughtUp()) {
             inherited.forEach(first -> answerInherited(first.session, nowMs));
             inherited.clear();
@@ -132,6 +135,22 @@ final class AgentRequestQueue {
             waiting.forEach(ask -> tellPendingIfLate(ask, nowMs));
             underWay.values().forEach(ask -> tellPendingIfLate(ask, nowMs));
         }
+    }
+
+    /** Thousands may wait, so all are looked at only a few times a second, and when the site's obstacle changes. */
+    private void disposeOfWaiting(long nowMs) {
+        Reason obstacle = site.obstacle(nowMs);
+        boolean open = obstacle == null && site.caughtUp() && site.flowing();
+        Predicate<PendingRequest> done = ask -> ask.settled || dispose(ask, open, obstacle, nowMs);
+        if (nowMs >= pendingCheckMs || obstacle != lastObstacle) {
+            waiting.removeIf(done, () -> true);
+        } else if (open) {
+            long fullAtSeq = Math.min(site.lastSeqAllowed(), lastSeq + MAX_UNDER_WAY - underWay.size());
+            waiting.removeIf(done, () -> lastSeq < fullAtSeq);
+        } else {
+            arrivals.stream().filter(done).forEach(waiting::removeRecent);
+        }
+        lastObstacle = obstacle;
     }
 
     /** Answers the requests that the installed ledger has settled. */
@@ -216,6 +235,7 @@ final class AgentRequestQueue {
             }
         }
         waiting.clear();
+        arrivals.clear();
         underWay.clear();
         inherited.clear();
         lastSeq = 0;

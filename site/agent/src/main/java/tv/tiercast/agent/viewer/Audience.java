@@ -245,9 +245,9 @@ public final class Audience {
         return queue.lastSeq();
     }
 
-    /** The request that is under way with this sequence number. */
-    public SiteRequest request(long seq, long nowMs) {
-        return surveyor.describe(queue.underWay(seq), nowMs);
+    /** The request that is under way with this sequence number, from the reports that will still be fresh in {@code aheadMs}. */
+    public SiteRequest request(long seq, long nowMs, long aheadMs) {
+        return surveyor.describe(queue.underWay(seq), nowMs, aheadMs);
     }
 
     /** Returns whether the machine has slept since the last call. If so, what was measured before is forgotten. */

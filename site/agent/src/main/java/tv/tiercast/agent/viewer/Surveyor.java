@@ -168,7 +168,7 @@ final class Surveyor {
     }
 
     /** Made anew for each sending, so that a repeated request does not carry an old measurement. */
-    SiteRequest describe(PendingRequest ask, long nowMs) {
+    SiteRequest describe(PendingRequest ask, long nowMs, long aheadMs) {
         Session session = ask.session;
         SiteRequest.Builder request = SiteRequest.newBuilder()
                 .setSeq(ask.seq)
@@ -184,16 +184,13 @@ final class Surveyor {
         }
         int[] ladder = ladders.of(ask.channel);
         if (ladder != null) {
-            int link = ask.channel == session.channel()
-                    ? session.withoutUndatedRaise(
-                            survey.forRepeatedChannel(
-                                    session.filter(), session.channel(), ladder, session.kbps(), nowMs),
-                            ladder,
-                            nowMs)
-                    : survey.forRequest(session.filter(), session.channel(), ladder, session.kbps(), nowMs);
-            request.setLink(lines.forRequest(ask, link, nowMs))
+            boolean same = ask.channel == session.channel();
+            int own = survey.forRequest(
+                    session.filter(), session.channel(), same, ladder, session.kbps(), nowMs, aheadMs);
+            int link = same ? session.withoutUndatedRaise(own, ladder, nowMs) : own;
+            request.setLink(lines.forRequest(ask, link, nowMs + aheadMs))
                     .addAllRatedPorts(lines.ratedPorts(session))
-                    .setOldestMeasurementMs(lines.oldestMeasurementMs(session, nowMs));
+                    .setOldestMeasurementMs(lines.oldestMeasurementMs(session, nowMs + aheadMs));
         }
         return request.build();
     }

@@ -53,6 +53,11 @@ final class WaitingRequests {
         return null;
     }
 
+    /** It looks from the end of the request's line. */
+    void removeRecent(PendingRequest ask) {
+        size -= byRank.get(rankOf(ask)).removeLastOccurrence(ask) ? 1 : 0;
+    }
+
     /** Goes through them in order, for as long as {@code goOn} says. */
     void removeIf(Predicate<PendingRequest> done, BooleanSupplier goOn) {
         for (ArrayDeque<PendingRequest> line : byRank) {

@@ -58,4 +58,7 @@ class HearingTest implements ForwarderLink.Listener {
 
     @Override
     public void onForwarderEvent(ForwarderEvent event) {}
+
+    @Override
+    public void onForwarderLinkRenewed() {}
 }

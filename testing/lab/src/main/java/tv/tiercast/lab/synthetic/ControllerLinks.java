@@ -52,7 +52,7 @@ final class ControllerLinks implements LinkHandler {
     }
 
     void dial(Network network, Loop loop, List<Address> controllers) {
-        controllers.forEach(address -> new Redialer(network, address, loop, SILENCE_MS, this));
+        controllers.forEach(address -> new Redialer(network, address, loop, SILENCE_MS, network.paced(this)));
     }
 
     /** -1 until a controller has been heard. */
