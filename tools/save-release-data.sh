@@ -28,7 +28,7 @@ tiercast agent --keys keys/agent --controller 127.0.0.1:19111 --forwarder $FORWA
 agent=$!
 until tiercast status | grep -q 'No alarms'; do sleep 1; done
 
-mkdir tickets answers
+mkdir tickets answers history
 viewers=()
 watch() {
   tiercast ticket "$1" --site "$2" --priority "$3" >"tickets/$1"
@@ -51,11 +51,24 @@ tiercast access grant night-shift --operator --profile keys/night-shift.json
 tiercast access grant leaver --profile keys/leaver.json
 tiercast access revoke leaver
 calls=(config config/versions tokens ticket-keys audit sites/{0,1,3}/ledger)
-if [ "$version" != 0.1.0 ]; then
+since() { printf '%s\n' "$1" "$version" | sort -CV; }
+if since 0.2.0; then
   tiercast priority 2 critical --site 0
   tiercast keys enrol keys agent stolen --sites 0
   tiercast access revoke-certificate stolen
   calls+=(revocations sites/0/priorities)
+fi
+if since 0.6.0; then
+  call "$API/v1/budgets" -d '{"source": "poller", "sequence": 4, "budgets": [{"site": 1, "withdraw": true}]}'
+  call "$API/v1/link-readings" -d '{"source": "poller", "sequence": 5, "readings": [{"site": 1, "uplink_kbps": 900000}]}'
+  call "$API/v1/link-readings" -d '{"source": "ended", "readings": [{"site": 0, "uplink_kbps": 800000}]}'
+  tiercast budget 0 --withdraw --source ended
+  # The history is written once a minute.
+  at_ms=$(date +%s%3N)
+  sleep 130
+  for viewer in 1 2 3 4; do
+    call "$API/v1/history/viewers/$viewer?at_ms=$at_ms" -o "history/$viewer.json"
+  done
 fi
 
 # Viewers that are killed stay in the ledger. The audit trail follows within 3 s.
@@ -67,5 +80,5 @@ kill -KILL $(jobs -rp)
 wait
 mkdir -p "$(dirname "$archive")"
 rm -f "$archive"
-zip -qrXD9 "$archive" keys data tickets answers backup.json
+zip -qrXD9 "$archive" keys data tickets answers history backup.json
 echo "Wrote $archive"

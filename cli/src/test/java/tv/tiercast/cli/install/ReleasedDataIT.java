@@ -1,7 +1,9 @@
 package tv.tiercast.cli.install;
 
+import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumingThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.cli.Distribution;
+import tv.tiercast.history.HistorySettings;
 
 /** Starts this build on the keys, data folders, backups and tickets of earlier releases. */
 class ReleasedDataIT {
@@ -38,9 +41,11 @@ class ReleasedDataIT {
     private static final int CLAIM_PORT = 19100;
     private static final Pattern CLOCKS = Pattern.compile(".*holds\\.(now|wall|site)_ms");
 
+    private static final Pattern WORDING_AND_GAPS = Pattern.compile(".*\\.(explanation|gaps)");
+
     /** An opening is a new step under a new owner. */
-    private static final Pattern RENEWED_BY_A_RESTORE =
-            Pattern.compile("config/versions|config.version|.*ledger.(stamp|config_version|owner|through_seq|holds)");
+    private static final Pattern RENEWED_BY_A_RESTORE = Pattern.compile(
+            "config/versions|config.version|.*ledger.(stamp|config_version|owner|through_seq|holds|budget.revision)");
 
     private final HttpClient http = HttpClient.newHttpClient();
 
@@ -64,7 +69,7 @@ class ReleasedDataIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
     void dataFoldersOpenWhole(String version) throws Exception {
         ReleasedData.unpack(version, home);
         startControllers("data");
@@ -76,7 +81,7 @@ class ReleasedDataIT {
 
     /** A backup holds no assignments, so these can only come from the forwarder's folder. */
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
     void aBackupIsRestoredAndTheForwardersTablesAreAdopted(String version) throws Exception {
         ReleasedData.unpack(version, home);
         for (int n = 0; n < 3; n++) {
@@ -89,12 +94,37 @@ class ReleasedDataIT {
         assertTicketsAndTokensCount();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = "0.6.0")
+    void theHistoryTellsWhatItDid(String version) throws Exception {
+        ReleasedData.unpack(version, home);
+        List<JsonNode> told = new ArrayList<>();
+        for (Path file : ReleasedData.filesIn(home.resolve("history"))) {
+            told.add(JSON.readTree(file.toFile()));
+        }
+        long ageMs = System.currentTimeMillis() - told.get(0).path("at_ms").asLong();
+        startControllers("data");
+
+        // No controller keeps an older history.
+        assumingThat(ageMs < DAYS.toMillis(HistorySettings.MAX_DAYS - 1), () -> {
+            for (JsonNode before : told) {
+                String call = "history/viewers/" + before.path("viewer") + "?at_ms=" + before.path("at_ms");
+                assertThat(before.has("place")).isTrue();
+                assertHolds(eventually(() -> get(call)), before, WORDING_AND_GAPS, call);
+            }
+        });
+    }
+
     private void startControllers(String folder) throws Exception {
         List<Distribution.Command> controllers = new ArrayList<>();
         for (int n = 0; n < 3; n++) {
             String name = "/controller-" + n;
-            controllers.add(
-                    tiercast.start("controller", "--keys=keys" + name, "--data=" + folder + name, "--peer=" + PEERS));
+            controllers.add(tiercast.start(
+                    "controller",
+                    "--keys=keys" + name,
+                    "--data=" + folder + name,
+                    "--peer=" + PEERS,
+                    "--history-days=" + HistorySettings.MAX_DAYS));
         }
         for (Distribution.Command controller : controllers) {
             controller.says("controller ready");
