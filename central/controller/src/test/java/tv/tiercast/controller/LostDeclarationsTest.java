@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.controller.node.DeclarationSeals;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
@@ -25,7 +26,6 @@ import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.simulator.SimDisk;
-import tv.tiercast.testing.KnownBug;
 
 /** The controllers lose a site's declarations and readings, and take them back from its table. */
 class LostDeclarationsTest {
@@ -140,7 +140,6 @@ class LostDeclarationsTest {
     }
 
     @Test
-    @KnownBug("a site that has been away has only the retired key's seal, which does not count")
     void soItDoesAtASiteThatWasAwayMeanwhile() {
         declare(declaration(1, 20_000));
         var away = cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
@@ -151,12 +150,32 @@ class LostDeclarationsTest {
         assertBudgetIs(20_000);
     }
 
-    private void replaceTheKeyAndLoseAll() {
+    @Test
+    void aRetiredKeySealsNothingAtASiteThatHasHeardOfIt() {
+        DeclarationSeals leaked = new DeclarationSeals(cluster.operator(0).settings());
+        replaceTheKey();
+
+        agent.machine.kill();
+        SiteSnapshot.Builder table = agent.ledger.snapshot().toBuilder();
+        table.getBudgetBuilder()
+                .addDeclarations(leaked.sealed(0, declaration(1, 500_000).build()));
+        TestAgent thief = cluster.agent(0);
+        thief.ledger = Ledger.fromSnapshot(table.build());
+        cluster.await("the opening", thief::owns);
+
+        assertThat(cluster.read(0, 0, SiteView::dueBudget).getDeclarationsList())
+                .isEmpty();
+    }
+
+    private void replaceTheKey() {
         List<TicketKey> next = List.of(MasterKeys.generate(2, () -> 8));
         cluster.await(cluster.operator(0)
                 .updateSettings(SettingsEdits.withTicketKeys(cluster.operator(0).settings(), next)));
         cluster.run(1_000);
+    }
 
+    private void replaceTheKeyAndLoseAll() {
+        replaceTheKey();
         cluster.found(cluster.operator(0).settings()); // the shard loses all, and the directory nothing
     }
 

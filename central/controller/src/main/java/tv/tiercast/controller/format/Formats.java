@@ -11,7 +11,7 @@ import tv.tiercast.runtime.OperationFailedException;
 
 /** Decodes what a shard stores. Anything unreadable stops the node, with the cause. */
 public final class Formats {
-    /** The format in which entries are written. Releases up to 0.5.0 wrote the lower ones. */
+    /** The format in which entries are written. Releases up to 0.6.0 wrote the lower ones. */
     public static final int ENTRY = 3;
 
     /** The same for a site's image. */

@@ -76,7 +76,7 @@ public final class ClusterView {
             links.put(link.getName(), link);
             linkedSites.addAll(link.getSitesList());
         }
-        this.seals = new DeclarationSeals(settings.getTicketKeysList());
+        this.seals = new DeclarationSeals(settings);
         settings.getOverridesList().forEach(site -> overrides.put(site.getSite(), site));
         this.origins = previous != null && previous.settings.getRevision() == settings.getRevision()
                 ? previous.origins

@@ -5,33 +5,42 @@ import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 
 /** Seals declarations under a live ticket key, so that a site can hand back a lost one and cannot make one up. */
 public final class DeclarationSeals {
-    private final List<HashFunction> sealers;
+    private final NavigableMap<Integer, HashFunction> live;
+    private final NavigableMap<Integer, HashFunction> retired;
 
-    DeclarationSeals(List<TicketKey> keys) {
-        sealers = keys.stream()
-                .sorted(Comparator.comparingInt(TicketKey::getId))
-                .map(DeclarationSeals::sealerFrom)
-                .toList();
+    public DeclarationSeals(Settings settings) {
+        live = sealersFrom(settings.getTicketKeysList());
+        retired = sealersFrom(settings.getRetiredTicketKeysList());
     }
 
     public Declaration sealed(int site, Declaration declaration) {
         return declaration.toBuilder()
-                .setSeal(sealOf(sealers.get(sealers.size() - 1), site, declaration))
+                .setSeal(sealOf(live.lastEntry().getValue(), site, declaration))
                 .build();
     }
 
-    public boolean isGenuine(int site, Declaration declaration) {
-        return sealers.stream().anyMatch(sealer -> sealOf(sealer, site, declaration) == declaration.getSeal());
+    /** A retired key may have leaked, so it counts only from {@code sitesKey} on: until the site has been given newer seals. */
+    public boolean isGenuine(int site, Declaration declaration, int sitesKey) {
+        return Stream.concat(live.values().stream(), retired.tailMap(sitesKey).values().stream())
+                .anyMatch(sealer -> sealOf(sealer, site, declaration) == declaration.getSeal());
+    }
+
+    /** The key from which a site that has the present seals needs no retired one. It is 0 while none is retired. */
+    public int pastRetired() {
+        return retired.isEmpty() ? 0 : retired.lastKey() + 1;
     }
 
     /** New copies of those that the newest key has not sealed. The site then has them before an older key is retired. */
@@ -71,6 +80,12 @@ public final class DeclarationSeals {
                 .putBytes(asked.build().toByteArray())
                 .hash()
                 .asLong();
+    }
+
+    private static NavigableMap<Integer, HashFunction> sealersFrom(List<TicketKey> keys) {
+        NavigableMap<Integer, HashFunction> byId = new TreeMap<>();
+        keys.stream().filter(key -> !key.getSecret().isEmpty()).forEach(key -> byId.put(key.getId(), sealerFrom(key)));
+        return byId;
     }
 
     private static HashFunction sealerFrom(TicketKey key) {

@@ -86,7 +86,7 @@ final class LostDeclarations {
             return ours;
         }
         return (log.hasInheritedOwner() && Budgets.isNewer(sites, ours))
-                        || fleet.seals().isGenuine(log.site(), sites)
+                        || fleet.seals().isGenuine(log.site(), sites, log.sealingKey())
                 ? sites
                 : ours;
     }

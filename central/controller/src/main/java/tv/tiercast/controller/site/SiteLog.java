@@ -41,7 +41,7 @@ public final class SiteLog {
     final DeclarationHistory audit = new DeclarationHistory();
     private ChainKeeper keeper;
 
-    /** The ledger while entries of 0.5.0 are applied to it. The keeper is made anew from it when next asked for. */
+    /** The ledger while entries of 0.6.0 or earlier are applied to it. The keeper is made anew from it when next asked for. */
     private @Nullable Ledger inherited;
 
     private GrantTerms grantTerms = GrantTerms.getDefaultInstance();
@@ -52,6 +52,7 @@ public final class SiteLog {
     private long figureRevision;
     private long grantedGeneration;
     private long openedGeneration;
+    private int sealingKey;
     private @Nullable ClusterView viewed;
     private SiteOrigin origin = SiteOrigin.getDefaultInstance();
 
@@ -69,6 +70,7 @@ public final class SiteLog {
         grantTerms = image.getGrantTerms();
         ports = image.getPorts();
         figureRevision = image.getFigureRevision();
+        sealingKey = image.getSealingKey();
         openedGeneration = image.getGeneration();
         grantedGeneration = Math.max(openedGeneration, image.getGrantedGeneration());
         history.load(image);
@@ -82,6 +84,7 @@ public final class SiteLog {
                 .setKept(keeper().toMessage())
                 .setBudgetVersion(budgetVersion)
                 .setFigureRevision(figureRevision)
+                .setSealingKey(sealingKey)
                 .setGeneration(openedGeneration)
                 .setGrantedGeneration(grantedGeneration)
                 .addAllDeclared(audit.all())
@@ -101,7 +104,7 @@ public final class SiteLog {
         return logIndex == 0 && base().version() == 0;
     }
 
-    /** Applies a step that release 0.5.0 or an earlier one has logged. */
+    /** Applies a step that release 0.6.0 or an earlier one has logged. */
     public void inherit(long index, SiteStep step) {
         if (!enter(index)) {
             return;
@@ -198,6 +201,7 @@ public final class SiteLog {
 
     /** Takes any other write. */
     void revise(SiteWrite write, long wallMs) {
+        sealingKey = Math.max(sealingKey, write.getSealingKey());
         Budget before = declared().asBudget();
         Budget after = switch (write.getCallCase()) {
             case DECLARATION -> CallClock.take(before, write.getDeclaration(), write.getGeneration());
@@ -205,10 +209,16 @@ public final class SiteLog {
                 AdoptedBudget.of(before, write.getHandedBack().getDeclarationsList(), write.getGeneration());
             case RESEALED ->
                 DeclarationSeals.replaceIn(before, write.getResealed().getDeclarationsList());
+            case SEALING_KEY -> before;
             default -> PlannedBudgets.at(write.getExpireWallMs(), before);
         };
         keeper().revise(declared -> declared.revised(after));
         audit.add(before, after, wallMs);
+    }
+
+    /** The site is known to hold no seal of a retired ticket key below this one. */
+    int sealingKey() {
+        return sealingKey;
     }
 
     /** The generation in which the site has yet to be granted; 0 if it has been. */
@@ -216,7 +226,7 @@ public final class SiteLog {
         return awaitsClaim(fleet) ? originIn(fleet).getAwaitedIn() : 0;
     }
 
-    /** Whether release 0.5.0 has named the site's last owner. That release sealed no declaration. */
+    /** Whether a release up to 0.6.0 has named the site's last owner. Those sealed no declaration. */
     boolean hasInheritedOwner() {
         Owner owner = keeper().granted();
         return owner.getEpoch() != 0 && !keeper().isGranted(owner.getClockId());
