@@ -37,17 +37,45 @@ public final class LinkBudgets {
     }
 
     public static List<Declaration> liveIn(Budget site, String link) {
+        return live(knownTo(site, link));
+    }
+
+    public static List<Declaration> live(List<Declaration> calls) {
+        return calls.stream().filter(one -> !one.getWithdrawn()).toList();
+    }
+
+    /** The newest call of each source, withdrawals included. */
+    public static List<Declaration> knownTo(Budget site, String link) {
         String prefix = sourceAt(link, "");
         return site.getDeclarationsList().stream()
-                .filter(one -> !one.getWithdrawn() && one.getSource().startsWith(prefix))
+                .filter(one -> !one.getLeftLink() && one.getSource().startsWith(prefix))
                 .toList();
     }
 
-    /** By the live declarations of one site. */
-    public static long budgetKbps(LinkConfig link, List<Declaration> live) {
+    /** Those of the link's newest calls that would change what a site with these has in force. */
+    public static List<Declaration> newsFor(List<Declaration> known, List<Declaration> newest) {
+        List<String> inForce = live(known).stream().map(Declaration::getSource).toList();
+        return DeclarationJoin.of(known, newest).stream()
+                .filter(one -> !known.contains(one) && (!one.getWithdrawn() || inForce.contains(one.getSource())))
+                .toList();
+    }
+
+    /** Joins calls that other sites of the link have taken with this site's. */
+    public static Budget joined(Budget site, List<Declaration> news) {
+        List<String> sources = news.stream().map(Declaration::getSource).toList();
+        List<Declaration> own = site.getDeclarationsList().stream()
+                .filter(one -> !(one.getLeftLink() && sources.contains(one.getSource())))
+                .toList();
+        return site.toBuilder()
+                .clearDeclarations()
+                .addAllDeclarations(DeclarationJoin.of(own, news))
+                .build();
+    }
+
+    public static long budgetKbps(LinkConfig link, List<Declaration> calls) {
         return Math.min(
                 link.getKbps(),
-                live.stream().mapToLong(Declaration::getKbps).min().orElse(normalKbps(link)));
+                live(calls).stream().mapToLong(Declaration::getKbps).min().orElse(normalKbps(link)));
     }
 
     /** Ends what was declared for any link but this one. */
@@ -55,7 +83,7 @@ public final class LinkBudgets {
         Budget.Builder next = site.toBuilder();
         for (Declaration.Builder one : next.getDeclarationsBuilderList()) {
             if (isForLink(one) && !one.getSource().startsWith(sourceAt(link, ""))) {
-                one.setWithdrawn(true);
+                one.setLeftLink(one.getLeftLink() || !one.getWithdrawn()).setWithdrawn(true);
             }
         }
         return next.build();

@@ -1,7 +1,6 @@
 package tv.tiercast.core.lineup;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Range;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -34,17 +33,17 @@ public record SiteTerms(
      * @param entry null if the site has been removed
      * @param parkingAllowedIn the last version that was applied with leave to park
      * @param earlier configurations that the ledger may have been planned under
-     * @param takenBack the versions that a restore has lost, or that already had this catalog
+     * @param generation the first version since the controllers last lost history; 0 if they never have
      */
     public record Wanted(
             Lineup catalog,
             @Nullable SiteConfig entry,
             long parkingAllowedIn,
             List<NetworkConfig> earlier,
-            Range<Long> takenBack) {
+            long generation) {
         /** At a cluster that has lost no history. */
         public Wanted(Lineup catalog, @Nullable SiteConfig entry, long parkingAllowedIn, List<NetworkConfig> earlier) {
-            this(catalog, entry, parkingAllowedIn, earlier, Range.closedOpen(0L, 0L));
+            this(catalog, entry, parkingAllowedIn, earlier, 0);
         }
 
         public static Wanted of(Lineup catalog, SiteEntry entry, List<NetworkConfig> earlier) {
@@ -53,7 +52,7 @@ public record SiteTerms(
                     entry.hasConfig() ? entry.getConfig() : null,
                     entry.getParkingAllowedIn(),
                     earlier,
-                    Range.closedOpen(entry.getTakenBackFrom(), entry.getTakenBackBefore()));
+                    entry.getTakenBackBefore());
         }
 
         private SiteConfig entryOrNone() {
@@ -67,11 +66,16 @@ public record SiteTerms(
                     .findFirst();
         }
 
-        /** The earlier configuration that has the catalog of this version, if one has. */
+        /**
+         * The earlier configuration that has the catalog of this version, if one has. A version that is not kept has that of
+         * the next, unless it is from before a loss, and so may be of another history.
+         */
         public Optional<NetworkConfig> earlierFor(long version) {
-            return earlier.stream()
-                    .filter(config -> config.getVersion() >= version)
-                    .min(Comparator.comparingLong(NetworkConfig::getVersion));
+            return version < generation
+                    ? exactly(version)
+                    : earlier.stream()
+                            .filter(config -> config.getVersion() >= version)
+                            .min(Comparator.comparingLong(NetworkConfig::getVersion));
         }
     }
 
@@ -160,15 +164,7 @@ public record SiteTerms(
                 .build();
     }
 
-    /**
-     * A version that only took a site's entry back is not kept, and has the catalog of the next one that is. That does not
-     * hold for a lost version, whose next is the backup's older catalog under a new number.
-     */
     private static Lineup plannedUnder(Ledger ledger, Wanted wanted) {
-        if (wanted.takenBack().contains(ledger.configVersion())
-                && wanted.exactly(ledger.configVersion()).isEmpty()) {
-            return wanted.catalog().under(ledger.budget());
-        }
         return wanted.earlierFor(ledger.configVersion())
                 .map(Lineup::of)
                 .orElse(wanted.catalog())

@@ -6,9 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import tv.tiercast.core.ledger.DeclarationJoin;
 import tv.tiercast.core.ledger.GroupSet;
 import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.protocol.config.LinkConfig;
+import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.LinkGrant;
 import tv.tiercast.protocol.sharing.SiteOnLink;
 
@@ -22,11 +24,13 @@ public final class LinkHoldings {
 
     private final Map<Integer, GroupSet> outsideBySite = new HashMap<>();
     private final GroupSet shared;
+    private final List<Declaration> declarations;
 
     /** @param sites those that are known, which may not be all */
     public LinkHoldings(LinkConfig link, List<SiteOnLink> sites) {
         this.link = link;
         this.sites = sites;
+        this.declarations = sites.stream().map(SiteOnLink::getDeclarationsList).reduce(List.of(), DeclarationJoin::of);
         this.shared = unionOf(site -> site.getGrant().getShared());
     }
 
@@ -42,12 +46,28 @@ public final class LinkHoldings {
         return sites.size() == siteCount();
     }
 
-    /** A call reaches the sites' shards one by one, so the lowest counts. */
+    /** Each source's newest call. A site may have missed one, or have joined the link since. */
+    public List<Declaration> declarations() {
+        return declarations;
+    }
+
     public long budgetKbps() {
-        return sites.stream()
-                .mapToLong(site -> LinkBudgets.budgetKbps(link, site.getDeclarationsList()))
-                .min()
-                .orElse(LinkBudgets.normalKbps(link));
+        return LinkBudgets.budgetKbps(link, declarations);
+    }
+
+    /** Whether every site that is known has them. */
+    public boolean agreeOnDeclarations() {
+        return sites.stream().allMatch(this::hasDeclarations);
+    }
+
+    /** Whether what is declared would still stand if the link had only these sites. */
+    public boolean keepsDeclarationsAt(List<Integer> staying) {
+        return LinkBudgets.live(declarations).isEmpty()
+                || sites.stream().anyMatch(site -> staying.contains(site.getSite()) && hasDeclarations(site));
+    }
+
+    private boolean hasDeclarations(SiteOnLink site) {
+        return LinkBudgets.newsFor(site.getDeclarationsList(), declarations).isEmpty();
     }
 
     /** Whether the sites stay within the budget, whatever their viewers do. */

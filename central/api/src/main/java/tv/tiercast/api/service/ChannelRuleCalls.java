@@ -39,16 +39,6 @@ public final class ChannelRuleCalls {
         this.audit = audit;
     }
 
-    /** A network that is applied keeps the rules of the channels that it has. */
-    static NetworkConfig keepingRules(NetworkConfig next, NetworkConfig running) {
-        return withRules(
-                next,
-                running.getChannelRulesList().stream()
-                        .filter(rule -> next.getChannelsList().stream()
-                                .anyMatch(channel -> channel.getNumber() == rule.getChannel()))
-                        .toList());
-    }
-
     static List<ChannelRule> unended(NetworkConfig config, long wallMs) {
         return config.getChannelRulesList().stream()
                 .filter(rule -> !FavouredChannels.hasEnded(rule, wallMs))

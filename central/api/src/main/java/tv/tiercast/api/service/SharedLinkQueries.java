@@ -1,7 +1,6 @@
 package tv.tiercast.api.service;
 
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +13,6 @@ import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.sharing.LinkAudience;
 import tv.tiercast.core.sharing.LinkHoldings;
 import tv.tiercast.protocol.config.LinkConfig;
-import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.sharing.LinkReply;
 import tv.tiercast.protocol.sharing.SiteOnLink;
 import tv.tiercast.runtime.SiteSet;
@@ -50,16 +48,13 @@ public final class SharedLinkQueries {
                 .mapToInt(SiteOnLink::getSite));
         SiteSet awaited = SiteSet.of(
                 link.getSitesList().stream().mapToInt(site -> site).filter(site -> !confirmed.contains(site)));
-        Map<Long, Declaration> byCall = new LinkedHashMap<>();
-        reply.getSitesList()
-                .forEach(site -> site.getDeclarationsList().forEach(one -> byCall.putIfAbsent(one.getCall(), one)));
         return SharedLink.newBuilder()
                 .setSummary(summaries(List.of(link)).get(0).toBuilder().setBudgetKbps(holdings.budgetKbps()))
                 .setFitted(holdings.isFitted(audience))
                 .setAwaited(awaited.size() == 0 ? "" : awaited.toString())
                 .setCarriedKbps(audience.carriedKbps())
                 .setNeedKbps(audience.needKbps())
-                .addAllDeclarations(byCall.values())
+                .addAllDeclarations(LinkBudgets.live(holdings.declarations()))
                 .build();
     }
 

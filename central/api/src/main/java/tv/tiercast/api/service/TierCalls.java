@@ -31,16 +31,6 @@ public final class TierCalls {
         this.audit = audit;
     }
 
-    /** A network that is applied keeps what is disabled, as far as it has those tiers. */
-    static NetworkConfig keepingDisabled(NetworkConfig next, NetworkConfig running) {
-        return next.toBuilder()
-                .clearDisabledTiers()
-                .addAllDisabledTiers(running.getDisabledTiersList().stream()
-                        .filter(tier -> ratesOf(next, tier.getChannel()).contains(tier.getKbps()))
-                        .toList())
-                .build();
-    }
-
     public DisabledTiers list() {
         return listOf(backend.settings());
     }

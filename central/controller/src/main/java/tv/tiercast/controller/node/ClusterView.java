@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.controller.operator.FormerVersions;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteDeclaration;
@@ -51,6 +52,7 @@ public final class ClusterView {
     private final Int2ObjectMap<SiteOverrides> overrides = new Int2ObjectOpenHashMap<>();
     private final Map<Integer, SiteOrigin> origins;
     private final DeclarationSeals seals;
+    private final List<NetworkConfig> earlierConfigs;
     private final Map<Integer, List<Declaration>> restored;
 
     /** Reuses whatever has not changed since {@code previous}. */
@@ -76,6 +78,7 @@ public final class ClusterView {
             links.put(link.getName(), link);
             linkedSites.addAll(link.getSitesList());
         }
+        this.earlierConfigs = FormerVersions.withEarlierConfigs(settings);
         this.seals = new DeclarationSeals(settings);
         settings.getOverridesList().forEach(site -> overrides.put(site.getSite(), site));
         this.origins = previous != null && previous.settings.getRevision() == settings.getRevision()
@@ -126,14 +129,13 @@ public final class ClusterView {
     }
 
     public SiteTerms.Wanted wantedAt(int site) {
-        return SiteTerms.Wanted.of(lineup, entryOf(site), settings.getEarlierConfigsList());
+        return SiteTerms.Wanted.of(lineup, entryOf(site), earlierConfigs);
     }
 
     public SiteEntry entryOf(int site) {
         SiteEntry.Builder entry = SiteEntry.newBuilder()
                 .setConfigVersion(lineup.version())
                 .setParkingAllowedIn(settings.getParkingAllowedIn())
-                .setTakenBackFrom(SettingsEdits.firstTakenBack(settings))
                 .setTakenBackBefore(settings.getGeneration());
         return (hasSite(site) ? entry.setConfig(sites.get(site)) : entry).build();
     }

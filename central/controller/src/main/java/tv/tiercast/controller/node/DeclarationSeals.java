@@ -68,7 +68,8 @@ public final class DeclarationSeals {
 
     /** It leaves out what time and the site's share make of a declaration. */
     private static long sealOf(HashFunction sealer, int site, Declaration declaration) {
-        Declaration.Builder asked = declaration.toBuilder().clearSeal().clearFoundNothing();
+        Declaration.Builder asked =
+                declaration.toBuilder().clearSeal().clearFoundNothing().clearLeftLink();
         if (asked.getUplinkKbps() > 0) {
             asked.clearKbps();
         }

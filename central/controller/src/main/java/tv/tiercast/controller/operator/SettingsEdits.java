@@ -2,7 +2,6 @@ package tv.tiercast.controller.operator;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import java.util.Collections;
@@ -135,18 +134,6 @@ public final class SettingsEdits {
         return settings.hasRestoredFrom()
                 ? settings.getRestoredFrom()
                 : settings.getConfig().getVersion();
-    }
-
-    /** From this version up to the generation's, a site's catalog is the present one or was lost. */
-    public static long firstTakenBack(Settings settings) {
-        long generation = settings.getGeneration();
-        long ofBackup = 1
-                + settings.getEarlierConfigsList().stream()
-                        .mapToLong(NetworkConfig::getVersion)
-                        .filter(version -> version < generation)
-                        .max()
-                        .orElse(0);
-        return Longs.min(catalogVersion(settings), ofBackup + 1, generation);
     }
 
     /** The channels, devices and policy, under that version. */

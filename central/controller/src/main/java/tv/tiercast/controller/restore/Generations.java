@@ -3,6 +3,7 @@ package tv.tiercast.controller.restore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import tv.tiercast.controller.operator.FormerVersions;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
@@ -55,7 +56,8 @@ public final class Generations {
         for (SiteConfig site : settings.getConfig().getSitesList()) {
             SiteOrigins.await(origins, site.getId(), generation, overrides.getOrDefault(site.getId(), 0L));
         }
-        return SiteOrigins.in(settings, origins)
+        return FormerVersions.add(
+                        SiteOrigins.in(settings, origins), settings.getConfig().getVersion(), generation)
                 .setGeneration(generation)
                 .setDatedVersion(generation)
                 .setGenerationDue(false)

@@ -6,12 +6,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import tv.tiercast.controller.operator.FormerVersions;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.operator.SiteOverrides;
 import tv.tiercast.controller.operator.TakenBack;
+import tv.tiercast.core.lineup.StandingOrders;
+import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.site.SiteSettings;
@@ -34,6 +37,8 @@ final class HandBack {
     private final Set<Integer> changedSites = new TreeSet<>();
     private final Set<Integer> overriddenSites = new TreeSet<>();
     private NetworkConfig catalog;
+    private boolean whole;
+    private boolean mayPark;
 
     HandBack(Settings before) {
         this.before = before;
@@ -43,9 +48,24 @@ final class HandBack {
         before.getOverridesList().forEach(row -> overrides.put(row.getSite(), row));
     }
 
-    /** The newest catalog counts, whole. */
-    void takeCatalog(NetworkConfig kept) {
-        catalog = kept.getVersion() > catalog.getVersion() ? kept : catalog;
+    /** The newest catalog counts, whole, and with the leave to park that it was applied with. */
+    void takeCatalog(NetworkConfig kept, boolean withLeave) {
+        if (kept.getVersion() > catalog.getVersion()) {
+            catalog = kept;
+            mayPark = withLeave;
+            whole = true;
+        }
+    }
+
+    /** A cluster that was made anew has its network from a file, and takes from the lost one's only what no file holds. */
+    void takeOrders(NetworkConfig kept) {
+        boolean orderedSince = StandingOrders.anyIn(catalog) && FormerVersions.has(before, catalog.getVersion());
+        if (kept.getVersion() > catalog.getVersion() && !orderedSince) {
+            catalog = StandingOrders.carriedOver(kept, catalog).toBuilder()
+                    .setVersion(kept.getVersion())
+                    .build();
+            whole = false;
+        }
     }
 
     void takeSite(SiteSettings kept, ViewerOverrides keptOverrides) {
@@ -75,6 +95,7 @@ final class HandBack {
     /** @param random must be unpredictable */
     Settings result(LongSupplier random) {
         NetworkConfig present = before.getConfig();
+        awaitSitesOfLinks();
         Set<Integer> unnamed = SiteNames.makeDistinct(sites, origins);
         NetworkConfig config = catalog.toBuilder()
                 .setVersion(present.getVersion())
@@ -84,12 +105,11 @@ final class HandBack {
         boolean changed = !config.equals(present) || catalog.getVersion() > present.getVersion();
         // The generation's first configuration stays for a rollback, and so does an operator's.
         // So does one whose catalog is replaced, since a site may have to hold a part of it over.
-        Settings kept = changed
-                        && (hasTakenCatalog()
-                                || present.getVersion() == before.getGeneration()
-                                || present.getVersion() == SettingsEdits.catalogVersion(before))
-                ? SettingsEdits.keepingForRollback(before).build()
-                : before;
+        boolean keeps = changed
+                && (hasTakenCatalog()
+                        || present.getVersion() == before.getGeneration()
+                        || present.getVersion() == SettingsEdits.catalogVersion(before));
+        Settings kept = keeps ? SettingsEdits.keepingForRollback(before).build() : before;
         Settings.Builder next = SiteOrigins.in(kept, origins).clearOverrides().addAllOverrides(overrides.values());
         if (changed || hasTakenCatalog()) {
             next.setRestoredFrom(catalog.getVersion());
@@ -98,6 +118,12 @@ final class HandBack {
             next.setConfig(config.toBuilder().setVersion(present.getVersion() + 1));
             next.setDatedVersion(next.getConfig().getVersion());
             note(next, "config apply", describeConfig(), next.getConfig().getVersion());
+        }
+        long version = next.getConfig().getVersion();
+        FormerVersions.redirect(next, present.getVersion(), keeps ? present.getVersion() : version);
+        if (whole) {
+            FormerVersions.add(next, catalog.getVersion(), version)
+                    .setParkingAllowedIn(mayPark ? catalog.getVersion() : before.getParkingAllowedIn());
         }
         if (!unnamed.isEmpty()) {
             note(
@@ -121,6 +147,25 @@ final class HandBack {
         }
         return settings.addUnaudited(
                 TakenBack.newBuilder().setAction(action).setDetail(detail).setConfigVersion(configVersion));
+    }
+
+    /** A link may name a site whose entry only that site still has. Until it reports, it stands in the network with no room. */
+    private void awaitSitesOfLinks() {
+        for (LinkConfig link : catalog.getLinksList()) {
+            for (int site : link.getSitesList()) {
+                if (!sites.containsKey(site)
+                        && SiteOrigins.edit(origins, site).getConfigVersion() < catalog.getVersion()) {
+                    sites.put(
+                            site,
+                            SiteConfig.newBuilder()
+                                    .setId(site)
+                                    .setUplinkKbps(1)
+                                    .setTvShare(1)
+                                    .build());
+                    SiteOrigins.await(origins, site, before.getGeneration(), 0);
+                }
+            }
+        }
     }
 
     /** What an operator has ruled since the loss goes on top. */

@@ -27,9 +27,13 @@ record Offers(boolean recovery, List<SealedCatalog> catalogs, Map<Integer, SiteK
         Map<Integer, SiteSettings> genuine = open(settings, wallMs);
         Settings begun = begun(SiteOrigins.dated(settings), genuine, wallMs);
         HandBack handBack = new HandBack(begun);
-        catalogs.stream()
-                .filter(catalog -> catalog.getFounding() == settings.getFounding())
-                .forEach(catalog -> handBack.takeCatalog(catalog.getConfig()));
+        for (SealedCatalog catalog : catalogs) {
+            if (catalog.getFounding() == settings.getFounding()) {
+                handBack.takeCatalog(catalog.getConfig(), Seals.allowsParking(catalog, settings, wallMs));
+            } else {
+                handBack.takeOrders(catalog.getConfig());
+            }
+        }
         sites.forEach((site, kept) -> {
             SiteSettings opened = genuine.get(site);
             if (opened != null && opened.getFounding() == settings.getFounding()) {

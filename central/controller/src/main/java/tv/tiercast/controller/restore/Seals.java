@@ -29,12 +29,16 @@ import tv.tiercast.protocol.site.ViewerOverrides;
 public final class Seals {
     private Seals() {}
 
-    /** The settings' catalog, as sites keep it. */
+    /** The settings' catalog, as sites keep it. A second set of seals says that it was applied with leave to park. */
     public static SealedCatalog catalogOf(Settings settings) {
         NetworkConfig catalog = SettingsEdits.catalogOf(settings);
         return SealedCatalog.newBuilder()
                 .setConfig(catalog)
                 .addAllSeals(under(keys(settings, true), statement(catalog)))
+                .addAllSeals(
+                        settings.getParkingAllowedIn() == catalog.getVersion()
+                                ? under(keys(settings, true), leaveToPark(catalog))
+                                : List.of())
                 .setFounding(settings.getFounding())
                 .build();
     }
@@ -62,10 +66,18 @@ public final class Seals {
     }
 
     static boolean isGenuine(SealedCatalog offer, Settings settings, long wallMs) {
+        return isSealed(statement(offer.getConfig()), offer, settings, wallMs);
+    }
+
+    static boolean allowsParking(SealedCatalog offer, Settings settings, long wallMs) {
+        return isSealed(leaveToPark(offer.getConfig()), offer, settings, wallMs);
+    }
+
+    private static boolean isSealed(byte[] statement, SealedCatalog offer, Settings settings, long wallMs) {
         boolean takingBack = Generations.isRecent(settings, wallMs)
                 || settings.getSiteOriginsList().stream().anyMatch(SiteOrigin::hasUnheard);
         List<TicketKey> keys = believed(settings, takingBack, offer.getConfig().getVersion());
-        return anyFits(offer.getSealsList(), keys, statement(offer.getConfig()));
+        return anyFits(offer.getSealsList(), keys, statement);
     }
 
     /** Null unless they are genuine, and this site's. */
@@ -86,6 +98,10 @@ public final class Seals {
 
     private static byte[] statement(NetworkConfig catalog) {
         return Bytes.concat("tiercast catalog ".getBytes(US_ASCII), catalog.toByteArray());
+    }
+
+    private static byte[] leaveToPark(NetworkConfig catalog) {
+        return Bytes.concat("tiercast leave to park ".getBytes(US_ASCII), catalog.toByteArray());
     }
 
     private static byte[] statement(ByteString site, ViewerOverrides overrides) {

@@ -121,6 +121,12 @@ final class LinkDesk {
                     .fit(link.getName())
                     .thenAccept(fitted -> post.after(
                             0, () -> answer(call, LinkReply.newBuilder().setFitted(fitted))));
+        } else if (asked.getDeclarationsCount() > 0) {
+            for (StoredSite site : sitesOf(link)) {
+                site.asLinkMember().catchUp(link.getName(), asked.getDeclarationsList());
+                leader.consider(site);
+            }
+            answer(call, LinkReply.newBuilder());
         } else if (asked.getWritesCount() > 0) {
             write(call, link, asked.getWritesList());
         } else if (asked.getWithoutViewers()) {

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.protocol.config.LinkConfig;
+import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.sharing.GrantWrite;
 import tv.tiercast.protocol.sharing.LinkCall;
 import tv.tiercast.protocol.sharing.LinkReply;
@@ -18,14 +19,20 @@ import tv.tiercast.runtime.OperationFailedException;
 public record LinkCalls(Operator operator, LinkConfig link, long configVersion, Executor executor) {
     /** What the sites hold, and their census. */
     public CompletableFuture<LinkReply> read(boolean askOwners) {
-        return readAll(LinkCall.newBuilder().setAskOwners(askOwners));
+        return sendToAll(LinkCall.newBuilder().setAskOwners(askOwners));
     }
 
-    CompletableFuture<LinkReply> readGrants() {
-        return readAll(LinkCall.newBuilder().setWithoutViewers(true));
+    /** Gives the link's declarations to the sites that lack some. */
+    CompletableFuture<LinkReply> spread(List<Declaration> declarations) {
+        return sendToAll(LinkCall.newBuilder().addAllDeclarations(declarations));
     }
 
-    private CompletableFuture<LinkReply> readAll(LinkCall.Builder call) {
+    /** What the sites hold, without their viewers. */
+    public CompletableFuture<LinkReply> readGrants() {
+        return sendToAll(LinkCall.newBuilder().setWithoutViewers(true));
+    }
+
+    private CompletableFuture<LinkReply> sendToAll(LinkCall.Builder call) {
         Map<Integer, LinkCall.Builder> byShard = new TreeMap<>();
         link.getSitesList().forEach(site -> byShard.put(shardOf(site), call));
         return send(byShard);

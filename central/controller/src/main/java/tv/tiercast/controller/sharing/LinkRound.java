@@ -49,6 +49,7 @@ final class LinkRound {
         abandoned = true;
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // the next round spreads the declarations again if need be
     CompletableFuture<Outcome> run(boolean askOwners) {
         return calls.read(askOwners).thenCompose(reply -> {
             if (abandoned || reply.getSitesCount() == 0) {
@@ -56,6 +57,9 @@ final class LinkRound {
             }
             LinkAudience audience = new LinkAudience(fleet.lineup(), reply.getCensus());
             LinkHoldings present = new LinkHoldings(calls.link(), reply.getSitesList());
+            if (!present.agreeOnDeclarations()) {
+                calls.spread(present.declarations());
+            }
             long budgetKbps = present.budgetKbps();
             LinkPlan plan = LinkPlanner.plan(audience, present, budgetKbps, lastingKbps.applyAsLong(budgetKbps));
             return step(0, plan, audience, present);

@@ -12,6 +12,7 @@ import tv.tiercast.protocol.ledger.LinkGrant;
 import tv.tiercast.protocol.sharing.GrantTerms;
 import tv.tiercast.protocol.sharing.GrantWrite;
 import tv.tiercast.protocol.sharing.SiteOnLink;
+import tv.tiercast.protocol.site.TableTerms;
 
 /** A site at its leader, as far as its shared link is concerned. */
 public final class LinkMember {
@@ -35,7 +36,16 @@ public final class LinkMember {
     }
 
     public List<Declaration> declarationsFor(String link) {
-        return LinkBudgets.liveIn(revisions.committed(), link);
+        return LinkBudgets.knownTo(revisions.committed(), link);
+    }
+
+    /** Queues whatever the site lacks of its link's declarations. */
+    public void catchUp(String link, List<Declaration> newest) {
+        List<Declaration> news = LinkBudgets.newsFor(declarationsFor(link), newest);
+        if (!news.isEmpty()) {
+            writes.addRevision(
+                    SiteWrite.newBuilder().setFromLink(TableTerms.newBuilder().addAllDeclarations(news)));
+        }
     }
 
     /** Returns false, and queues nothing, if the site's grant is from later settings or may be. */

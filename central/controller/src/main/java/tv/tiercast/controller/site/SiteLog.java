@@ -209,6 +209,7 @@ public final class SiteLog {
                 AdoptedBudget.of(before, write.getHandedBack().getDeclarationsList(), write.getGeneration());
             case RESEALED ->
                 DeclarationSeals.replaceIn(before, write.getResealed().getDeclarationsList());
+            case FROM_LINK -> LinkBudgets.joined(before, write.getFromLink().getDeclarationsList());
             case SEALING_KEY -> before;
             default -> PlannedBudgets.at(write.getExpireWallMs(), before);
         };

@@ -10,12 +10,15 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.operator.TakenBack;
 import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TicketKey;
@@ -333,6 +336,87 @@ class OffersTest {
         assertThat(List.of(restored, half, withSiteOf(lost, 0, half)))
                 .extracting(settings -> settings.getConfig().getVersion())
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aVersionFromBeforeALossIsKnownByItsOwnNumberOrNotAtAll() {
+        Settings lost = SettingsEdits.withConfig(restored, network(3, 5_000));
+        Settings newest = SettingsEdits.withConfig(lost, network(4, 5_000));
+        Settings again = withCatalogOf(newest, restore(restored));
+        SiteTerms.Wanted wanted =
+                view(SettingsEdits.withConfig(again, network(1, 5_000))).wantedAt(0);
+
+        assertThat(List.of(backedUp, restored, lost, newest))
+                .extracting(settings -> wanted.earlierFor(settings.getConfig().getVersion())
+                        .map(NetworkConfig::getChannelsCount)
+                        .orElse(0))
+                .containsExactly(2, 2, 0, 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLeaveToParkOutlastsARestore(boolean inTheBackup) {
+        Settings allowed = SettingsEdits.allowingParking(SettingsEdits.withConfig(backedUp, network(1, 5_000)));
+
+        SiteTerms.Wanted wanted = view(inTheBackup ? restore(allowed) : withCatalogOf(allowed, restored))
+                .wantedAt(0);
+
+        assertThat(wanted.parkingAllowedIn()).isEqualTo(2);
+        assertThat(wanted.exactly(2)).contains(allowed.getConfig());
+    }
+
+    @Test
+    void aCatalogThatHadNoLeaveGetsNone() {
+        assertThat(withCatalogOf(SettingsEdits.withConfig(backedUp, network(1, 5_000)), restored)
+                        .getParkingAllowedIn())
+                .isZero();
+    }
+
+    @Test
+    void aClusterThatWasMadeAnewTakesBackWhatIsInNoFile() {
+        NetworkConfig.Builder running = network(3, 9_000).toBuilder();
+        running.addEmergenciesBuilder().setChannel(1);
+        running.addChannelRulesBuilder().setChannel(3);
+        Settings former = SettingsEdits.withConfig(backedUp, running.build());
+        Settings anew = SettingsEdits.first(network(2, 7_000), FIRST_KEY, ByteString.EMPTY);
+
+        assertThat(contents(withCatalogOf(former, anew)))
+                .isEqualTo(contents(anew).toBuilder()
+                        .addAllEmergencies(running.getEmergenciesList())
+                        .build());
+    }
+
+    @Test
+    void butNotOverWhatItsOperatorHasOrderedSince() {
+        NetworkConfig.Builder alert = network(2, 7_000).toBuilder();
+        alert.addEmergenciesBuilder().setChannel(1);
+        Settings anew = SettingsEdits.withConfig(
+                SettingsEdits.first(network(2, 7_000), FIRST_KEY, ByteString.EMPTY), alert.build());
+        Settings former = SettingsEdits.withConfig(SettingsEdits.withConfig(backedUp, network(3, 1)), network(4, 1));
+
+        assertThat(contents(withCatalogOf(former, anew))).isEqualTo(contents(anew));
+    }
+
+    @Test
+    void aSiteThatOnlyALinkNamesIsAwaited() {
+        NetworkConfig.Builder grown = network(2, 5_000, 6_000).toBuilder();
+        grown.addLinksBuilder()
+                .setName("ring")
+                .setKbps(9_000)
+                .setTvShare(1)
+                .addSites(0)
+                .addSites(1);
+        Settings lost = SettingsEdits.withConfig(backedUp, grown.build());
+
+        Settings half = withSiteOf(lost, 0, withCatalogOf(lost, restored));
+
+        assertThat(view(half).hasSite(1)).isTrue();
+        assertThat(SiteOrigins.inDoubt(half).stream()).containsExactly(1);
+        assertThat(contents(withSiteOf(lost, 1, half))).isEqualTo(contents(lost));
+    }
+
+    private Settings restore(Settings backup) {
+        return add(new Offers(false, List.of(), Map.of(), List.of()), Generations.restored(backup));
     }
 
     private static NetworkConfig named(String... sites) {

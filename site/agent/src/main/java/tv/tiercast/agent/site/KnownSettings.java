@@ -26,7 +26,10 @@ final class KnownSettings {
 
     /** An entry for another catalog is from a replica that is behind. The one that sent the lane's catalog sends its own too. */
     void take(SiteEntry entry, @Nullable Lineup catalog, List<NetworkConfig> sent) {
-        remember(sent);
+        // A cluster that was made anew has given the numbers of those that we know to other catalogs.
+        remember(sent.stream()
+                .filter(one -> earlier.stream().noneMatch(known -> known.getVersion() == one.getVersion()))
+                .toList());
         if (catalog != null && entry.getConfigVersion() == catalog.version() && catalog.version() >= version()) {
             if (wanted != null && catalog.version() > version()) {
                 NetworkConfig.Builder last = wanted.catalog().config().toBuilder();
@@ -35,7 +38,7 @@ final class KnownSettings {
             set(SiteTerms.Wanted.of(catalog, entry, earlier));
         } else if (wanted != null) {
             set(new SiteTerms.Wanted(
-                    wanted.catalog(), wanted.entry(), wanted.parkingAllowedIn(), earlier, wanted.takenBack()));
+                    wanted.catalog(), wanted.entry(), wanted.parkingAllowedIn(), earlier, wanted.generation()));
         }
     }
 
