@@ -2,7 +2,7 @@ package tv.tiercast.protocol;
 
 /** The version of the protocol between agents and controllers. Those with different versions refuse each other. */
 public final class SiteProtocol {
-    /** Releases up to 0.5.0 name none, which reads as 0. */
+    /** Releases up to 0.6.0 speak version 0. */
     public static final int VERSION = 2;
 
     /** A summary that lists so many viewers as misranked may have left others out. */

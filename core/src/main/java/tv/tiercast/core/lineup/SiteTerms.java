@@ -52,7 +52,7 @@ public record SiteTerms(
                     entry.hasConfig() ? entry.getConfig() : null,
                     entry.getParkingAllowedIn(),
                     earlier,
-                    entry.getTakenBackBefore());
+                    entry.getGeneration());
         }
 
         private SiteConfig entryOrNone() {

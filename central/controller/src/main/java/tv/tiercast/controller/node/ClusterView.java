@@ -136,7 +136,7 @@ public final class ClusterView {
         SiteEntry.Builder entry = SiteEntry.newBuilder()
                 .setConfigVersion(lineup.version())
                 .setParkingAllowedIn(settings.getParkingAllowedIn())
-                .setTakenBackBefore(settings.getGeneration());
+                .setGeneration(settings.getGeneration());
         return (hasSite(site) ? entry.setConfig(sites.get(site)) : entry).build();
     }
 

@@ -8,6 +8,7 @@ import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.wire.PeerMessage;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.chain.SiteGrant;
 import tv.tiercast.protocol.chain.SiteReceipt;
@@ -41,6 +42,9 @@ final class AgentFeeds {
         long portsVersion = -1;
 
         boolean askedForPorts;
+
+        /** What its table was planned under; 0 until it has said. After a loss, the log does not know. */
+        long tableConfigVersion;
 
         /** It has been sent one, and has not yet spoken as the owner. */
         boolean lacksGrant;
@@ -91,6 +95,7 @@ final class AgentFeeds {
             keyNotes.take(message.getKeyNote(), log.keeper().granted().getEpoch());
         }
         if (message.hasHello() || message.hasClaim()) {
+            agent.tableConfigVersion = message.getTableTerms().getConfigVersion();
             // Claims are repeated while a table is on its way.
             agent.portsVersion = Math.max(message.getPortsVersion(), message.hasHello() ? 0 : agent.portsVersion);
             agent.askedForPorts &= !message.hasHello();
@@ -123,7 +128,7 @@ final class AgentFeeds {
                 agent.forget();
                 ToSite.Builder message = newsFor(agent, host.node().fleet()).setGrant(grant);
                 if (owns(agent)) {
-                    addInheritance(message);
+                    addInheritance(agent, message);
                 }
                 host.node().counters().add(Counter.SNAPSHOTS_SENT, grant.hasChain() ? 1 : 0);
                 host.outbox().add(agent.link, message);
@@ -194,7 +199,7 @@ final class AgentFeeds {
             agent.sentEntry = fleet.lineup().version();
             news.setEntry(fleet.entryOf(log.site()));
             long allowedIn = news.getEntry().getParkingAllowedIn();
-            if (log.base().size() > 0 && log.base().configVersion() < allowedIn) {
+            if (plannedUnder(agent).anyMatch(version -> version < allowedIn)) {
                 fleet.wantedAt(log.site())
                         .exactly(allowedIn)
                         .ifPresent(config -> news.addEarlierCatalogs(forSite(config)));
@@ -242,14 +247,22 @@ final class AgentFeeds {
         return owns(agent) && agent.sentKeys != fleet.keysVersion(log.site()) && !log.awaitsClaim(fleet);
     }
 
-    private void addInheritance(ToSite.Builder message) {
+    private void addInheritance(Agent agent, ToSite.Builder message) {
         Optional.ofNullable(keyNotes.before(log.keeper().granted().getEpoch())).ifPresent(message::setKeyNote);
         SiteTerms.Wanted wanted = host.node().fleet().wantedAt(log.site());
-        Stream.of(log.base(), log.end())
-                .filter(ledger -> ledger.size() > 0)
-                .flatMap(ledger -> wanted.earlierFor(ledger.configVersion()).stream())
+        plannedUnder(agent)
+                .flatMap(version -> wanted.earlierFor(version).stream())
                 .distinct()
                 .forEach(config -> message.addEarlierCatalogs(forSite(config)));
+    }
+
+    /** The versions of the configuration under which the site's viewers may have got their tiers. */
+    private Stream<Long> plannedUnder(Agent agent) {
+        return Stream.concat(
+                Stream.of(log.base(), log.end())
+                        .filter(ledger -> ledger.size() > 0)
+                        .map(Ledger::configVersion),
+                Stream.of(agent.tableConfigVersion).filter(version -> version > 0));
     }
 
     private NetworkConfig.Builder forSite(NetworkConfig config) {

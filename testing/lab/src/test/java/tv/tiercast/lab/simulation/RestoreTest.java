@@ -60,6 +60,25 @@ class RestoreTest {
                 .isEmpty();
     }
 
+    @Test
+    void aLeaveToParkInTheBackupHoldsAtSitesThatWereCutOffThroughTheChange() {
+        String scenario = """
+                duration_s: 10
+                sites: {count: 2, viewers: 13, uplink_mbps: 5}
+                channels: {count: 60}
+                zaps_per_hour: 0
+                turnover_per_hour: 0
+                events:
+                  - {at_s: 1, do: cut_off, sites: all, for_s: 5}
+                """;
+        List<Twist> twists =
+                List.of(new Twist(Twist.Kind.CONFIG_CHANGE, 2, 0, 0), new Twist(Twist.Kind.RESTORE, 3, 1, 0));
+        Plot plot = new Plot(1, scenario, 2, LadderShape.BUILT_IN, twists);
+
+        assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
+                .isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNetworkThatWaitsWhileTheForwardersAreDownLosesNothingThatTheyHold(boolean lostAgain) {
