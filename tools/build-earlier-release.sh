@@ -1,9 +1,13 @@
 #!/usr/bin/env bash
-# Builds 0.5.0 from this repository's history into target/release-0.5.0, unless it is there. The upgrade's test starts on it.
+# Builds a release from this repository's history into target/release-VERSION, unless it is there. The upgrade's test starts on it.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-commit=8fb682ae2a377befd47bc4e92fb9d809bc09b61d
-release=$PWD/target/release-0.5.0
+case ${1:-} in
+  0.5.0) commit=8fb682ae2a377befd47bc4e92fb9d809bc09b61d ;;
+  0.6.0) commit=8b644f3f03d2860396b9192f5372ac7426f1233c ;;
+  *) echo "Usage: $0 0.5.0|0.6.0" >&2; exit 2 ;;
+esac
+release=$PWD/target/release-$1
 [ ! -d "$release" ] || exit 0
 git cat-file -e "$commit" || { echo "This needs the repository's whole history, for commit $commit." >&2; exit 1; }
 rm -rf "$release.source"

@@ -91,8 +91,10 @@ def on_the_rig(script: Path) -> list[str]:
 def upgrades() -> Iterator[Job]:
     """Nodes start many times here, so they start as in the ITs on four cores."""
     check = 'TIERCAST_JAVA_OPTS="-XX:TieredStopAtLevel=1 -Dtiercast.noRehearsals=true" exec "$0" -B tools/outside-check/run.py'
-    for part, preparation in ("upgrade", "tools/build-earlier-release.sh && "), ("restarts", ""):
-        yield Job(f"outside-check/{part}", ["sh", "-c", f"{preparation}{check} --part {part} --out {SCRATCH}/run", sys.executable],
+    parts = [(f"upgrade-from-{release}", f"tools/build-earlier-release.sh {release} && ", f"upgrade --earlier target/release-{release}")
+             for release in ("0.5.0", "0.6.0")]
+    for name, preparation, part in *parts, ("restarts", "", "restarts"):
+        yield Job(f"outside-check/{name}", ["sh", "-c", f"{preparation}{check} --part {part} --out {SCRATCH}/run", sys.executable],
                   ROOT, SCRIPT_CORES, judge_outside_check)
 
 

@@ -1,4 +1,4 @@
-"""The steps of the changelog: from 0.5.0 to this release and back, and from this release to a later one."""
+"""The steps of the changelog: from 0.5.0 or 0.6.0 to this release and back, and from this release to a later one."""
 
 from __future__ import annotations
 
@@ -43,7 +43,7 @@ class Upgrades:
             overrides.override_some(self._desks[site], self._api, self._recorder, more_kbps)
 
     def go_forward(self) -> None:
-        """The lone agent is left with a fallback and a declaration that 0.5.0 never gets to settle."""
+        """The lone agent is left with a fallback and a declaration that the earlier release never gets to settle."""
         self._recorder.add("upgrade")
         self._cluster.back_up()
         self._cluster.start_on_earlier_release(False)
@@ -55,7 +55,7 @@ class Upgrades:
         with contextlib.ExitStack() as lone_is_unheard:
             lone_is_unheard.enter_context(self._faults.cut_off("b"))
             self._monitors["b"].read(CUT_SITES[1], loads[CUT_SITES[1]] * 2 // 3)
-            wait_until("a fallback of 0.5.0", lambda: self._monitors["b"].fallbacks[CUT_SITES[1]])
+            wait_until("a fallback of the earlier release", lambda: self._monitors["b"].fallbacks[CUT_SITES[1]])
             self._desks[SHORT_SITES[1]].declare(SHORT_KBPS[1] - 1000)
             with self._faults.stopped(CONTROLLERS), self._faults.cut_off("a"):
                 time.sleep(1)
