@@ -23,7 +23,7 @@ import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.testing.KnownBug;
+import tv.tiercast.testing.OpenBug;
 
 /** Changes that come without leave to park. Viewer 1 is a TV on channel 1, and viewer 2 a phone on channel 4. */
 class PutOffChangeTest {
@@ -138,7 +138,6 @@ class PutOffChangeTest {
     }
 
     @Test
-    @KnownBug("with leave to park, a lowest tier that is removed is left at once, with or without a report")
     void norDoesItWithLeaveToPark() {
         site.join(1, 1, STANDARD, 400);
         site.reporting = false;
@@ -146,7 +145,7 @@ class PutOffChangeTest {
         parkingAllowedIn = site.lineup.version() + 1;
         change(network -> network.getChannelsBuilder(0).removeTiers(0));
 
-        assertThat(site.kbps(1)).isLessThanOrEqualTo(400);
+        OpenBug.breaks("With leave to park, a lowest tier that is removed is left at once, with or without a report.", () -> assertThat(site.kbps(1)).isLessThanOrEqualTo(400));
     }
 
     @Test

@@ -19,7 +19,7 @@ import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Request;
 import tv.tiercast.simulator.Machine;
-import tv.tiercast.testing.KnownBug;
+import tv.tiercast.testing.OpenBug;
 
 /** Clocks that are slewed, or that stand still while their machine sleeps. */
 class ClocksTest {
@@ -290,15 +290,18 @@ class ClocksTest {
     }
 
     @Test
-    @KnownBug("the allowance for slew grows between readings of the clock, until reports that take 3 s no longer count")
     void aViewerWhoseReportsTakeThreeSecondsStaysMeasured() {
         viewer.reportDelayMs = 3_000;
         rig.run(90_000);
 
-        for (int i = 0; i < 40; i++) {
-            assertThat(isMeasured()).isTrue();
+        boolean[] measured = new boolean[40];
+        for (int i = 0; i < measured.length; i++) {
+            measured[i] = isMeasured();
             rig.run(1_000);
         }
+        OpenBug.breaks(
+                "The allowance for slew grows between readings of the clock, until reports that take 3 s no longer count.",
+                () -> assertThat(measured).containsOnly(true));
     }
 
     @Test
@@ -313,13 +316,14 @@ class ClocksTest {
     }
 
     @Test
-    @KnownBug("a move that the forwarder accepted in time is delivered once it is saved, however late that is")
     void aSlowDiskDeliversNoRaiseAfterItsDeadline() {
         holdUpARaiseUntilItsDeadline();
         int atDeadlineKbps = rig.holdings.get(1L).getKbps();
         rig.run(120_000);
 
-        assertThat(rig.ratesHeld.get(1L)).allMatch(kbps -> kbps <= atDeadlineKbps);
+        OpenBug.breaks(
+                "A move that the forwarder accepted in time is delivered once it is saved, however late that is.",
+                () -> assertThat(rig.ratesHeld.get(1L)).allMatch(kbps -> kbps <= atDeadlineKbps));
     }
 
     @Test

@@ -7,7 +7,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.simulator.SimNetwork;
-import tv.tiercast.testing.KnownBug;
+import tv.tiercast.testing.OpenBug;
 
 /** Loss is not a viewer's own if the forwarder has measured it, or if the uplink may be overfull. */
 class UplinkLossTest {
@@ -73,9 +73,10 @@ class UplinkLossTest {
     }
 
     @Test
-    @KnownBug("only the forwarder's measurement tells a feed's loss from that of each line")
     void norIsItWhereTheForwarderMeasuresNothing() {
-        assertThat(ownLossesOnceAFeedLoses()).containsOnly(0);
+        OpenBug.breaks(
+                "Only the forwarder's measurement tells a feed's loss from that of each line.",
+                () -> assertThat(ownLossesOnceAFeedLoses()).containsOnly(0));
     }
 
     /** Ten viewers of one channel begin to lose the same at once, while ten of another lose nothing. */

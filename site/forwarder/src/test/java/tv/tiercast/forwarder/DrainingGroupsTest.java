@@ -19,7 +19,7 @@ import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.runtime.Identity.Role;
-import tv.tiercast.testing.KnownBug;
+import tv.tiercast.testing.OpenBug;
 
 /** A group that was left counts against the uplink for as long as it still arrives. */
 class DrainingGroupsTest extends MulticastPlaneRig {
@@ -238,20 +238,27 @@ class DrainingGroupsTest extends MulticastPlaneRig {
         tryTheSwitch(2_000, 0);
         commit(5_000, gone(1));
         rig.world.runFor(ofSeconds(4));
-        norDoesOneDuringANewForwardersFirstLeave();
+        stallDuringALeave();
+
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
     }
 
     @Test
-    @KnownBug("a stream that stalls during the first leave that a forwarder ever makes is taken to have ended")
     void norDoesOneDuringANewForwardersFirstLeave() {
+        stallDuringALeave();
+
+        OpenBug.breaks(
+                "A stream that stalls during the first leave that a forwarder ever makes is taken to have ended.",
+                () -> assertThat(device.peakKbps).isLessThanOrEqualTo(5_000));
+    }
+
+    private void stallDuringALeave() {
         loseFastLeave(MEASURED);
         play(0, place(1, 7, 4_500, REQUESTED));
         device.mutedFromMs = rig.world.nowMs();
         device.mutedUntilMs = device.mutedFromMs + 900;
         commit(5_000, place(1, 8, 2_500, REQUESTED));
         rig.world.runFor(ofSeconds(4));
-
-        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
     }
 
     /** A steady group is left, perhaps just as the uplink fails for a while. */

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
-import tv.tiercast.testing.KnownBug;
+import tv.tiercast.testing.OpenBug;
 
 class ClockSyncTest {
     /** Its clock is slewed forward as fast as chrony can, until the lead cancels the delay. */
@@ -14,9 +14,10 @@ class ClockSyncTest {
     }
 
     @Test
-    @KnownBug("a clock that gains just as fast as its path slows shows no change of lateness")
     void soTheyAreIfTheDelayGrowsWithTheLead() {
-        assertDatedNoLater(measuredMs -> Math.min(900, measuredMs / 12));
+        OpenBug.breaks(
+                "A clock that gains just as fast as its path slows shows no change of lateness.",
+                () -> assertDatedNoLater(measuredMs -> Math.min(900, measuredMs / 12)));
     }
 
     private static void assertDatedNoLater(LongUnaryOperator delayMsAt) {

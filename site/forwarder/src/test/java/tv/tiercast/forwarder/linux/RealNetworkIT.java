@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
-import tv.tiercast.testing.KnownBug;
+import tv.tiercast.testing.OpenBug;
 
 /** The driver behind a real upstream switch. Each story runs in a second JVM, which has a network of its own. */
 @Tag("linux")
@@ -63,7 +63,6 @@ class RealNetworkIT {
     }
 
     @Test
-    @KnownBug("without nft_meta_bridge, a port counts as another bridge's until the next survey")
     void aPortFromAnotherBridgeIsGuardedAtOnce() throws Exception {
         holds("aPortFromAnotherBridgeIsGuardedAtOnce");
     }
@@ -260,9 +259,10 @@ class RealNetworkIT {
 
         static void aPortFromAnotherBridgeIsGuardedAtOnce(BridgedSite site) throws Exception {
             try (LinuxBridge bridge = besideAnotherBridge(site)) {
-                assertThat(aMovedPortCanJoin(bridge))
-                        .as("a group that it joined by itself")
-                        .isFalse();
+                boolean joined = aMovedPortCanJoin(bridge);
+                OpenBug.breaks(
+                        "Without nft_meta_bridge, a port counts as another bridge's until the next survey.",
+                        () -> assertThat(joined).isFalse());
             }
         }
 
