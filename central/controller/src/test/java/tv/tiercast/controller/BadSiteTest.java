@@ -201,6 +201,21 @@ class BadSiteTest {
     }
 
     @Test
+    void aLargeSitesTwentyReadingsASecondAreNoFlood() {
+        WritingAgent large = WritingAgent.owning(cluster, 1, 80_000);
+        for (int reading = 0; reading < 200; reading++) {
+            large.deliveredVersion = large.version;
+            large.send(large.append(Steps.of(large.next()
+                    .setBudget(large.budget().toBuilder().setLinkKbps(900_000 + reading))
+                    .build())));
+            cluster.run(50);
+        }
+
+        assertThat(counted("messages_throttled_total")).isZero();
+        assertThat(large.store().getStoredVersion()).isEqualTo(large.version);
+    }
+
+    @Test
     void aFloodOfSmallMessagesFillsNoInbox() {
         IntStream.range(0, 50_000).forEach(unused -> bad.send(bad.append()));
         assertNeighbourIsServed();

@@ -89,13 +89,14 @@ public final class Chain {
      * Drops all that follows the step's parent, and adds the step. Or throws {@link BrokenRuleException}.
      *
      * @param step its version is above the end's, by a bounded amount
-     * @param declared binds every step but an early cut; null if the step is known to obey
+     * @param declared binds every step but a cut, which lowers the load; null if the step is known to obey
      */
     void add(ChainStep step, @Nullable Declared declared) {
         try {
             if (step.hasOpening()) {
                 Ledger opened = Ledger.fromSnapshot(step.getOpening());
-                requireWithin(opened, declared);
+                requireWithin(
+                        opened.loadKbps(), opened.budget(), opened.budgetKbps() < base.loadKbps() ? null : declared);
                 replaceTail(0, opened, step, null);
             } else {
                 addRecord(step, declared);
@@ -182,18 +183,24 @@ public final class Chain {
     private void addRecord(ChainStep step, @Nullable Declared declared) {
         SiteRecord record = step.getRecord();
         Ledger parent = parentOf(record);
-        Budget budget = record.hasBudget() ? record.getBudget() : end.budget();
+        Budget budget = record.hasBudget() ? record.getBudget() : parent.budget();
+        boolean cuts =
+                record.hasBudget() && record.getThroughSeq() == 0 && Budgets.effectiveKbps(budget) < parent.loadKbps();
+        Declared binding = cuts ? null : declared;
 
-        if (record.getVersion() == record.getParent() + 1 && !isCut(record) && obeys(budget, declared)) {
-            // The usual record, which the ledger's own check judges whole, needs no copy.
-            end.apply(record);
+        if (!Steps.needsCopy(step)) {
+            end.check(List.of(record));
+            if (!obeys(budget, binding)) {
+                requireWithin(end.loadAfter(List.of(record)), budget, binding);
+            }
+            end.applyChecked(record);
             tail.add(new Entry(step, end.loadKbps(), budget, null));
             tailBytes += step.getSerializedSize();
             return;
         }
         Ledger next = new Ledger(parent);
         CutRecord cut = apply(next, record);
-        requireWithin(next, record.getEarly() ? null : declared);
+        requireWithin(next.loadKbps(), budget, binding);
         replaceTail(countThrough(record.getParent()), next, step, cut);
     }
 
@@ -242,7 +249,7 @@ public final class Chain {
 
     private static @Nullable CutRecord apply(Ledger ledger, SiteRecord record) {
         skipTo(ledger, record.getVersion() - 1);
-        if (isCut(record)) {
+        if (Steps.onlyLowers(record)) {
             return CutRecord.applyTo(ledger, record);
         }
         ledger.apply(record);
@@ -256,13 +263,8 @@ public final class Chain {
         }
     }
 
-    private static boolean isCut(SiteRecord record) {
-        return record.getEarly() || record.hasCohorts();
-    }
-
-    private static void requireWithin(Ledger ledger, @Nullable Declared declared) {
-        long loadKbps = ledger.loadKbps();
-        long maxLoadKbps = declared == null ? Long.MAX_VALUE : declared.limitKbps(ledger.budget());
+    private static void requireWithin(long loadKbps, Budget budget, @Nullable Declared declared) {
+        long maxLoadKbps = declared == null ? Long.MAX_VALUE : declared.limitKbps(budget);
         if (loadKbps > maxLoadKbps) {
             throw new BrokenRuleException(
                     BrokenRule.OVER_THE_DECLARED, "it needs " + loadKbps + " kbit/s of a declared " + maxLoadKbps);

@@ -195,7 +195,7 @@ final class ChainWriter implements Tenure {
         return now.silentMs() < SILENCE_MS
                 && !now.cutOff()
                 && appender.isWithin(VersionSpans.PLANNING)
-                && !installer.mustVoid();
+                && installer.mayGrow();
     }
 
     private SiteTerms.Wanted settings() {

@@ -8,6 +8,7 @@ import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Open;
+import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.forwarder.SavedReadings;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
@@ -46,7 +47,7 @@ final class ForwarderCalls {
         return waiting.isEmpty();
     }
 
-    /** Whether the forwarder's disk holds all that it is known to deliver. */
+    /** Whether the forwarder's disk holds all that it is known to deliver, and is not known to fail. */
     boolean isSaved() {
         return saved && !diskUnknown;
     }
@@ -96,6 +97,7 @@ final class ForwarderCalls {
             readings = event.getCapacity().getAll();
         } else if (event.hasRejected()) {
             savedNote = ByteString.EMPTY;
+            saved &= event.getRejected().getCause() != Rejected.Cause.UNSAVED;
         }
         // An answer of the other kind is for a steward that had this link before.
         Call next = waiting.peek();

@@ -25,6 +25,12 @@ final class SiteLimits {
     /** A fall that is smaller than one part in this many is a reading's wobble. */
     private static final long WOBBLE_DIVISOR = 10;
 
+    /** After so many cuts in a row have ended before they were stored, the next is made even if it has ended too. */
+    private static final int MAX_DROPPED_CUTS = 2;
+
+    /** A repair that comes so long after the last dropped cut begins a new row. */
+    static final long CALM_MS = 5_000;
+
     /** A cut that may be delivered before it is stored, and the catalog to plan it with. */
     record EarlyCut(Ledger uncut, Budget budget, Lineup catalog) {}
 
@@ -38,6 +44,8 @@ final class SiteLimits {
     private @Nullable KnownFavoured favoured;
     private Declared declared = Declared.NOTHING;
     private long vouchedMs;
+    private int droppedCuts;
+    private long lastDroppedMs;
 
     SiteLimits(SiteWorld world) {
         this.world = world;
@@ -98,7 +106,7 @@ final class SiteLimits {
         return Budgets.withTvShare(world.withReading(budget, confirmedOnly), Budgets.tvShare(budget));
     }
 
-    /** A step that leaves this budget may not be installed with a higher load. */
+    /** A step that leaves this budget is installed with a higher load only if it is a cut. */
     long maxLoadKbps(Budget ledgers) {
         return Budgets.effectiveKbps(binding(ledgers));
     }
@@ -108,12 +116,31 @@ final class SiteLimits {
         return table.loadKbps() > Budgets.effectiveKbps(declared.into(table.budget()));
     }
 
-    /** Whether a cut of so much load to that budget would lower viewers for nothing under the present limit. */
+    /** Whether a cut of so much load to that budget should be dropped, since it would lower viewers for nothing. */
     boolean hasEnded(long uncutLoadKbps, Budget cut) {
         long cutKbps = Budgets.effectiveKbps(cut);
         long limitKbps = maxLoadKbps(cut);
-        return uncutLoadKbps > cutKbps
+        return droppedCuts < MAX_DROPPED_CUTS
+                && uncutLoadKbps > cutKbps
                 && (limitKbps >= uncutLoadKbps || limitKbps - cutKbps > limitKbps / WOBBLE_DIVISOR);
+    }
+
+    /** A cut that {@link #hasEnded} has been replaced. */
+    void onCutDropped() {
+        droppedCuts++;
+        lastDroppedMs = world.nowMs();
+    }
+
+    /** A void or a tenure's first opening has been planned for another reason. */
+    void onRepair() {
+        droppedCuts = world.nowMs() - lastDroppedMs < CALM_MS ? droppedCuts : 0;
+    }
+
+    /** A cut that waits out a silence may have ended long ago, however the limit moved before. */
+    void forgetDropsIfUnheard() {
+        if (droppedCuts > 0 && !mayDeliver(true)) {
+            droppedCuts = 0;
+        }
     }
 
     /** Whether a stored step may be installed now. A cut whose receipt has waited may have the news of its end behind it. */

@@ -6,7 +6,6 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.chain.SiteGrant;
 import tv.tiercast.protocol.forwarder.Install;
-import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /** Opens a site under a grant: it fences the forwarder, reads its table, stores an {@link Opening}, and installs that. */
@@ -76,10 +75,22 @@ final class SiteOpener implements Tenure {
     }
 
     private boolean isOutdated(Proposal proposed) {
-        Budget budget = proposed.ledger.budget();
+        Ledger opened = proposed.ledger;
         return proposed.tableNumber != parts.copy().delivered().version()
-                || proposed.ledger.loadKbps() > parts.limits().maxLoadKbps(budget)
-                || parts.limits().hasEnded(proposed.uncutLoadKbps, budget);
+                || (opened.loadKbps() > parts.limits().maxLoadKbps(opened.budget()) && !relieves(opened))
+                || holdsEndedCut(proposed);
+    }
+
+    /** The controllers judge a cut by their base, so they may not store one that is above the declarations. */
+    private boolean relieves(Ledger opened) {
+        return opened.loadKbps() < parts.copy().delivered().loadKbps()
+                && parts.copy().isAtForwarder()
+                && (appender.storedVersion() >= opened.version()
+                        || !parts.limits().isOverDeclared(opened));
+    }
+
+    private boolean holdsEndedCut(Proposal proposed) {
+        return parts.limits().hasEnded(proposed.uncutLoadKbps, proposed.ledger.budget());
     }
 
     private void propose(Opening opening) {
@@ -96,6 +107,11 @@ final class SiteOpener implements Tenure {
                 ledger -> parts.limits().wanted(ledger, settings),
                 world.nowMs(),
                 world.wallMs());
+        if (proposal == null) {
+            parts.limits().onRepair();
+        } else if (holdsEndedCut(proposal)) {
+            parts.limits().onCutDropped();
+        }
         long tableNumber = parts.copy().delivered().version();
         proposal = new Proposal(snapshot, Ledger.fromSnapshot(snapshot), opening.loadKbps(), tableNumber);
         // The opening ends the tail, of which history must first have what was delivered.

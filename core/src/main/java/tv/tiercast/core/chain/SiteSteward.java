@@ -101,6 +101,16 @@ public final class SiteSteward {
         return !(tenure instanceof ChainWriter) && copy.restsOnDisk();
     }
 
+    /** Whether the forwarder has run, and this agent has followed it, since an owner last installed a step. */
+    public boolean isUnbroken() {
+        return tenure instanceof ChainWriter || copy.isUnbroken();
+    }
+
+    /** Whether the forwarder has all that this agent has seen delivered. */
+    public boolean hasHandedBack() {
+        return tenure instanceof ChainWriter || copy.isHandedBack();
+    }
+
     /** The version beneath the cuts that are delivered, and that the controllers' base is not known to have; or empty. */
     public OptionalLong versionBeforeUnstoredCut() {
         if (tenure instanceof ChainWriter writer) {
@@ -277,6 +287,7 @@ public final class SiteSteward {
 
     /** Does all that is due. */
     public void advance() {
+        parts.limits().forgetDropsIfUnheard();
         endEmergencyIfCutOff();
         if (!(tenure instanceof ChainWriter)) {
             fallBackIfDue();
@@ -402,6 +413,6 @@ public final class SiteSteward {
     }
 
     private boolean isTrusted() {
-        return copy.isTrusted(world.surroundings().standbyPossible());
+        return copy.isTrusted(world.surroundings().witnessMissing());
     }
 }

@@ -128,8 +128,8 @@ public interface SiteWorld {
      * @param cutOff the site refuses requests, and its table must stand still
      * @param catchingUp what the controllers say may have waited through a silence, with newer news behind it
      * @param slowDisk the forwarder has lately been too slow to save, or has refused a cut
-     * @param ownerAbsent another agent owns the table, and its link has closed or its pulse is late
-     * @param standbyPossible another agent may have fallen back since this one last heard the forwarder
+     * @param ownerAbsent another agent owns the table, and its link has closed, its pulse is late or its cut is overdue
+     * @param witnessMissing an agent that has shared the site has not handed its copy back to the present forwarder
      */
     record Surroundings(
             long silentMs,
@@ -138,5 +138,5 @@ public interface SiteWorld {
             boolean catchingUp,
             boolean slowDisk,
             boolean ownerAbsent,
-            boolean standbyPossible) {}
+            boolean witnessMissing) {}
 }

@@ -1,6 +1,7 @@
 package tv.tiercast.core.chain;
 
 import java.util.List;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -33,10 +34,23 @@ public final class Steps {
         return false;
     }
 
-    /** Whether a chain may have to copy or build a whole ledger to take it. */
-    public static boolean needsCopy(ChainStep step) {
+    /** How many of a ledger's rows a chain visits to take the step, beside those that the step names. */
+    public static int rowsVisited(ChainStep step, Ledger ledger) {
+        if (needsCopy(step)) {
+            return ledger.size();
+        }
+        return step.getRecord().hasBudget() ? ledger.groups().limit() : 0;
+    }
+
+    /** Whether a chain must copy or build a whole ledger to take it. */
+    static boolean needsCopy(ChainStep step) {
         SiteRecord record = step.getRecord();
-        return record.hasBudget() || record.getVersion() != record.getParent() + 1;
+        return onlyLowers(record) || record.getVersion() != record.getParent() + 1;
+    }
+
+    /** Whether it must pass for a {@code CutRecord}. */
+    static boolean onlyLowers(SiteRecord record) {
+        return record.getEarly() || record.hasCohorts();
     }
 
     /** What stands for a version that was voided. It changes nothing but a ledger's version. */

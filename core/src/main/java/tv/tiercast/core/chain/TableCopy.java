@@ -48,6 +48,11 @@ final class TableCopy {
     /** The forwarder has not restarted since an owner last installed a record or an opening. */
     private boolean unbroken;
 
+    /** The copy has once had all that was delivered. What it lacks since, only another agent can have told. */
+    private boolean wasWhole;
+
+    private boolean handedBack;
+
     /** The forwarder had less than this at the last read. */
     private boolean lacking;
 
@@ -85,9 +90,22 @@ final class TableCopy {
         return match != Match.UNKNOWN;
     }
 
+    boolean isAtForwarder() {
+        return match == Match.SAME;
+    }
+
     /** Whether this is what the forwarder has, and viewers can have heard nothing later from it. */
-    boolean isTrusted(boolean standbyPossible) {
-        return match == Match.SAME && (unbroken || (isOwn() && !standbyPossible));
+    boolean isTrusted(boolean witnessMissing) {
+        return isAtForwarder() && (unbroken || (wasWhole && !witnessMissing));
+    }
+
+    boolean isUnbroken() {
+        return unbroken;
+    }
+
+    /** Whether the forwarder has shown on this link that it has all that the copy has. */
+    boolean isHandedBack() {
+        return handedBack;
     }
 
     /** Whether the forwarder's disk has it. A forwarder that has lost it calls only its own table saved. */
@@ -173,6 +191,7 @@ final class TableCopy {
         lacking = false;
         confirmedVersion = delivered.version();
         ownVersion = sentVersion;
+        wasWhole = true;
         answeredEpochs.clear();
         answeredEpochs.add(delivered.owner().getEpoch());
     }
@@ -183,6 +202,7 @@ final class TableCopy {
         reads = 0;
         refilled = false;
         unbroken = false;
+        handedBack = false;
         read();
     }
 
@@ -242,6 +262,7 @@ final class TableCopy {
         if (applied.getRecordsCount() > 0) {
             fallback = null;
             unbroken = true;
+            wasWhole = true;
             fromDisk = false;
             mayLackFallback = false;
         }
@@ -279,6 +300,8 @@ final class TableCopy {
             take(theirs);
         }
         unbroken = !lacking && !theirs.getReloaded() && !mayLackFallback;
+        wasWhole |= unbroken;
+        handedBack = !lacking;
         match = lacking ? Match.NEWER : Match.SAME;
         if (!refilled && !isShutOut() && (lacking ? mayRefill() : theirs.getReloaded() && isOwn())) {
             refill();

@@ -1,6 +1,7 @@
 package tv.tiercast.core.chain;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.Tenure.Outcome;
 import tv.tiercast.core.ledger.Budgets;
@@ -17,6 +18,11 @@ final class TailInstaller {
     /** The rest of the promise's time is for the forwarder's write, and for drift between the clocks. */
     private static final long FRESH_FOR_MS = Measurements.MAX_AGE_MS - 50;
 
+    private static final int VOIDS_BEFORE_DRAINING = 2;
+
+    private static final Set<Rejected.Cause> MENDED_BY_A_VOID =
+            Set.of(Rejected.Cause.EXPIRED, Rejected.Cause.BUSY, Rejected.Cause.UNSAVED);
+
     private final SiteParts parts;
     private final Appender appender;
     private final Chain chain;
@@ -29,6 +35,8 @@ final class TailInstaller {
 
     private boolean aged;
     private int agedVoids;
+    private int voidsInARow;
+    private long limitAtVoidKbps;
 
     // A void is a cut if its budget is below the load that it found.
     private Chain.@Nullable Entry lastVoid;
@@ -69,9 +77,25 @@ final class TailInstaller {
         return agedVoids + (aged ? 1 : 0);
     }
 
-    /** Whether the tail holds something that will never be installed, or ends above the site's limit. */
-    @SuppressWarnings("ReferenceEquality") // most steps pass their parent's budget on
+    /** A cut that has become too shallow goes first, or a sinking limit would overtake every one. */
     boolean mustVoid() {
+        return broken || holdsEndedCut() || (!holdsCut() && passesAboveTheLimit());
+    }
+
+    /** Whether a record that is planned now has a fair chance of being installed, and leaves the rest of the tail one. */
+    boolean mayGrow() {
+        return !broken && !holdsEndedCut() && !passesAboveTheLimit() && !drainsBeforeARise();
+    }
+
+    /** What is planned under a flap's higher limit would have the whole tail voided at the next dip, and so on without end. */
+    private boolean drainsBeforeARise() {
+        return voidsInARow >= VOIDS_BEFORE_DRAINING
+                && chain.end().version() > sentVersion
+                && parts.limits().maxLoadKbps(chain.end().budget()) > limitAtVoidKbps;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // most steps pass their parent's budget on
+    private boolean passesAboveTheLimit() {
         Budget budget = chain.end().budget();
         long limitKbps = parts.limits().maxLoadKbps(budget);
         boolean overloaded = chain.end().loadKbps() > limitKbps;
@@ -82,7 +106,7 @@ final class TailInstaller {
             }
             overloaded |= entry.loadKbps() > limitKbps && entry.version() > sentVersion;
         }
-        return broken || overloaded || holdsEndedCut();
+        return overloaded;
     }
 
     /** Viewers wait for an early cut, so it goes even before the chain has taken it. */
@@ -99,9 +123,16 @@ final class TailInstaller {
         if (aged) {
             parts.world().onExpired();
         }
+        if (holdsEndedCut()) {
+            parts.limits().onCutDropped();
+        } else {
+            parts.limits().onRepair();
+        }
         agedVoids = agedVoids();
         aged = false;
         broken = false;
+        voidsInARow++;
+        limitAtVoidKbps = parts.limits().maxLoadKbps(chain.end().budget());
         uncutLoadKbps = loadBeforeKbps;
         lastVoid = chain.entries().get(chain.entries().size() - 1);
         if (lastVoid.step().getRecord().getEarly()) {
@@ -122,13 +153,20 @@ final class TailInstaller {
         int end = first;
         for (; end < tail.size() && tail.get(end).version() <= appender.storedVersion(); end++) {
             aged = expiryMs(tail.get(end).step().getRecord()) <= parts.world().nowMs();
-            if (aged || isOverloaded(tail.get(end))) {
+            boolean isCut = end == first && holdsCut();
+            if (aged || (isOverloaded(tail.get(end)) && !isCut)) {
                 break;
             }
         }
         broken = aged;
         if (end > first) {
-            send(tail.subList(first, end));
+            List<Chain.Entry> stored = tail.subList(first, end);
+            if (end == tail.size()
+                    || stored.stream()
+                            .anyMatch(entry -> entry.step().getRecord().getThroughSeq() > 0)) {
+                voidsInARow = 0;
+            }
+            send(stored);
         }
     }
 
@@ -221,7 +259,7 @@ final class TailInstaller {
         // The installs behind a rejected one no longer follow the table.
         boolean consequent = cause == Rejected.Cause.WRONG_VERSION
                 && sentVersion == chain.base().version();
-        if (cause != Rejected.Cause.EXPIRED && cause != Rejected.Cause.BUSY && !consequent) {
+        if (!MENDED_BY_A_VOID.contains(cause) && !consequent) {
             outcome = outcome == Outcome.REPLACED ? outcome : Outcome.after(answer);
         }
         aged |= cause == Rejected.Cause.EXPIRED && !early;

@@ -3,7 +3,6 @@ package tv.tiercast.core.ledger;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Rejected;
@@ -55,6 +54,9 @@ public final class InstallValidator {
     private @Nullable FallbackOverlay fallback;
     private long epoch;
     private ByteString note;
+    private long acceptedInstalls;
+    private long writtenInstalls;
+    private long withdrawnThrough;
 
     /** The table is shared with the caller, which applies records to it once they are saved. */
     public InstallValidator(Ledger table, @Nullable FallbackOverlay fallback, long epoch, ByteString note) {
@@ -113,10 +115,27 @@ public final class InstallValidator {
         }
     }
 
-    /** A fallback that was accepted could not be saved, so the one before it stands, if any. */
-    public Rejected withdraw(Accepted lost, @Nullable FallbackOverlay before) {
-        fallback = Objects.equals(fallback, lost.fallback()) ? before : fallback;
-        return refuse(Rejected.Cause.UNSAVED, "the disk has failed").rejected();
+    /**
+     * Call it for each accepted install in turn, once the disk has taken it or has failed. Nobody may be told of an early cut
+     * that is on no disk, so such a cut is taken back, with all that was accepted on top of it.
+     *
+     * @param delivered the caller's table, beneath the fallback that stands
+     * @return null if the install is to be delivered
+     */
+    public @Nullable Rejected onWritten(
+            Install install, boolean saved, Ledger delivered, @Nullable FallbackOverlay standing) {
+        boolean refused;
+        if (++writtenInstalls <= withdrawnThrough) {
+            refused = install.hasSnapshot() || install.hasFallback() || install.getRecordsCount() > 0;
+        } else {
+            refused = !saved && isEarlyCut(install) && !install.getRestores();
+            if (refused) {
+                withdrawnThrough = acceptedInstalls;
+                startFrom(delivered);
+                fallback = standing;
+            }
+        }
+        return refused ? refuse(Rejected.Cause.UNSAVED, "the disk has failed").rejected() : null;
     }
 
     /** One install that stands for all that has been accepted. */
@@ -225,6 +244,7 @@ public final class InstallValidator {
     }
 
     private Accepted note(Install install, Accepted accepted) {
+        acceptedInstalls++;
         fallback = accepted.fallback();
         epoch = install.getEpoch();
         if (install.hasNote()) {

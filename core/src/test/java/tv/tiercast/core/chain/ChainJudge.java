@@ -121,11 +121,13 @@ final class ChainJudge {
                 count(Case.VOID, step.hasRecord() && step.getRecord().getParent() != version - 1);
             }
         }
+        long loadBeforeKbps = site.shard.base().loadKbps();
         for (Chain.Entry entry : keeper.chain().entries()) {
+            boolean cuts = Budgets.effectiveKbps(entry.budget()) < loadBeforeKbps
+                    && entry.step().getRecord().getThroughSeq() == 0;
+            loadBeforeKbps = entry.loadKbps();
             require(
-                    entry.version() <= beforeVersion
-                            || entry.step().getRecord().getEarly()
-                            || entry.loadKbps() <= site.shard.declaredKbps,
+                    entry.version() <= beforeVersion || cuts || entry.loadKbps() <= site.shard.declaredKbps,
                     "stored above the declared figure",
                     entry.version());
         }
@@ -182,7 +184,7 @@ final class ChainJudge {
         }
         install.getRecordsList().forEach(record -> delivered.add(record.getVersion()));
         delivered.add(table.version());
-        judgeBudget(install, after);
+        judgeBudget(install, before, after);
         if (install.hasFallback()) {
             count(Case.FALLBACK, true);
             fallbacks.add(Contents.of(after));
@@ -251,8 +253,13 @@ final class ChainJudge {
         });
     }
 
-    private void judgeBudget(Install install, Ledger after) {
-        require(after.loadKbps() <= sentUnder.get(install), "installed above the link's reading", after.version());
+    private void judgeBudget(Install install, Ledger before, Ledger after) {
+        boolean cuts = after.loadKbps() < before.loadKbps()
+                && install.getRecordsList().stream().allMatch(record -> record.getThroughSeq() == 0);
+        require(
+                cuts || after.loadKbps() <= sentUnder.get(install),
+                "installed above the link's reading",
+                after.version());
         boolean superseded = after.budget().getRevision() > inForceRevision;
         boolean replaced = after.owner().getEpoch() < site.shard.base().owner().getEpoch();
         require(superseded || replaced || after.loadKbps() <= inForceKbps, "above a budget in force", after.version());

@@ -192,7 +192,52 @@ class CuttingTest extends ScriptedChain {
     }
 
     @Test
-    void nobodyTellsOfACutThatIsNeitherSavedNorStored() {
+    void aCutThatCannotBeSavedWaitsUntilItIsStored() {
+        shard.hasQuorum = false;
+        forwarder.failDisk(true);
+        site.readLink(5_000);
+        run(3_000);
+        assertThat(deliveredKbps(tv)).isEqualTo(tv.kbps).isEqualTo(GOAL_KBPS);
+
+        shard.hasQuorum = true;
+        await(() -> tv.kbps == 4_500);
+
+        assertThat(forwarder.rejections).containsExactly(Rejected.Cause.UNSAVED);
+        assertThat(owner.openings).isEqualTo(1);
+    }
+
+    @Test
+    void orUntilTheDiskIsWell() {
+        shard.hasQuorum = false;
+        forwarder.failDisk(true);
+        site.readLink(5_000);
+        run(3_000);
+
+        forwarder.failDisk(false);
+        run(10);
+
+        assertThat(deliveredKbps(tv)).isEqualTo(tv.kbps).isEqualTo(4_500);
+    }
+
+    @Test
+    void aDipThatEndsWhileTheDiskHangsMovesNobodyWhenTheDiskIsGivenUp() {
+        forwarder.writes.hold(true);
+        site.readLink(5_000);
+        run(300);
+        site.readLink(ModelShard.UPLINK_KBPS);
+        Request join = site.ask(newcomer, 2);
+        run(3_000);
+
+        forwarder.failDisk(true);
+        forwarder.writes.hold(false);
+        await(() -> newcomer.admitted == join);
+
+        assertThat(site.judge.cases).doesNotContainKeys(Case.EARLY_CUT, Case.STORED_CUT);
+    }
+
+    @Test
+    void nobodyTellsOfACutThatAnOldForwarderDeliversNeitherSavedNorStored() {
+        forwarder.runsOldRelease = true;
         ModelAgent standby = standby();
         shard.hasQuorum = false;
         forwarder.failDisk(true);
@@ -209,6 +254,7 @@ class CuttingTest extends ScriptedChain {
 
     @Test
     void aRestartedForwardersHealthyDiskSaysNothingOfACutThatItHasLost() {
+        forwarder.runsOldRelease = true;
         shard.hasQuorum = false;
         owner.toForwarder.hold(true);
         site.readLink(5_000);
@@ -337,6 +383,22 @@ class CuttingTest extends ScriptedChain {
 
         site.readLink(5_000);
         run(20);
+
+        assertThat(tv.kbps).isEqualTo(4_500);
+    }
+
+    @Test
+    void soDoesOneWhoseStandbyHasHandedItsCopyBack() {
+        ModelAgent standby = standby();
+        shard.hasQuorum = false;
+        standby.dialsForwarder = false;
+        forwarder.restart(forwarder.ownDisk());
+        site.readLink(5_000);
+        run(1_000);
+        assertThat(tv.kbps).isEqualTo(GOAL_KBPS);
+
+        standby.dialsForwarder = true;
+        run(300);
 
         assertThat(tv.kbps).isEqualTo(4_500);
     }

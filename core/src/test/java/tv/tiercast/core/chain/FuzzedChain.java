@@ -12,6 +12,7 @@ import tv.tiercast.protocol.ledger.Priority;
 /** One seed: a small site under random requests, links, budgets and faults, which must then come to rest. */
 final class FuzzedChain {
     private static final int STEPS = 300;
+    private static final int MOST_ROUND_TRIPS = 25;
     private static final int CHANNELS = 3;
     private static final long LONGEST_HOLD_MS = 135_000;
     private static final String[] DEVICES = {"tv", "tv", "tablet", "phone"};
@@ -47,6 +48,8 @@ final class FuzzedChain {
             site.time.run(
                     random.nextInt(4) > 0 ? random.nextInt(12) : random.nextInt(random.nextInt(8) > 0 ? 400 : 4_000));
         }
+        site.time.run(6_000);
+        getThroughARestlessLimit();
         comeToRest();
         return site.judge.cases;
     }
@@ -144,8 +147,33 @@ final class FuzzedChain {
         });
     }
 
+    /** With no fault left, the site must open, come down to the highest of the limits, and settle every request. */
+    private void getThroughARestlessLimit() {
+        site.time.tell("the limit never settles");
+        site.tripMs = random.nextBoolean() ? random.nextInt(5, 250) : random.nextInt(250, 500);
+        if (random.nextBoolean()) {
+            startForwarder();
+        }
+        long highestKbps =
+                random.nextBoolean() ? ModelShard.UPLINK_KBPS : site.shard.end().loadKbps() * 4 / 5;
+        int sinkOdds = random.nextInt(4);
+        RestlessLimit limit =
+                new RestlessLimit(site, random.nextBoolean(), highestKbps, () -> random.nextInt(3) < sinkOdds);
+        site.viewers.stream()
+                .filter(viewer -> viewer.pending == null)
+                .forEach(viewer -> site.ask(viewer, 1 + random.nextInt(CHANNELS)));
+        boolean gotThrough = site.time.runUntil(
+                () -> site.forwarder.delivered().loadKbps() <= highestKbps
+                        && site.viewers.stream().allMatch(viewer -> viewer.pending == null),
+                2_000 + MOST_ROUND_TRIPS * 2 * site.tripMs);
+        if (!gotThrough) {
+            throw new AssertionError("no progress under a limit that never settles");
+        }
+        limit.stop();
+        site.tripMs = 5;
+    }
+
     private void comeToRest() {
-        site.time.run(6_000);
         site.time.tell("all is well");
         site.viewers.forEach(viewer -> viewer.link = ModelSite.FAST);
         site.uplinkKbps = ModelShard.UPLINK_KBPS;

@@ -252,7 +252,11 @@ final class ModelAgent implements SiteWorld {
                 false,
                 site.forwarder.syncMs > 400,
                 ownerAbsent,
-                site.hasHadStandby);
+                site.witnesses.stream().anyMatch(other -> other != this && !other.hasHandedBack()));
+    }
+
+    private boolean hasHandedBack() {
+        return alive && linked && knownLink == link && steward.hasHandedBack();
     }
 
     boolean isServing(long patienceMs) {

@@ -40,6 +40,7 @@ final class ModelForwarder {
     boolean hasDriver;
 
     private boolean diskFails;
+    private boolean diskRefuses;
     int maxFallbackRecords = FallbackOverlay.MAX_RECORDS;
     private boolean reloaded;
     private boolean mayLackFallback;
@@ -89,6 +90,7 @@ final class ModelForwarder {
         reloaded = true;
         mayLackFallback = false;
         diskFails = false;
+        diskRefuses = false;
     }
 
     void restart(int which) {
@@ -102,6 +104,10 @@ final class ModelForwarder {
         site.time.tell("the forwarder's disk", fails ? "fails" : "is well");
         diskFails = fails;
         save();
+        sendCounters();
+    }
+
+    private void sendCounters() {
         site.agents.forEach(agent -> agent.fromForwarder(event().setCounters(Counters.getDefaultInstance())));
     }
 
@@ -123,8 +129,12 @@ final class ModelForwarder {
 
     private void onWritten(
             ModelAgent from, int link, Install install, InstallValidator.Accepted accepted, long acceptedMs) {
-        if (diskFails && install.hasFallback()) {
-            reject(from, link, validator.withdraw(accepted, fallback));
+        Rejected unsaved =
+                validator.onWritten(install, !diskFails || (runsOldRelease && !install.hasFallback()), table, fallback);
+        if (unsaved != null) {
+            diskRefuses = diskFails;
+            reject(from, link, unsaved);
+            sendCounters();
             return;
         }
         Ledger before = new Ledger(delivered());
@@ -183,6 +193,7 @@ final class ModelForwarder {
 
     private void save() {
         if (!diskFails) {
+            diskRefuses = false;
             site.judge.onSaved(table);
             disks.add(new Disk(table.snapshot(), fallback == null ? null : fallback.message(), epoch));
         }
@@ -197,6 +208,6 @@ final class ModelForwarder {
         if (hasDriver && doubtsItsTable()) {
             return event.setSavedVersion(0);
         }
-        return savedVersion() < table.version() ? event.setSavedVersion(savedVersion()) : event;
+        return diskRefuses || savedVersion() < table.version() ? event.setSavedVersion(savedVersion()) : event;
     }
 }

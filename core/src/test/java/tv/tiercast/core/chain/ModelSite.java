@@ -2,9 +2,11 @@ package tv.tiercast.core.chain;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import tv.tiercast.core.chain.ModelViewer.Request;
@@ -34,6 +36,10 @@ final class ModelSite {
     final SplittableRandom random;
     final List<ModelViewer> viewers = new ArrayList<>();
     final List<ModelAgent> agents = new ArrayList<>();
+
+    /** Every agent since the site first had two at once, dead or alive. */
+    final Set<ModelAgent> witnesses = new LinkedHashSet<>();
+
     final ChainJudge judge = new ChainJudge(this);
     final ModelShard shard = new ModelShard(this);
     final ModelForwarder forwarder = new ModelForwarder(this);
@@ -60,7 +66,6 @@ final class ModelSite {
     boolean viewersReport = true;
     boolean takesOver = true;
     boolean refusesEarlierRequests;
-    boolean hasHadStandby;
     long clockIds;
 
     private long keys;
@@ -99,9 +104,11 @@ final class ModelSite {
 
     ModelAgent startAgent() {
         agents.removeIf(agent -> !agent.alive);
-        hasHadStandby |= !agents.isEmpty();
         ModelAgent agent = new ModelAgent(this, "agent " + ++lives, random.nextLong(-900_000, 900_000));
         agents.add(agent);
+        if (agents.size() > 1 || !witnesses.isEmpty()) {
+            witnesses.addAll(agents);
+        }
         return agent;
     }
 

@@ -290,7 +290,7 @@ class VoidingTest extends ScriptedChain {
         for (int flap = 0; flap <= VersionSpans.REPAIRING + 1; flap++) {
             site.readLink(flap % 2 == 0 ? 5_000 : 50_000);
             owner.handle(() -> owner.steward.onReceipt(nothingStored, owner.nowMs()));
-            run(5);
+            run(flap % 2 == 0 ? 5 : SiteLimits.CALM_MS + 5);
         }
         forwarder.syncMs = 2;
         assertThat(owner.steward.role()).isEqualTo(SiteSteward.Role.CLAIMING);

@@ -63,6 +63,7 @@ final class ForwardedSite {
     private LinkCapacity capacity;
     private SiteTiers tiers;
     private long savedVersion;
+    private boolean diskRefuses;
     private boolean reloaded = true;
     private boolean mayLackFallback;
     private boolean metNewAgent;
@@ -117,6 +118,7 @@ final class ForwardedSite {
     /** The disk holds the table through this version. */
     void onDurable(long version) {
         savedVersion = version;
+        diskRefuses = false;
     }
 
     /** Delivers and confirms an install that is now on the disk, or that the disk has failed to take. */
@@ -187,9 +189,14 @@ final class ForwardedSite {
         }
     }
 
-    /** Refuses a fallback that was accepted, because the disk has not taken it. */
-    void onUnsaved(Link from, InstallValidator.Accepted install) {
-        outbox.add(from, event().setRejected(validator.withdraw(install, delivered.fallback())));
+    /** Returns whether an accepted install is refused after all. See {@link InstallValidator#onWritten}. */
+    boolean refusesUnsaved(Link from, Install sent, boolean saved) {
+        Rejected rejected = validator.onWritten(sent, saved, delivered.committed(), delivered.fallback());
+        if (rejected != null) {
+            diskRefuses = true;
+            outbox.add(from, event().setRejected(rejected));
+        }
+        return rejected != null;
     }
 
     void open(Link agent, Open open, long epoch, ByteString note, long nowUs) {
@@ -414,7 +421,9 @@ final class ForwardedSite {
         if (undelivered) {
             return event().setSavedVersion(0);
         }
-        return savedVersion < delivered.committed().version() ? event().setSavedVersion(savedVersion) : event();
+        return diskRefuses || savedVersion < delivered.committed().version()
+                ? event().setSavedVersion(savedVersion)
+                : event();
     }
 
     private ForwarderEvent.Builder event() {

@@ -231,8 +231,8 @@ final class ForwarderLane {
             Runnable durability = durability(site);
             TableLog writtenTo = log;
             return () -> {
-                if (writtenTo.failure() != null && install.hasFallback() && !install.getRestores()) {
-                    site.onUnsaved(link, accepted);
+                if (site.refusesUnsaved(link, install, writtenTo.failure() == null)) {
+                    saveAgain(site);
                     return;
                 }
                 durability.run();
@@ -242,6 +242,14 @@ final class ForwarderLane {
         Rejected rejected = ((InstallValidator.Refused) outcome).rejected();
         return () ->
                 outbox.add(link, ForwarderEvent.newBuilder().setSite(site.id()).setRejected(rejected));
+    }
+
+    /** A new log may have begun with a table that has the installs which were taken back. */
+    private void saveAgain(ForwardedSite site) {
+        followLog();
+        if (log.failure() == null) {
+            afterSaving(List.of(entry(site, site.validator().checkpoint())), List.of(durability(site)));
+        }
     }
 
     private void read(

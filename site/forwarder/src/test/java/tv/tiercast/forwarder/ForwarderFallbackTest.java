@@ -123,15 +123,32 @@ class ForwarderFallbackTest {
 
     @Test
     void oneThatCannotBeSavedIsRefusedAndTheTableMovesOn() {
-        rig.forwarder.disk().fill(0);
-        for (int i = 0; i < 5; i++) {
-            agent.install(install(1).setNote(ByteString.copyFrom(new byte[60_000])));
-        }
+        fillTheDisk();
 
         assertRefused(fallback(FIRST), Cause.UNSAVED);
         assertDelivers(1, 0, 4_500, 4_500);
         agent.install(install(1, record(0, 2, 6_000, move(2, 2, 800))));
         assertDelivers(2, 0, 4_500, 800);
+    }
+
+    @Test
+    void soIsAnOwnersEarlyCutWithTheRecordBehindIt() {
+        fillTheDisk();
+        SiteRecord early = FIRST_BY_RULES.toBuilder().setEarly(true).build();
+
+        agent.send(0, ForwarderCall.newBuilder().setInstall(install(1, early)));
+        agent.install(install(1, SECOND));
+
+        assertDelivers(1, 0, 4_500, 4_500);
+        agent.install(install(1, record(0, 2, 6_000, move(2, 2, 800))));
+        assertDelivers(2, 0, 4_500, 800);
+    }
+
+    private void fillTheDisk() {
+        rig.forwarder.disk().fill(0);
+        for (int i = 0; i < 5; i++) {
+            agent.install(install(1).setNote(ByteString.copyFrom(new byte[60_000])));
+        }
     }
 
     @Test

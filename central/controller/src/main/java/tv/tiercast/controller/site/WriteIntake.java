@@ -137,9 +137,7 @@ final class WriteIntake {
                 break;
             }
             bytes += CodedOutputStream.computeMessageSize(SiteAppend.STEPS_FIELD_NUMBER, step);
-            copied += Steps.needsCopy(step)
-                    ? Math.max(log.base().size(), log.end().size())
-                    : 0;
+            copied += Math.max(Steps.rowsVisited(step, log.base()), Steps.rowsVisited(step, log.end()));
             boolean full = bytes > StepLimits.MAX_STEP_BYTES
                     || copied > MAX_COPIED_VIEWERS
                     || kept.getStepsCount() == StepLimits.MAX_TAIL_STEPS

@@ -30,7 +30,7 @@ public final class WriteQueue {
     // What else a write costs the shard, in bytes' worth.
     private static final int WRITE_COST = 256;
     private static final int OWN_ENTRY_COST = 16 << 10;
-    private static final int COPY_COST_PER_VIEWER = 2;
+    private static final int ROW_COST = 2;
 
     private record Waiting(SiteWrite write, Haste haste) {}
 
@@ -113,20 +113,20 @@ public final class WriteQueue {
         long clockId = write.getClaim().getOwner().getClockId();
         if (!claimants.contains(clockId)
                 && (log.keeper().isGranted(clockId) || draw(claims, SIXTIETHS))
-                && add(write, Haste.AT_ONCE, 1)) {
+                && add(write, Haste.AT_ONCE, log.end().size())) {
             claimants.add(clockId);
         }
     }
 
     void addAppend(SiteAppend append) {
-        int copies = 0;
+        long rows = 0;
         for (ChainStep step : append.getStepsList()) {
-            copies += Steps.needsCopy(step) ? 1 : 0;
+            rows += Steps.rowsVisited(step, log.end());
         }
         if (opens(append) && !draw(openings, SIXTIETHS)) {
             return;
         }
-        if (!add(SiteWrite.newBuilder().setAppend(append), hasteOf(append), copies)) {
+        if (!add(SiteWrite.newBuilder().setAppend(append), hasteOf(append), rows)) {
             openings.refund(opens(append) ? SIXTIETHS : 0);
         } else if (append.getStepsCount() > 0) {
             openAppends++;
@@ -171,11 +171,11 @@ public final class WriteQueue {
                 : Haste.ON_THE_BEAT;
     }
 
-    private boolean add(SiteWrite.Builder unbuilt, Haste haste, int ledgerCopies) {
+    private boolean add(SiteWrite.Builder unbuilt, Haste haste, long rowsVisited) {
         SiteWrite write = unbuilt.setSite(log.site()).build();
         long cost = write.getSerializedSize()
                 + (haste == Haste.AT_ONCE ? OWN_ENTRY_COST : WRITE_COST)
-                + (long) ledgerCopies * log.end().size() * COPY_COST_PER_VIEWER;
+                + rowsVisited * ROW_COST;
         if (!draw(bytes, cost)) {
             return false;
         }
