@@ -33,3 +33,5 @@ Padding a doubting owner's fallback past a standby's numbers was looked at again
 
 So the doubt does more than guard a number. A standby that can have fallen back can also have taken over, and a record ends the forwarder's own doubt of that table, which lacks the successor's admissions.
 Barring an owner that has been told of its successor left seed 288 failing, and without a quorum nobody need tell it. `OpeningTest.aReplacedOwnerThatHasNotHeardOfThatCutsNothingOnItsOldTable` is that history. To the owner it looks just like this bug's, so we kept the late cut rather than the wrong one.
+
+**With the standby still running,** the doubt was needless, and [that case is fixed](no-cut-after-a-forwarders-restart.md).

@@ -25,6 +25,8 @@ import tv.tiercast.protocol.site.FallbackNotice;
 import tv.tiercast.protocol.site.FallbackObstacle;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimDisk;
 
 /** Cuts that a site makes before they are stored, and those that must wait for that. */
@@ -159,6 +161,78 @@ class OwnCutsTest extends SiteThatPlans {
 
         rig.world.network().tapFrames((from, to, frame) -> frame);
         rig.await("the disk", 10_000, () -> controllers.keeper.isInForce(revision));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aStandbyMakesTheCutOfAnOwnerThatIsAliveButOutOfTouch(boolean byLink) {
+        startStandby();
+        controllers.grantsClaims = false;
+        rig.cutOff();
+        rig.run(800);
+
+        cut(byLink, 1_000);
+
+        awaitTold(800, 250);
+    }
+
+    @Test
+    void butLeavesOneToAnOwnerThatOnlyWaitsForTheDisk() {
+        startStandby();
+        rig.forwarder.disk().setSyncTime(Duration.ofMillis(800));
+
+        rig.setCapacity(1_000);
+        rig.run(5_000);
+
+        assertHeld(JOIN_KBPS, 800);
+        assertThat(controllers.owner().getEpoch()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void twoAgentsThatOutliveTheirForwarderCutWithoutAQuorum(boolean standbyRestartedBefore) {
+        Machine standby = startStandby();
+        if (standbyRestartedBefore) {
+            standby.restart();
+            rig.run(3_000);
+        }
+        setQuorum(false);
+        rig.forwarder.restart();
+        rig.run(3_000);
+
+        rig.setCapacity(1_000);
+
+        awaitTold(800, 50);
+    }
+
+    @Test
+    void aSiteThatStaysAboveItsLinkRaisesAnAlarm() {
+        rig.preventCuts();
+        rig.setCapacity(1_000);
+        rig.run(4_000);
+        assertThat(alarms()).doesNotContain("over_budget");
+        rig.await("the alarm", 4_000, () -> alarms().contains("over_budget"));
+
+        controllers.settlesRequests = true;
+
+        rig.await("its end", 8_000, () -> !alarms().contains("over_budget"));
+    }
+
+    @Test
+    void soDoesOneThatCannotBeOpened() {
+        controllers.settlesRequests = false;
+        rig.agent.restart();
+        rig.await("the alarm", 9_000, () -> alarms().contains("site_not_open"));
+
+        controllers.settlesRequests = true;
+
+        rig.await("its end", 8_000, () -> !alarms().contains("site_not_open"));
+    }
+
+    private List<String> alarms() {
+        return controllers.vitals.get(0).getConcernsList().stream()
+                .map(Concern::getName)
+                .toList();
     }
 
     @Test

@@ -2,6 +2,7 @@ package tv.tiercast.agent.site;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -270,6 +271,7 @@ public final class AgentSite implements Standing {
         // However many periods a pause has swallowed, it counts as one.
         surveyAtMs += ((nowMs - surveyAtMs) / PERIOD_MS + 1) * PERIOD_MS;
         link.onPeriod();
+        vitals.onStalls(concerns.reviewStalls(ownership.owned() ? records.stalls.concerns(nowMs) : List.of()));
         if (!ownership.owned()) {
             audience.standBy(PERIOD_MS);
         } else if (caughtUp && !keyring.isEmpty() && connected) {
@@ -293,7 +295,7 @@ public final class AgentSite implements Standing {
             audience.keepPriorities(table, nowMs);
         }
         audience.advance(nowMs);
-        ownerDetector.advance(shard(), nowMs);
+        ownerDetector.advance(shard(), records.hasHandedBack(), nowMs);
         briefings.advance(ownerDetector.listeners(), nowMs);
     }
 

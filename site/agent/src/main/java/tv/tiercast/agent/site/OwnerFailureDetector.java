@@ -113,18 +113,21 @@ final class OwnerFailureDetector implements AgentAddresses {
         standby = colleagues == null ? null : colleagues.notice(lane.id());
     }
 
-    void advance(ShardRoute shard, long nowMs) {
+    /** @param handedBack the forwarder has all that this agent has seen delivered */
+    void advance(ShardRoute shard, boolean handedBack, long nowMs) {
         hearing.look(shard, lane.forwarder(), nowMs);
         if (roster != null
                 && (attendance == null
                         || attendance.getEpoch() != ownership.epoch()
                         || attendance.getInTouch() != hearing.inTouch()
+                        || attendance.getHandedBack() != handedBack
                         || !attendance.getFailure().equals(failure.shown(nowMs))
                         || hasNewsOfFiles())) {
             attendance = introduction(nowMs)
                     .setEpoch(ownership.epoch())
                     .setFirstEpoch(ownership.earlierEpoch())
                     .setInTouch(hearing.inTouch())
+                    .setHandedBack(handedBack)
                     .setFreshStarts(failure.count())
                     .build();
             attend(attendance);

@@ -30,6 +30,7 @@ final class SiteConcerns {
     private final SilenceWatch silence;
     private final SiteLogLines log;
     private List<Concern> raised = List.of();
+    private List<Concern> stalls = List.of();
     private @Nullable Concern expiry;
     private int mostExpired;
     private long expiryUntilMs;
@@ -94,13 +95,24 @@ final class SiteConcerns {
                     "it steers real video, and cannot show the tiers that have no address: "
                             + Concerns.few(List.copyOf(lacking.values()))));
         }
+        logNew(concerns, raised);
+        raised = concerns;
+        return concerns;
+    }
+
+    /** Unlike the rest, these are raised while the site does not run. */
+    List<Concern> reviewStalls(List<Concern> present) {
+        logNew(present, stalls);
+        stalls = present;
+        return present;
+    }
+
+    private void logNew(List<Concern> concerns, List<Concern> before) {
         for (Concern concern : concerns) {
-            if (raised.stream().noneMatch(old -> old.getName().equals(concern.getName()))) {
+            if (before.stream().noneMatch(old -> old.getName().equals(concern.getName()))) {
                 log.warn(site, concern.getName() + ": " + concern.getDetail());
             }
         }
-        raised = concerns;
-        return concerns;
     }
 
     private static Concern sharedLoss(List<LossSpell> spells, long nowMs) {
@@ -129,7 +141,7 @@ final class SiteConcerns {
         return count >= FEWEST_VIEWERS && count * ONE_IN >= among;
     }
 
-    private static Concern concern(String name, boolean critical, String detail) {
+    static Concern concern(String name, boolean critical, String detail) {
         return Concern.newBuilder()
                 .setName(name)
                 .setCritical(critical)

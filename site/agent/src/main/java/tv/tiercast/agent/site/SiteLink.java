@@ -31,6 +31,11 @@ final class SiteLink {
         capacity.onPeriod();
     }
 
+    /** A rise is held back only while viewers are parked to fit the last dip. */
+    void recount() {
+        capacity.count();
+    }
+
     /** Takes the readings that the controllers' log has, and that a table from an old disk may have lost. */
     void follow(Budget logged, Ledger table, boolean restsOnDisk) {
         Budget lost = restsOnDisk ? unseenBy(table.budget(), logged) : Budget.getDefaultInstance();

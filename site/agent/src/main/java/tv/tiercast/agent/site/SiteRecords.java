@@ -20,6 +20,7 @@ import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.KeyNote;
 import tv.tiercast.protocol.site.SiteSummary;
 import tv.tiercast.protocol.site.ToSite;
+import tv.tiercast.protocol.standby.AgentRoster;
 import tv.tiercast.protocol.standby.Applied;
 import tv.tiercast.runtime.CutStage;
 
@@ -38,6 +39,8 @@ final class SiteRecords {
 
     final KnownSettings settings = new KnownSettings();
     final ForwarderFitness fitness = new ForwarderFitness();
+    final TableWitnesses witnesses = new TableWitnesses();
+    final Stalls stalls = new Stalls();
     final PlannerInputs inputs;
     final ChainCourier courier;
     final ReplicaReports reports;
@@ -49,7 +52,6 @@ final class SiteRecords {
 
     private boolean inTurn;
     private boolean tableSeen;
-    private boolean hadStandby;
     private boolean shutOut;
     private long askAgainMs = NEVER;
     private boolean summaryDue;
@@ -154,7 +156,7 @@ final class SiteRecords {
             }
             case INSTALLED -> cuts.prepareToTell();
             case REJECTED -> onRejected(event.getRejected(), nowMs);
-            case ROSTER -> hadStandby |= event.getRoster().getEntriesCount() > 1;
+            case ROSTER -> witnesses.onRoster(event.getRoster(), steward.isUnbroken());
             case APPLIED -> onApplied(event.getApplied());
             default -> {}
         }
@@ -169,6 +171,7 @@ final class SiteRecords {
         askAgainMs = NEVER;
         fitness.onLink();
         cuts.onFailed();
+        witnesses.onRoster(AgentRoster.getDefaultInstance(), steward.isUnbroken());
         steward.onForwarderLink(up);
     }
 
@@ -184,7 +187,8 @@ final class SiteRecords {
             site.link.follow(delivered().budget(), delivered(), false);
             site.catchUpIfWanted(delivered(), nowMs);
         }
-        boolean overloaded = steward.isOverloaded();
+        boolean overloaded = noticeOverload(nowMs);
+        stalls.onTenure(site.ownership.owned() && !open && !forwarderDown && !shard.cutOff(nowMs), nowMs);
         // A site that is cut off cannot know whether its budget has been cut too.
         if (overloaded || shard.cutOff(nowMs)) {
             site.audience.loss().onOverfull(nowMs);
@@ -234,9 +238,12 @@ final class SiteRecords {
         return shutOut;
     }
 
-    /** Whether this agent is the standby of an owner that has gone or stands still. */
+    /** Whether this agent is the standby of an owner that has gone, stands still or fails to cut. */
     boolean actsForOwner() {
-        return !site.ownership.owned() && site.ownerDetector.isNextInLine() && !site.ownerDetector.ownerIsPrompt();
+        return !site.ownership.owned()
+                && site.ownerDetector.isNextInLine()
+                && (!site.ownerDetector.ownerIsPrompt()
+                        || stalls.isCutOverdue(site.lane.clock().nowMs()));
     }
 
     /** Adds what controllers that have lost history may need back. */
@@ -247,8 +254,8 @@ final class SiteRecords {
                 .setKeepsCatalog(site.lane.controllers().keepsCatalog());
     }
 
-    boolean hasHadStandby() {
-        return hadStandby;
+    boolean hasHandedBack() {
+        return steward.hasHandedBack();
     }
 
     boolean hasSeenTable() {
@@ -282,6 +289,16 @@ final class SiteRecords {
     void onDelivered(List<SiteRecord> records) {
         told.onDelivered(records);
         summaryDue |= awaitedRanks;
+    }
+
+    private boolean noticeOverload(long nowMs) {
+        boolean overloaded = steward.isOverloaded();
+        if (overloaded && !site.ownership.owned()) {
+            site.link.recount(); // the owner may have found a rise steady a moment sooner
+            overloaded = steward.isOverloaded();
+        }
+        stalls.onLoad(delivered().loadKbps(), overloaded, nowMs);
+        return overloaded;
     }
 
     private void takeTurn() {

@@ -25,6 +25,7 @@ final class SiteVitals {
     private long sentKbps;
     private @Nullable SiteTiers tiers;
     private boolean lostStandby;
+    private List<Concern> stalls = List.of();
 
     void onCounters(Counters newest) {
         long bytes = newest.getSentBytes() - counters.getSentBytes();
@@ -57,6 +58,10 @@ final class SiteVitals {
         }
     }
 
+    void onStalls(List<Concern> present) {
+        stalls = present;
+    }
+
     /** For a new owner. */
     void restart() {
         standby = null;
@@ -76,7 +81,8 @@ final class SiteVitals {
     }
 
     List<NodeVitals> list() {
-        List<NodeVitals> all = new ArrayList<>(List.of(own.build()));
+        List<NodeVitals> all =
+                new ArrayList<>(List.of(own.clone().addAllConcerns(stalls).build()));
         if (counters.hasVitals()) {
             all.add(counters.getVitals());
         }

@@ -53,7 +53,7 @@ final class SteadyCapacity {
         flapping &= !(waited && countedKbps == readKbps);
     }
 
-    private void count() {
+    void count() {
         boolean waits = flapping && readKbps > countedKbps && hasParkedToFit.test(countedKbps);
         countedKbps =
                 waits ? Math.max(countedKbps, Arrays.stream(lowsKbps).min().orElseThrow()) : readKbps;

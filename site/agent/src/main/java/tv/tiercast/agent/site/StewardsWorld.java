@@ -55,7 +55,7 @@ final class StewardsWorld implements SiteWorld {
                 shard.mayBeReadingBacklog(nowMs),
                 records.fitness.obstacle(nowMs) != FallbackObstacle.NO_OBSTACLE,
                 records.actsForOwner(),
-                records.hasHadStandby());
+                !records.isOpen() && records.witnesses.isAnyMissing());
     }
 
     @Override
