@@ -9,4 +9,4 @@
 **Fix.** [Every loop of repairs is bounded](../progress-under-a-restless-limit.md). An owner also raises `over_budget` or `site_not_open` after 5 s. Its other alarms are reviewed only while the site runs, which is why these have a review of their own.
 
 **Tests.** `ProgressTest`, of which eight cases fail without the fix, and the last phase of each seed of `ChainFuzzTest`. `OwnCutsTest` has the alarms.
-`ChainJudge` now lets a step above the limit pass if it lowers the load and settles no request, as the promises do. `VoidingTest.anOwnerWithNoVersionsLeftStillCutsAndOpensAgain` used the endless loop to spend its versions, so its dips are now 5 s apart.
+`ChainJudge` now lets a step above the limit pass if it lowers the load and settles no request, as the promises do. The checker allowed that only for early cuts above a pending declaration, and now allows it for stored ones too. `VoidingTest.anOwnerWithNoVersionsLeftStillCutsAndOpensAgain` used the endless loop to spend its versions, so its dips are now 5 s apart.

@@ -188,6 +188,24 @@ class OwnCutsTest extends SiteThatPlans {
         assertThat(controllers.owner().getEpoch()).isOne();
     }
 
+    @Test
+    void orThatGetsBackInTouchAMomentAfterTheStandby() {
+        Machine standby = startStandby();
+        controllers.grantsClaims = false;
+        var ownersCutOff = rig.cutOff();
+        var standbysCutOff = rig.world.network().partition(standby, rig.cluster);
+        rig.run(600);
+        rig.setCapacity(1_000);
+        rig.run(400);
+
+        standbysCutOff.heal();
+        rig.run(1_000);
+
+        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(JOIN_KBPS);
+        ownersCutOff.heal();
+        awaitTold(800, 1_000);
+    }
+
     @ParameterizedTest
     @CsvSource({"false", "true"})
     void twoAgentsThatOutliveTheirForwarderCutWithoutAQuorum(boolean standbyRestartedBefore) {

@@ -149,6 +149,24 @@ class ChainRecordsTest {
     }
 
     @Test
+    void aCutMayStayAboveAPendingDeclarationOnlyIfItAdmitsNobody() {
+        for (boolean admits : new boolean[] {false, true}) {
+            Story story = chainOfTwo()
+                    .declares(1, 1_000, DeclarationAnswered.Outcome.PENDING)
+                    .at(4)
+                    .linkReads(6_400)
+                    .budget(6_400)
+                    .asks(3, 3)
+                    .commits(holds(4, 2, 1_500, BUDGET));
+            if (admits) {
+                story.commits(holds(3, 3, 400, REQUESTED));
+            }
+
+            assertThat(story.install().broken().contains("budget")).isEqualTo(admits);
+        }
+    }
+
+    @Test
     void aPendingDeclarationBindsWhatIsAskedForAfterIt() {
         Story before = chainOfTwo()
                 .asks(3, 3)

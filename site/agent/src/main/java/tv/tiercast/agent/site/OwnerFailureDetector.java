@@ -214,7 +214,7 @@ final class OwnerFailureDetector implements AgentAddresses {
             boolean awaitsGrant = known.getEpoch() == epoch && colleagues.anyAt(known.getViewerAddress());
             return ownerSeen || (overdue && !awaitsGrant) ? "the forwarder no longer hears its agent" : null;
         }
-        long patienceMs = hearing.unstalledForMs() >= SERVED_MS ? CROSSING_MS : SHARED_LOSS_MS;
+        long patienceMs = haveOwnLinksStalled() ? SHARED_LOSS_MS : CROSSING_MS;
         return ownerComplains() && answeredMs > complaintMs && nowMs >= complaintMs + patienceMs
                 ? "its agent cannot hear the controllers"
                 : null;
@@ -250,6 +250,11 @@ final class OwnerFailureDetector implements AgentAddresses {
     /** Whether the controllers' not hearing the owner could be the owner's fault alone. */
     boolean mayDoubtOwner() {
         return !ownerIsAlive() || Math.min(hearing.connectedForMs(), hearing.unstalledForMs()) >= SERVED_MS;
+    }
+
+    /** Whether this agent's links to the controllers have lately shown a fault that the owner may share. */
+    boolean haveOwnLinksStalled() {
+        return hearing.unstalledForMs() < SERVED_MS;
     }
 
     /** For how long the site has not been cut off. */

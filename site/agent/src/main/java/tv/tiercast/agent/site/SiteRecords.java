@@ -16,6 +16,7 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.FallbackObstacle;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.KeyNote;
 import tv.tiercast.protocol.site.SiteSummary;
@@ -40,7 +41,7 @@ final class SiteRecords {
     final KnownSettings settings = new KnownSettings();
     final ForwarderFitness fitness = new ForwarderFitness();
     final TableWitnesses witnesses = new TableWitnesses();
-    final Stalls stalls = new Stalls();
+    final StallTimers stalls = new StallTimers();
     final PlannerInputs inputs;
     final ChainCourier courier;
     final ReplicaReports reports;
@@ -243,7 +244,9 @@ final class SiteRecords {
         return !site.ownership.owned()
                 && site.ownerDetector.isNextInLine()
                 && (!site.ownerDetector.ownerIsPrompt()
-                        || stalls.isCutOverdue(site.lane.clock().nowMs()));
+                        || stalls.isCutOverdue(
+                                site.ownerDetector.haveOwnLinksStalled(),
+                                site.lane.clock().nowMs()));
     }
 
     /** Adds what controllers that have lost history may need back. */
@@ -297,7 +300,8 @@ final class SiteRecords {
             site.link.recount(); // the owner may have found a rise steady a moment sooner
             overloaded = steward.isOverloaded();
         }
-        stalls.onLoad(delivered().loadKbps(), overloaded, nowMs);
+        boolean cuttable = overloaded && steward.obstacleToCut() == FallbackObstacle.NO_OBSTACLE;
+        stalls.onLoad(delivered().loadKbps(), overloaded, cuttable, nowMs);
         return overloaded;
     }
 

@@ -41,8 +41,11 @@ final class DeclaredRule implements PromiseRule {
         if (!step.afterGap() && table.assignedKbps() > assignedKbps) {
             checkReading(step);
         }
+        boolean cuts = step.cutEarly()
+                || (step.delivery().getBudgetKbps() < assignedKbps
+                        && step.moves().stream().allMatch(move -> move.staysOnChannel() && !move.isUp()));
         assignedKbps = table.assignedKbps();
-        if (step.afterGap() || step.cutEarly() || step.endsUnheard() || table.version() == step.versionBefore()) {
+        if (step.afterGap() || cuts || step.endsUnheard() || table.version() == step.versionBefore()) {
             return;
         }
         long answeredByUs = decidedAfterUs - SLACK_US;

@@ -116,6 +116,12 @@ class PlantedChainBugTest {
                 bug -> {
                     toSites(bug, message -> message.clearDeclared().clearReceipt());
                     forgeReceipts(bug);
+                    // A standby that heard of it would make the cut.
+                    bug.frames(
+                            "controller",
+                            "agent",
+                            ControllerFrame::newBuilder,
+                            frame -> frame.getMessagesBuilderList().forEach(ToSite.Builder::clearDeclared));
                 });
     }
 

@@ -5,9 +5,12 @@ import java.util.List;
 import tv.tiercast.protocol.vitals.Concern;
 
 /** Times a site that is not fitted or not opened, so that first its standby and then its operator can step in. */
-final class Stalls {
+final class StallTimers {
     /** A healthy owner needs milliseconds. A standby's cut costs it an opening, so a busy one gets far longer. */
     private static final long OWNERS_TURN_MS = 200;
+
+    /** After a fault that both agents may share, the owner can take this much longer to get back in touch. */
+    private static final long SHARED_FAULT_MS = 1_500;
 
     private static final long ALARM_S = 5;
     private static final long NEVER = Long.MAX_VALUE;
@@ -17,10 +20,18 @@ final class Stalls {
     private long closedSinceMs = NEVER;
     private long lastLoadKbps;
 
-    /** @param overloaded the site delivers more than its newest reading or declaration allows */
-    void onLoad(long loadKbps, boolean overloaded, long nowMs) {
+    /**
+     * @param overloaded the site delivers more than its newest reading or declaration allows
+     * @param cuttable this agent could mend that now. What stops it may stop the owner too, which is then not to blame.
+     */
+    void onLoad(long loadKbps, boolean overloaded, boolean cuttable, long nowMs) {
         overSinceMs = since(overSinceMs, overloaded, nowMs);
-        uncutSinceMs = since(loadKbps < lastLoadKbps ? NEVER : uncutSinceMs, overloaded, nowMs);
+        if (!overloaded || loadKbps < lastLoadKbps) {
+            uncutSinceMs = NEVER;
+        }
+        if (cuttable) {
+            uncutSinceMs = Math.min(uncutSinceMs, nowMs);
+        }
         lastLoadKbps = loadKbps;
     }
 
@@ -29,8 +40,8 @@ final class Stalls {
         closedSinceMs = since(closedSinceMs, closed, nowMs);
     }
 
-    boolean isCutOverdue(long nowMs) {
-        return uncutSinceMs <= nowMs - OWNERS_TURN_MS;
+    boolean isCutOverdue(boolean ownLinksHaveStalled, long nowMs) {
+        return uncutSinceMs <= nowMs - (ownLinksHaveStalled ? SHARED_FAULT_MS : OWNERS_TURN_MS);
     }
 
     List<Concern> concerns(long nowMs) {
