@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.controller.TestCluster.BASE_KBPS;
 import static tv.tiercast.controller.TestCluster.declaration;
 
+import com.google.common.primitives.Ints;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -153,6 +155,26 @@ class SiteQueriesTest {
                 .hasSizeLessThanOrEqualTo(101)
                 .filteredOn(question -> !question.getWithoutStates())
                 .hasSize(3);
+    }
+
+    @Test
+    void anAppendWaitsForFewOfManySlowQueries() {
+        Machine leader = cluster.controllers.get(agent.leader());
+        cluster.query(0, 1, site -> {
+            leader.spend(Duration.ofMillis(20));
+            return new byte[0];
+        });
+        byte[] again = Ints.toByteArray(1);
+        List<CompletableFuture<QueryAnswer>> answers = IntStream.range(0, 24)
+                .mapToObj(unused -> cluster.operator(0).queryPatiently(1, again))
+                .toList();
+        cluster.run(30);
+
+        long sentMs = cluster.world.nowMs();
+        agent.store(agent.join(21, 15));
+
+        assertThat(cluster.world.nowMs() - sentMs).isLessThan(60);
+        assertThat(answers).noneMatch(answer -> cluster.await(answer).stale());
     }
 
     @Test

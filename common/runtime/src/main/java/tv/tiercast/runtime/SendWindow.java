@@ -7,8 +7,6 @@ import java.util.ArrayDeque;
  * That doubles with each round trip on a wide path, and keeps the queue of a thin one short.
  */
 final class SendWindow {
-    static final int LEAST_BYTES = 4 * PacedLink.PIECE_BYTES;
-
     private static final long QUEUE_MS = 100;
 
     /** A longer one is taken for a stall, which says nothing of the path. */
@@ -24,16 +22,17 @@ final class SendWindow {
     private long readBytes;
     private long roundTripMs;
 
-    boolean hasRoom(long nowMs) {
+    /** {@code leastBytes} may always be on their way. */
+    boolean hasRoom(int leastBytes, long nowMs) {
         while (!read.isEmpty() && nowMs - read.element().atMs > roundTripMs + QUEUE_MS) {
             readBytes -= read.remove().bytes;
         }
-        return unreadBytes < Math.max(LEAST_BYTES, readBytes);
+        return unreadBytes < Math.max(leastBytes, readBytes);
     }
 
     /** Returns whether to ask for an acknowledgement now. */
-    boolean onSent(int bytes, long nowMs) {
-        boolean unqueued = unreadBytes < LEAST_BYTES;
+    boolean onSent(int bytes, int leastBytes, long nowMs) {
+        boolean unqueued = unreadBytes < leastBytes;
         unreadBytes += bytes;
         unaskedBytes += bytes;
         if (unaskedBytes < PacedLink.PIECE_BYTES) {

@@ -145,7 +145,9 @@ class PutOffChangeTest {
         parkingAllowedIn = site.lineup.version() + 1;
         change(network -> network.getChannelsBuilder(0).removeTiers(0));
 
-        OpenBug.breaks("With leave to park, a lowest tier that is removed is left at once, with or without a report.", () -> assertThat(site.kbps(1)).isLessThanOrEqualTo(400));
+        OpenBug.breaks(
+                "With leave to park, a lowest tier that is removed is left at once, with or without a report.",
+                () -> assertThat(site.kbps(1)).isLessThanOrEqualTo(400));
     }
 
     @Test

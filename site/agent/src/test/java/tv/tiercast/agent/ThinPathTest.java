@@ -5,20 +5,33 @@ import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.ticket.Ticket;
 
-/** The owner's path to the controllers takes over 5 s for the site's opening, and the forwarder restarts. */
+/** The owner has 500 kbit/s to the controllers. */
 class ThinPathTest {
     private final AgentRig rig = AgentRig.withPacedLinks();
     private final ScriptedControllers controllers = rig.controllers;
     private final Player viewer = rig.watching(1, 5);
 
-    ThinPathTest() {
-        rig.gatherQuietCrowd(16_000);
+    @Test
+    void aRequestWaitsForNoLinkStates() {
+        for (long id = 1; id <= 2_000; id++) {
+            rig.player(Ticket.MAX_VIEWER - id).ask(5);
+            rig.run(1);
+        }
+        rig.run(3_000);
         rig.world.network().setKbps(rig.agent, rig.cluster, 500);
+        // Each replica asks for them at every summary, which is more than the path carries.
+        rig.run(3_000);
+        viewer.ask(6);
+
+        assertThat(viewer.outcome(1_000).getOutcome()).isEqualTo(ADMITTED);
     }
 
     @Test
     void theOpeningIsSentOnceAndTheOwnerIsHeardMeanwhile() {
+        rig.gatherQuietCrowd(16_000);
+        rig.world.network().setKbps(rig.agent, rig.cluster, 500);
         rig.startStandby("standby", SiteThatPlans.STANDBY);
         rig.run(5_000);
         controllers.appends.clear();

@@ -179,6 +179,11 @@ public final class Machine {
         hiccupNanos = longest.toNanos();
     }
 
+    /** Makes the task that calls it take so much longer. */
+    public void spend(Duration time) {
+        world.timeline().block(requireNonNull(process), time.toNanos());
+    }
+
     /** How long each task keeps its loop from the next one. No time at first. */
     public void setTaskTime(Duration time) {
         taskNanos = time.toNanos();

@@ -32,8 +32,13 @@ final class ShardQueries {
 
     private final Backend backend;
 
+    /** Each is parsed by the first caller that wants it. */
+    private final SharedAnswers<Query, Supplier<Answer>> copies;
+
     ShardQueries(Backend backend) {
         this.backend = backend;
+        this.copies = new SharedAnswers<>(query -> send(backend.shardOf(query.getCopy()), query.toBuilder())
+                .thenApply(raw -> Suppliers.memoize(() -> read(raw))));
     }
 
     Answer about(int site, Query.Builder query) {
@@ -42,11 +47,13 @@ final class ShardQueries {
 
     /** Asks for a copy of a site now. The supplier waits for it. */
     Supplier<Answer> copy(int site, boolean withSeries) {
-        CompletableFuture<QueryAnswer> asked = send(
-                backend.shardOf(site),
-                Query.newBuilder().setCopy(site).setWithSeries(withSeries).setAskOwner(true));
+        CompletableFuture<Supplier<Answer>> asked = copies.ask(Query.newBuilder()
+                .setCopy(site)
+                .setWithSeries(withSeries)
+                .setAskOwner(true)
+                .build());
         return () -> {
-            Answer answer = read(Backend.await(asked));
+            Answer answer = Backend.await(asked).get();
             if (!answer.reply().hasCopy()) {
                 throw ApiException.unavailable("site " + site + " is not yet open on its shard");
             }

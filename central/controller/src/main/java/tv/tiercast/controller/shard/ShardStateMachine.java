@@ -78,7 +78,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         this.watcher = watcher;
         this.post = new ShardPost(replica, node, this::endTurn);
         this.sites = new ShardSites(replica.shard(), post);
-        this.queries = new QueryDesk(handler, sites, post, () -> leadership);
+        this.queries = new QueryDesk(replica.loop(), handler, sites, post, () -> leadership);
         this.inbox = new ShardInbox(replica.loop(), this::onAgentMessages, node.counters());
 
         this.presence = ShardPresence.newBuilder().setShard(replica.shard()).build();
