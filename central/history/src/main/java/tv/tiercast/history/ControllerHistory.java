@@ -1,22 +1,31 @@
 package tv.tiercast.history;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.operator.ShardView;
+import tv.tiercast.history.ask.GapFiller;
 import tv.tiercast.history.ask.InquiryDesk;
 import tv.tiercast.history.ask.InquiryExchange;
+import tv.tiercast.history.ask.Investigation;
 import tv.tiercast.history.follow.FleetFollower;
 import tv.tiercast.history.store.HistoryFolder;
 import tv.tiercast.history.store.HistoryTable;
@@ -26,6 +35,9 @@ import tv.tiercast.history.store.TableFiles;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.replication.Cluster;
+import tv.tiercast.replication.Directory;
+import tv.tiercast.replication.Member;
 
 /**
  * One controller's history. It stands beside the node, as the API does, with threads and files of its own, so nothing
@@ -35,34 +47,57 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 public final class ControllerHistory implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerHistory.class);
     private static final long DRAIN_EVERY_MS = 100;
-    private static final long TIDY_EVERY_S = 20;
+    /** By then every controller has written a minute, unless it is busy. */
+    private static final long COPY_AFTER_MS = 15_000;
+
+    private static final Duration MAKING_ROOM = Duration.ofSeconds(3);
     private static final Duration CLOSING = Duration.ofSeconds(3);
 
     private final ScheduledExecutorService recording = Executors.newSingleThreadScheduledExecutor(daemons("history"));
     private final ScheduledExecutorService tidying =
             Executors.newSingleThreadScheduledExecutor(daemons("history-tidy"));
+    private final ScheduledExecutorService copying =
+            Executors.newSingleThreadScheduledExecutor(daemons("history-copy"));
+    private final HistorySettings settings;
+    private final LongSupplier wallMs;
+    private final HistoryFolder folder;
+    private final Housekeeper housekeeper;
     private final RowWriter writer;
     private final FleetFollower follower;
     private final InquiryExchange exchange;
     private final Chronicler chronicler;
+    private volatile @Nullable ControllerNode node;
+    /** The time up to which gaps were last filled, and of which shards. */
+    private Map.Entry<Long, List<Integer>> filled = Map.entry(0L, List.of());
+
+    /** Make it before the node, since on a full disk it first makes room for the node's log. */
+    public ControllerHistory(HistorySettings settings, LongSupplier wallMs) {
+        this(settings, wallMs, new HistoryFolder(settings.folder()));
+    }
 
     @SuppressWarnings("FutureReturnValueIgnored") // the tasks catch what they throw
-    public ControllerHistory(HistorySettings settings, LongSupplier wallMs) {
-        HistoryFolder folder = new HistoryFolder(settings.folder());
+    ControllerHistory(HistorySettings settings, LongSupplier wallMs, HistoryFolder folder) {
+        this.settings = settings;
+        this.wallMs = wallMs;
+        this.folder = folder;
         writer = new RowWriter(folder);
         follower = new FleetFollower(writer, settings.namesViewers());
         exchange = new InquiryExchange(new InquiryDesk(folder, this::unwritten)::answer, daemons("history-read-%d"));
         chronicler = new Hearing(settings.days() == 0 ? Chronicler.NONE : follower.tap(), exchange);
-        Housekeeper housekeeper = new Housekeeper(
+        housekeeper = new Housekeeper(
                 folder,
                 TimeUnit.DAYS.toMillis(settings.days()),
                 settings.maxBytes(),
                 () -> recording.execute(follower::onRowsLost));
         recording.scheduleWithFixedDelay(follower::takeTurn, 0, DRAIN_EVERY_MS, TimeUnit.MILLISECONDS);
+        CompletableFuture.runAsync(() -> housekeeper.makeRoom(wallMs.getAsLong()), tidying)
+                .completeOnTimeout(null, MAKING_ROOM.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
         tidying.scheduleWithFixedDelay(
-                () -> housekeeper.tidy(wallMs.getAsLong(), follower.areShardsBusy()),
-                TIDY_EVERY_S,
-                TIDY_EVERY_S,
+                () -> housekeeper.tidy(
+                        wallMs.getAsLong(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), follower.areShardsBusy()),
+                0,
+                1,
                 TimeUnit.SECONDS);
     }
 
@@ -71,10 +106,41 @@ public final class ControllerHistory implements AutoCloseable {
         return chronicler;
     }
 
-    /** Lets it ask and answer the other controllers. */
-    public InquiryExchange join(ControllerNode node) {
-        exchange.sendBy(node::tellChronicler);
-        return exchange;
+    /** Lets it ask and answer the other controllers, and copy from them what it lacks. */
+    @SuppressWarnings("FutureReturnValueIgnored") // the task catches what it throws
+    public void join(ControllerNode joined) {
+        node = joined;
+        exchange.sendBy(joined::tellChronicler);
+        copying.scheduleWithFixedDelay(() -> fillGapsIfDue(joined), 5, 1, TimeUnit.SECONDS);
+    }
+
+    /** The controllers that a question goes to. The node must have its directory. */
+    public Investigation.Witnesses witnesses() {
+        Cluster cluster = requireNonNull(node).cluster();
+        Directory directory = requireNonNull(requireNonNull(node).directory());
+        return new Investigation.Witnesses(
+                exchange,
+                directory.members().stream()
+                        .map(Member::id)
+                        .filter(id -> !directory.gone().contains(id))
+                        .toList(),
+                id -> id == cluster.id() || cluster.isInTouchWith(id),
+                directory.shardCount());
+    }
+
+    /** How many minutes the others have yet to copy from a controller. */
+    public int minutesOnlyAt(int controller) {
+        long fromMs = housekeeper.keepsFromMs(wallMs.getAsLong());
+        long toMs = copiedUntilMs();
+        return fromMs < toMs ? GapFiller.minutesOnlyAt(witnesses(), controller, fromMs, toMs) : 0;
+    }
+
+    void fillGaps(Investigation.Witnesses witnesses, int self, List<Integer> shards, long toMs) {
+        long fromMs = housekeeper.keepsFromMs(wallMs.getAsLong());
+        if (fromMs < toMs && !shards.isEmpty()) {
+            new GapFiller(witnesses, folder, settings.namesViewers(), this::awaitTurnFor)
+                    .fill(self, shards, fromMs, toMs);
+        }
     }
 
     InquiryExchange exchange() {
@@ -89,6 +155,7 @@ public final class ControllerHistory implements AutoCloseable {
         }
         exchange.close();
         tidying.shutdownNow();
+        copying.shutdownNow();
         recording.execute(() -> {
             follower.finish();
             writer.discard();
@@ -97,6 +164,41 @@ public final class ControllerHistory implements AutoCloseable {
         if (!Uninterruptibles.awaitTerminationUninterruptibly(recording, CLOSING)) {
             LOG.warn("The history's last minute was not written in time");
         }
+    }
+
+    /** Once a minute, and when the controller is given a shard. */
+    private void fillGapsIfDue(ControllerNode joined) {
+        Directory directory = joined.directory();
+        if (directory == null) {
+            return;
+        }
+        int self = joined.cluster().id();
+        Map.Entry<Long, List<Integer>> due = Map.entry(
+                copiedUntilMs(),
+                IntStream.range(0, directory.shardCount())
+                        .filter(shard -> directory.placement(shard).replicas().contains(self))
+                        .boxed()
+                        .toList());
+        try {
+            if (!due.equals(filled) && directory.members().size() > 1) {
+                filled = due;
+                fillGaps(witnesses(), self, due.getValue(), due.getKey());
+            }
+        } catch (RuntimeException e) {
+            LOG.info("The history's gaps cannot be filled yet: {}", e.getMessage());
+        }
+    }
+
+    /** Slows the copying while the shards need the cores. Returns whether rows of that time would still be kept. */
+    private boolean awaitTurnFor(long rowsMs) {
+        if (follower.areShardsBusy()) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));
+        }
+        return !copying.isShutdown() && rowsMs >= housekeeper.keepsFromMs(wallMs.getAsLong());
+    }
+
+    private long copiedUntilMs() {
+        return (wallMs.getAsLong() - COPY_AFTER_MS) / HistoryTable.MINUTE_MS * HistoryTable.MINUTE_MS;
     }
 
     private Future<TableFiles> unwritten(HistoryTable table, long fromMs, long toMs) {

@@ -70,7 +70,7 @@ public final class GeneratedHistory {
         System.out.println("Wrote " + events + " viewers' events, and the figures, in " + writing);
         Stopwatch merging = Stopwatch.createStarted();
         new Housekeeper(folder, TimeUnit.DAYS.toMillis(HistorySettings.MAX_DAYS), Long.MAX_VALUE, () -> {})
-                .tidy(endMs, false);
+                .tidy(endMs, 0, false);
         System.out.println("Merged them in " + merging);
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import static tv.tiercast.history.ThreeHistories.START_MS;
 import static tv.tiercast.history.ThreeHistories.join;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Futures;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -83,6 +84,82 @@ class KeptHistoryTest {
                     .extracting(HistoryGap::getFromMs, HistoryGap::getToMs)
                     .containsExactly(tuple(START_MS, START_MS + MINUTE_MS));
             assertThat(admitted(three)).isEqualTo(viewers - 12);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void itOutlivesAllTheControllersThatRecordedIt(boolean namesViewers) throws IOException {
+        try (ThreeHistories three = new ThreeHistories(root, namesViewers)) {
+            joinFor(three, 200);
+            for (int id = 0; id < 3; id++) {
+                three.stop(id);
+                MoreFiles.deleteRecursively(three.folderOf(id));
+                three.start(id);
+                joinFor(three, 60);
+                three.fillGaps(id);
+            }
+            assertThat(three.ask().gaps()).isEmpty();
+            three.stop(0, 1);
+            assertThat(three.ask().gaps()).isEmpty();
+            assertThat(admitted(three)).isEqualTo(viewers);
+            assertThat(three.ask().stream(START_MS, three.wallMs, 1000))
+                    .hasSize((int) viewers)
+                    .allMatch(event -> event.hasViewer() == namesViewers);
+        }
+    }
+
+    @Test
+    void aCopyThatIsInterruptedCountsForNothingAndIsMadeAgain() throws IOException {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            three.stop(0, 1);
+            joinFor(three, 130);
+            MoreFiles.deleteRecursively(three.folderOf(0));
+            Path obstacle =
+                    Files.createFile(Files.createDirectory(three.folderOf(0)).resolve("coverage"));
+            three.start(0);
+            three.fillGaps(0);
+            assertThat(filesOf(three, "viewer_events")).isNotEmpty();
+            assertThat(three.minutesOnlyAt(2)).isEqualTo(2);
+
+            Files.delete(obstacle);
+            joinFor(three, 60);
+            three.fillGaps(0);
+            assertThat(three.minutesOnlyAt(2)).isZero();
+            three.stop(2);
+            assertWhole(three);
+        }
+    }
+
+    @Test
+    void aFlippedBitIsAGapAndNeverOtherRows() throws IOException {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            three.stop(1, 2);
+            joinFor(three, 70);
+            assertWhole(three);
+            Path file = filesOf(three, "viewer_events").get(0);
+            byte[] sound = Files.readAllBytes(file);
+            for (int at = 0; at < sound.length; at += sound.length / 12) {
+                byte[] flipped = sound.clone();
+                flipped[at] ^= 1;
+                Files.delete(filesOf(three, "viewer_events").get(0));
+                Files.write(file, flipped);
+                Investigation past = three.ask();
+                assertThat(past.stream(START_MS, START_MS + MINUTE_MS, 1000)).isEmpty();
+                assertThat(past.gaps()).isNotEmpty();
+            }
+        }
+    }
+
+    @Test
+    void aCursorThatNoAnswerGaveGetsNoMoreThanItsLimit() {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            joinFor(three, 50);
+            assertThat(new EventCursor(START_MS, 999_999)
+                            .read(three.ask(), three.wallMs, 2)
+                            .events())
+                    .extracting(PastEvent::getViewer)
+                    .containsExactly(1L, 2L);
         }
     }
 
@@ -168,6 +245,21 @@ class KeptHistoryTest {
                     .extracting(HistoryGap::getToMs)
                     .containsExactly(START_MS + MINUTE_MS, START_MS + 2 * MINUTE_MS);
             assertThat(three.ask().stream(START_MS, three.wallMs, 1000)).hasSize(20);
+        }
+    }
+
+    @Test
+    void onAFullDiskItGivesWayBeforeTheControllerOpensItsLog() throws IOException {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            joinFor(three, 10);
+            three.stop(0);
+            assertThat(filesOf(three, "sites")).isNotEmpty();
+            ControllerHistory restarted = new ControllerHistory(
+                    HistorySettings.usual(three.folderOf(0)),
+                    () -> START_MS,
+                    new HistoryFolder(three.folderOf(0), () -> 0));
+            assertThat(filesOf(three, "sites")).isEmpty();
+            restarted.close();
         }
     }
 
@@ -282,9 +374,12 @@ class KeptHistoryTest {
                 .sum();
     }
 
-    /** With a day's history kept. */
+    /** With a day's history kept, by a clock that has said so for a day. */
     private static void tidy(ThreeHistories three, long wallMs, long maxBytes) {
-        new Housekeeper(new HistoryFolder(three.folderOf(0)), 24 * HOUR_MS, maxBytes, () -> {}).tidy(wallMs, false);
+        Housekeeper housekeeper =
+                new Housekeeper(new HistoryFolder(three.folderOf(0)), 24 * HOUR_MS, maxBytes, () -> {});
+        housekeeper.tidy(wallMs, 0, false);
+        housekeeper.tidy(wallMs, 24 * HOUR_MS, false);
     }
 
     private static List<Path> filesOf(ThreeHistories three, String table) throws IOException {

@@ -20,6 +20,7 @@ import tv.tiercast.core.chain.Chain;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.history.ask.AudienceTotal;
 import tv.tiercast.history.row.AudienceMinute;
 import tv.tiercast.history.row.HarmMinute;
 import tv.tiercast.history.row.HarmMinute.Harm;
@@ -81,6 +82,28 @@ class RecordedEventsTest {
         assertThat(three.ask().siteEvents(three.wallMs, 9, 0))
                 .extracting(PastEvent::getDetail)
                 .containsExactly("declared by noc", "its normal budget");
+    }
+
+    @Test
+    void aChannelsPeakAndMeanAreOfEveryMinuteHoweverLongThePeriod() {
+        three.pass(60);
+        three.commit(0, SiteRecord.newBuilder().addChanges(join(20, 1, 400)));
+        three.commit(1, SiteRecord.newBuilder().addChanges(join(21, 1, 400)));
+        three.pass(60);
+        three.commit(0, SiteRecord.newBuilder().addChanges(join(20, 3, 400)));
+        three.pass(60);
+        assertThat(three.ask(List.of(), START_MS - 7 * 86_400_000L, false).audiences(0))
+                .containsEntry(1, new AudienceTotal(1 + 1 + 3 + 2 + 2, 3, START_MS + 60_000));
+    }
+
+    @Test
+    void aTimelinesStepHasItsLowestBudgetHoweverShortTheCut() {
+        three.commit(0, cut());
+        three.commit(0, SiteRecord.newBuilder().setBudget(Budgets.of(NORMAL_KBPS)));
+        three.pass(130);
+        assertThat(three.ask().timeline(120_000))
+                .extracting(TimelineStep::getLowestBudgetKbps)
+                .containsExactly(NORMAL_KBPS + 500, 2 * NORMAL_KBPS);
     }
 
     @Test

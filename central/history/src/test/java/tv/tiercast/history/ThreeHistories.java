@@ -15,7 +15,7 @@ import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
-import tv.tiercast.history.ask.InquiryExchange;
+import tv.tiercast.history.ask.GapFiller;
 import tv.tiercast.history.ask.Investigation;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
@@ -136,13 +136,22 @@ final class ThreeHistories implements AutoCloseable {
     }
 
     Investigation ask(List<Integer> sites, long fromMs, boolean needsViewers) {
-        InquiryExchange asker = running.get(Collections.max(running.keySet())).exchange();
-        return new Investigation(
-                new Investigation.Witnesses(asker, List.of(0, 1, 2), running::containsKey, 2),
-                sites,
-                fromMs,
-                wallMs,
-                needsViewers);
+        return new Investigation(witnessesOf(Collections.max(running.keySet())), sites, fromMs, wallMs, needsViewers);
+    }
+
+    /** It copies what it lacks of the minutes that have ended. */
+    void fillGaps(int id) {
+        ask();
+        running.get(id).fillGaps(witnessesOf(id), id, List.of(0, 1), wallMs - wallMs % 60_000);
+    }
+
+    int minutesOnlyAt(int id) {
+        ask();
+        return GapFiller.minutesOnlyAt(witnessesOf(id), id, START_MS, wallMs - wallMs % 60_000);
+    }
+
+    private Investigation.Witnesses witnessesOf(int id) {
+        return new Investigation.Witnesses(running.get(id).exchange(), List.of(0, 1, 2), running::containsKey, 2);
     }
 
     @Override

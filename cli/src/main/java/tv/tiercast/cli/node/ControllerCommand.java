@@ -26,7 +26,6 @@ import tv.tiercast.controller.ControllerSettings;
 import tv.tiercast.controller.query.Queries;
 import tv.tiercast.history.ControllerHistory;
 import tv.tiercast.history.HistorySettings;
-import tv.tiercast.history.ask.InquiryExchange;
 import tv.tiercast.replication.ClusterSettings;
 import tv.tiercast.replication.RemovedException;
 import tv.tiercast.runtime.Address;
@@ -105,9 +104,9 @@ public final class ControllerCommand implements Runnable {
             historyOptions.lockFolder(platform);
             ControllerHistory history = new ControllerHistory(kept, platform::wallMs);
             ControllerNode node = new ControllerNode(main.adapt(platform), settings, history.chronicler());
-            InquiryExchange exchange = history.join(node);
+            history.join(node);
             Runtime.getRuntime().addShutdownHook(new Thread(history::close));
-            Thread joining = new Thread(() -> serveApi(platform, node, exchange, credentials, headroom), "api-start");
+            Thread joining = new Thread(() -> serveApi(platform, node, history, credentials, headroom), "api-start");
             joining.setDaemon(true);
             joining.start();
             platform.awaitFailure();
@@ -132,7 +131,7 @@ public final class ControllerCommand implements Runnable {
     private void serveApi(
             RealPlatform platform,
             ControllerNode node,
-            InquiryExchange history,
+            ControllerHistory history,
             Credentials credentials,
             HeapHeadroom headroom) {
         try {

@@ -18,6 +18,7 @@ import tv.tiercast.api.model.DrainRequest;
 import tv.tiercast.api.model.Status;
 import tv.tiercast.api.setup.ClusterKeys;
 import tv.tiercast.api.wire.Endpoints;
+import tv.tiercast.api.wire.HistoryEndpoints;
 import tv.tiercast.api.wire.MemberAddresses;
 import tv.tiercast.replication.Member;
 import tv.tiercast.replication.Replica;
@@ -27,6 +28,7 @@ import tv.tiercast.runtime.OperationFailedException;
 /** The steps that {@code cluster} commands are made of. Each ends by updating the profile's list of controllers. */
 abstract class MembershipCommand extends ClientCommand {
     private static final Duration POLL = Duration.ofMillis(200);
+    private static final Duration ASK_OF_HISTORY_EVERY = Duration.ofSeconds(2);
 
     @Option(
             names = "--wait",
@@ -138,8 +140,20 @@ abstract class MembershipCommand extends ClientCommand {
         if (controller(client.call(Endpoints.STATUS), id).getShardsHeld() > 0) {
             drain(client, id);
         }
-        client.call(
-                Endpoints.CONTROLLER_REMOVE, ControllerId.newBuilder().setId(id).build());
+        await(client, status -> {
+            try {
+                client.call(
+                        Endpoints.CONTROLLER_REMOVE,
+                        ControllerId.newBuilder().setId(id).build());
+                return null;
+            } catch (OperationFailedException e) {
+                if (!String.valueOf(e.getMessage()).contains(HistoryEndpoints.BEING_COPIED)) {
+                    throw e;
+                }
+                Uninterruptibles.sleepUninterruptibly(ASK_OF_HISTORY_EVERY);
+                return "Waiting, since " + e.getMessage();
+            }
+        });
         progress("Controller " + id + " is removed. If it was running, it stops by itself.");
     }
 

@@ -36,7 +36,7 @@ import tv.tiercast.api.setup.KeyFolderTokens;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.query.QueryWarmUp;
-import tv.tiercast.history.ask.InquiryExchange;
+import tv.tiercast.history.ControllerHistory;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
@@ -70,7 +70,7 @@ public final class ApiServer implements AutoCloseable {
     private final Javalin javalin;
 
     private ApiServer(
-            ControllerNode node, InquiryExchange exchange, Credentials credentials, Path keys, Address address) {
+            ControllerNode node, ControllerHistory kept, Credentials credentials, Path keys, Address address) {
         backend = new Backend(node);
         settings = new SettingsGate(backend, credentials::identity);
         TokenLease lease = new TokenLease(
@@ -81,10 +81,10 @@ public final class ApiServer implements AutoCloseable {
         gate = new ApiAuthorizer(backend::access, settings::confirmForStranger, lease::require, System::nanoTime);
         FleetQueries fleet = new FleetQueries(backend);
         StatusCalls status = new StatusCalls(backend, fleet, credentials);
-        HistoryAccess history = new HistoryAccess(backend, exchange);
+        HistoryAccess history = new HistoryAccess(backend, kept);
         PastViewerCalls past = new PastViewerCalls(history, fleet);
         AuditLog audit = new AuditLog(backend, timer);
-        routes = new ArrayList<>(Routes.of(backend, fleet, status, past, audit, credentials));
+        routes = new ArrayList<>(Routes.of(backend, fleet, status, history, past, audit, credentials));
         routes.addAll(EnrolmentRoutes.of(backend, audit, credentials, keys));
         routes.addAll(HistoryRoutes.of(history, past));
         RestoredTokens.watch(backend, timer);
@@ -95,7 +95,7 @@ public final class ApiServer implements AutoCloseable {
 
     @SuppressWarnings("FutureReturnValueIgnored") // refresh() catches what it can throw
     public static ApiServer start(
-            ControllerNode node, InquiryExchange history, Credentials credentials, Path keys, Address address) {
+            ControllerNode node, ControllerHistory history, Credentials credentials, Path keys, Address address) {
         JavalinLogger.startupInfo = false;
         ApiServer server = new ApiServer(node, history, credentials, keys, address);
         server.ticker.scheduleWithFixedDelay(server.pauses::tick, 0, PauseWatch.TICK_MS, TimeUnit.MILLISECONDS);

@@ -13,6 +13,7 @@ import tv.tiercast.api.service.ChannelRuleCalls;
 import tv.tiercast.api.service.ConfigCalls;
 import tv.tiercast.api.service.EmergencyCalls;
 import tv.tiercast.api.service.FleetQueries;
+import tv.tiercast.api.service.HistoryAccess;
 import tv.tiercast.api.service.MembershipCalls;
 import tv.tiercast.api.service.PastViewerCalls;
 import tv.tiercast.api.service.PortsQueries;
@@ -42,6 +43,7 @@ final class Routes {
             Backend backend,
             FleetQueries fleet,
             StatusCalls status,
+            HistoryAccess history,
             PastViewerCalls past,
             AuditLog audit,
             Credentials credentials) {
@@ -54,7 +56,7 @@ final class Routes {
         RevocationCalls revocations = new RevocationCalls(backend, audit, credentials);
         TierCalls tiers = new TierCalls(backend, audit);
         EmergencyCalls emergencies = new EmergencyCalls(backend, fleet, audit);
-        MembershipCalls members = new MembershipCalls(backend, audit);
+        MembershipCalls members = new MembershipCalls(backend, audit, history);
         RestartSafety restarts = new RestartSafety(backend, fleet);
         Replanner replanner = new Replanner(backend, fleet);
         ChannelRuleCalls rules = new ChannelRuleCalls(backend, replanner, audit);

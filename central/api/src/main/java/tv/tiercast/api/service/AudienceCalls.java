@@ -1,6 +1,5 @@
 package tv.tiercast.api.service;
 
-import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -15,16 +14,16 @@ import tv.tiercast.api.model.ChannelsRequest;
 import tv.tiercast.api.model.TierFigures;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Pictures;
+import tv.tiercast.history.ask.AudienceTotal;
 import tv.tiercast.history.ask.Investigation;
-import tv.tiercast.history.ask.RowSums;
 import tv.tiercast.history.row.AudienceMinute;
+import tv.tiercast.history.store.HistoryTable;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.TierConfig;
 
 /** Who watches which channel at which tier, from the counts that the history keeps of each minute. */
 public final class AudienceCalls {
     private static final Duration USUAL = Duration.ofHours(1);
-    private static final int COUNTS_OF_ALL_CHANNELS = 170;
 
     private final HistoryAccess history;
 
@@ -34,12 +33,12 @@ public final class AudienceCalls {
 
     public ChannelRanking channels(ChannelsRequest request) {
         HistoryAccess.Period period = history.period(request.getFromMs(), request.getToMs(), USUAL);
-        long stepMs = period.stepMs(COUNTS_OF_ALL_CHANNELS);
+
         Investigation past = history.open(List.of(), period);
-        Map<Integer, List<AudienceMinute>> counts = byChannel(past.channels(stepMs));
+        Map<Integer, AudienceTotal> counts = new TreeMap<>(past.audiences(0));
         Map<Integer, List<AudienceMinute>> tiers = byChannel(past.lastTiers());
-        int taken = past.recordedSteps(stepMs);
-        history.index().lineup().ladders().forEach(ladder -> counts.putIfAbsent(ladder.number(), List.of()));
+        int taken = past.recordedMinutes();
+        history.index().lineup().ladders().forEach(ladder -> counts.putIfAbsent(ladder.number(), AudienceTotal.NONE));
         return ChannelRanking.newBuilder()
                 .addAllChannels(counts.entrySet().stream()
                         .map(channel -> figures(
@@ -53,7 +52,7 @@ public final class AudienceCalls {
                         .toList())
                 .setFromMs(period.fromMs())
                 .setToMs(period.toMs())
-                .setStepMs(stepMs)
+                .setStepMs(HistoryTable.MINUTE_MS)
                 .addAllGaps(past.gaps())
                 .build();
     }
@@ -69,11 +68,14 @@ public final class AudienceCalls {
         List<AudienceMinute> last = counts.stream()
                 .filter(count -> count.getMinuteMs() == past.lastMinuteMs())
                 .toList();
-        List<AudienceMinute> ofChannel = RowSums.of(
-                Lists.transform(counts, count -> count.toBuilder().clearKbps().build()));
+
         return ChannelHistory.newBuilder()
                 .addAllCounts(counts)
-                .setFigures(figures(ladder.number(), last, ofChannel, past.recordedSteps(stepMs)))
+                .setFigures(figures(
+                        ladder.number(),
+                        last,
+                        past.audiences(ladder.number()).getOrDefault(ladder.number(), AudienceTotal.NONE),
+                        past.recordedMinutes()))
                 .addAllTiers(tiers(ladder, last))
                 .addAllDisabledTiers(history.disabledTiers().stream()
                         .filter(tier -> tier.getChannel() == ladder.number())
@@ -88,8 +90,7 @@ public final class AudienceCalls {
                 .build();
     }
 
-    private ChannelFigures figures(
-            int channel, List<AudienceMinute> lastTiers, List<AudienceMinute> counts, int taken) {
+    private ChannelFigures figures(int channel, List<AudienceMinute> lastTiers, AudienceTotal total, int taken) {
         ChannelFigures.Builder figures = ChannelFigures.newBuilder()
                 .setChannel(channel)
                 .setName(history.index().channelName(channel));
@@ -99,12 +100,9 @@ public final class AudienceCalls {
                     .setParked(figures.getParked() + (tier.getKbps() == 0 ? tier.getViewers() : 0))
                     .setLoadKbps(figures.getLoadKbps() + tier.getSites() * tier.getKbps());
         }
-        counts.stream()
-                .max(Comparator.comparingLong(AudienceMinute::getViewers)
-                        .thenComparingLong(AudienceMinute::getMinuteMs))
-                .ifPresent(peak -> figures.setPeakViewers(peak.getViewers()).setPeakMs(peak.getMinuteMs()));
-        long sum = counts.stream().mapToLong(AudienceMinute::getViewers).sum();
-        return figures.setMeanViewers(Math.round(10.0 * sum / Math.max(1, taken)) / 10.0)
+        return figures.setPeakViewers(total.peakViewers())
+                .setPeakMs(total.peakMs())
+                .setMeanViewers(Math.round(10.0 * total.viewerMinutes() / Math.max(1, taken)) / 10.0)
                 .build();
     }
 

@@ -6,18 +6,16 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
 import tv.tiercast.api.wire.Endpoint;
+import tv.tiercast.api.wire.HistoryEndpoints;
 import tv.tiercast.core.lineup.TierFacts;
+import tv.tiercast.history.ControllerHistory;
 import tv.tiercast.history.HistorySettings;
-import tv.tiercast.history.ask.InquiryExchange;
 import tv.tiercast.history.ask.Investigation;
 import tv.tiercast.history.store.HistoryTable;
 import tv.tiercast.protocol.config.ChannelRule;
 import tv.tiercast.protocol.config.DisabledTier;
 import tv.tiercast.protocol.config.SiteConfig;
-import tv.tiercast.replication.Directory;
-import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.BadInputException;
 
 /** Checks what a call asks of the history, and opens the investigation. */
@@ -53,11 +51,11 @@ public final class HistoryAccess {
     }
 
     private final Backend backend;
-    private final InquiryExchange exchange;
+    private final ControllerHistory history;
 
-    public HistoryAccess(Backend backend, InquiryExchange exchange) {
+    public HistoryAccess(Backend backend, ControllerHistory history) {
         this.backend = backend;
-        this.exchange = exchange;
+        this.history = history;
     }
 
     SiteIndex index() {
@@ -112,18 +110,16 @@ public final class HistoryAccess {
     }
 
     Investigation open(List<Integer> sites, Period period, boolean needsViewers) {
-        Directory directory = backend.directory();
-        List<Integer> controllers = directory.members().stream()
-                .map(Member::id)
-                .filter(id -> !directory.gone().contains(id))
-                .toList();
-        IntPredicate inTouch = id -> id == backend.id() || backend.cluster().isInTouchWith(id);
-        return new Investigation(
-                new Investigation.Witnesses(exchange, controllers, inTouch, directory.shardCount()),
-                sites,
-                period.fromMs,
-                period.toMs,
-                needsViewers);
+        return new Investigation(history.witnesses(), sites, period.fromMs, period.toMs, needsViewers);
+    }
+
+    /** Refuses while a running controller has minutes that no other has. */
+    void requireHandedOn(int controller) {
+        int minutes = backend.cluster().isInTouchWith(controller) ? history.minutesOnlyAt(controller) : 0;
+        if (minutes > 0) {
+            throw ApiException.conflict(HistoryEndpoints.BEING_COPIED + " from controller " + controller
+                    + ", which alone has " + minutes + " min of it. To remove it without that, stop it first");
+        }
     }
 
     boolean maySeeViewers(String who) {

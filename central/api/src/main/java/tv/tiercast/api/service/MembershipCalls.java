@@ -25,8 +25,10 @@ import tv.tiercast.replication.Member;
 public final class MembershipCalls {
     private final Backend backend;
     private final AuditLog audit;
+    private final HistoryAccess history;
 
-    public MembershipCalls(Backend backend, AuditLog audit) {
+    public MembershipCalls(Backend backend, AuditLog audit, HistoryAccess history) {
+        this.history = history;
         this.backend = backend;
         this.audit = audit;
     }
@@ -61,6 +63,7 @@ public final class MembershipCalls {
 
     public Empty remove(ControllerId request, String who) {
         requireOther(request);
+        history.requireHandedOn(request.getId());
         return done(() -> backend.cluster().remove(request.getId()), who, "controller remove", "" + request.getId());
     }
 

@@ -103,8 +103,9 @@ final class ThreeControllers implements AutoCloseable {
                     platform,
                     new ControllerSettings(ClusterSettings.of(member.id(), data), null, new Queries()),
                     history.chronicler());
-            servers.add(ApiServer.start(
-                    node, history.join(node), credentials, keys.controllerKeys(member.id()), member.apiAddress()));
+            history.join(node);
+            servers.add(
+                    ApiServer.start(node, history, credentials, keys.controllerKeys(member.id()), member.apiAddress()));
         }
         try (OperatorClient client = new OperatorClient(profile())) {
             await(client::ready);

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import tv.tiercast.history.row.CoveredSpan;
@@ -18,6 +19,8 @@ import tv.tiercast.history.store.HistoryTable;
 final class BestCopies {
     private static final int WHOLE = 100;
 
+    private record Copy(int controller, long parcel) {}
+
     private final Map<Integer, List<CoveredSpan>> shares = new TreeMap<>();
     private final int fromMinute;
     private final BitSet recorded = new BitSet();
@@ -26,23 +29,31 @@ final class BestCopies {
     BestCopies(Map<Integer, List<CoveredSpan>> coverage, Set<Integer> shards, int fromMinute, int toMinute) {
         this.fromMinute = fromMinute;
         int[] grades = new int[toMinute - fromMinute];
-        int[] holders = new int[grades.length];
+        Copy[] holders = new Copy[grades.length];
         for (int shard : shards) {
             Arrays.fill(grades, 0);
-            Arrays.fill(holders, -1);
+            Arrays.fill(holders, null);
             coverage.forEach((controller, spans) -> spans.stream()
                     .filter(span -> span.getShard() == shard)
                     .forEach(span -> {
+                        Copy copy = new Copy(controller, span.getParcel());
                         int end = Math.min(toMinute, span.getToMinute()) - fromMinute;
                         for (int minute = Math.max(0, span.getFromMinute() - fromMinute); minute < end; minute++) {
                             if (span.getGrade() > grades[minute]) {
                                 grades[minute] = span.getGrade();
-                                holders[minute] = controller;
+                                holders[minute] = copy;
                             }
                         }
                     }));
             share(shard, grades, holders);
         }
+    }
+
+    /** The same span, graded so that it loses only if it is a part and the other is whole. */
+    static CoveredSpan favoured(CoveredSpan span) {
+        return span.toBuilder()
+                .setGrade(span.getGrade() < WHOLE ? WHOLE - 1 : Integer.MAX_VALUE)
+                .build();
     }
 
     /** By controller. */
@@ -73,7 +84,7 @@ final class BestCopies {
         return gaps;
     }
 
-    private void share(int shard, int[] grades, int[] holders) {
+    private void share(int shard, int[] grades, Copy[] holders) {
         int from = 0;
         for (int minute = 0; minute < grades.length; minute++) {
             if (grades[minute] > 0) {
@@ -82,11 +93,12 @@ final class BestCopies {
             if (grades[minute] < WHOLE) {
                 flawed.set(minute);
             }
-            if (minute + 1 == grades.length || holders[minute + 1] != holders[from]) {
-                if (holders[from] >= 0) {
-                    shares.computeIfAbsent(holders[from], controller -> new ArrayList<>())
+            if (minute + 1 == grades.length || !Objects.equals(holders[minute + 1], holders[from])) {
+                if (holders[from] != null) {
+                    shares.computeIfAbsent(holders[from].controller, controller -> new ArrayList<>())
                             .add(CoveredSpan.newBuilder()
                                     .setShard(shard)
+                                    .setParcel(holders[from].parcel)
                                     .setFromMinute(fromMinute + from)
                                     .setToMinute(fromMinute + minute + 1)
                                     .build());

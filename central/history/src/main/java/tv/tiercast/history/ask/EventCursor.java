@@ -14,7 +14,7 @@ import tv.tiercast.runtime.BadInputException;
  * @param passed and so many of that very moment
  */
 public record EventCursor(long learntMs, int passed) {
-    private static final Pattern FORM = Pattern.compile("(\\d{1,14})-(\\d{1,6})");
+    private static final Pattern FORM = Pattern.compile("(\\d{1,14})-(\\d{1,9})");
     private static final long FIRST_REACH_MS = 2000;
 
     /** Events, and where the next ones begin. */
@@ -30,20 +30,19 @@ public record EventCursor(long learntMs, int passed) {
 
     /** Up to {@code limit} events before {@code toMs}. It reaches ever further, so that a busy fleet is not sorted whole. */
     public Page read(Investigation history, long toMs, int limit) {
-        List<PastEvent> events = new ArrayList<>();
-        int wanted = passed + limit;
-        long startMs = learntMs;
-        for (long reachMs = FIRST_REACH_MS; startMs < toMs && events.size() < wanted; reachMs *= 4) {
+        List<PastEvent> events =
+                new ArrayList<>(passed == 0 ? List.of() : history.restOfMoment(learntMs, passed, limit));
+        long startMs = passed == 0 ? learntMs : learntMs + 1;
+        for (long reachMs = FIRST_REACH_MS; startMs < toMs && events.size() < limit; reachMs *= 4) {
             long endMs = Math.min(toMs, startMs + reachMs);
-            events.addAll(history.stream(startMs, endMs, wanted - events.size()));
+            events.addAll(history.stream(startMs, endMs, limit - events.size()));
             startMs = endMs;
         }
-        List<PastEvent> page = events.subList(Math.min(passed, countAt(learntMs, events)), events.size());
-        if (events.size() < wanted) {
-            return new Page(page, new EventCursor(toMs, 0));
+        if (events.size() < limit) {
+            return new Page(events, new EventCursor(toMs, 0));
         }
-        long lastMs = EventOrder.learntMs(events.get(wanted - 1));
-        return new Page(page, new EventCursor(lastMs, countAt(lastMs, events)));
+        long lastMs = EventOrder.learntMs(events.get(limit - 1));
+        return new Page(events, new EventCursor(lastMs, countAt(lastMs, events) + (lastMs == learntMs ? passed : 0)));
     }
 
     @Override

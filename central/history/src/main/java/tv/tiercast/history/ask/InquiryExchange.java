@@ -41,6 +41,7 @@ public final class InquiryExchange implements AutoCloseable {
     private final ExecutorService forCoverage;
     private final ExecutorService forStories;
     private final ExecutorService forRows;
+    private final ExecutorService forParcels;
     private final Map<Long, CompletableFuture<ByteString>> open = new ConcurrentHashMap<>();
     private final AtomicLong calls = new AtomicLong(ThreadLocalRandom.current().nextLong());
     private volatile BiConsumer<Integer, ByteString> sender = (controller, message) -> {};
@@ -50,6 +51,7 @@ public final class InquiryExchange implements AutoCloseable {
         this.forCoverage = pool(threads);
         this.forStories = pool(threads);
         this.forRows = pool(threads);
+        this.forParcels = pool(threads);
     }
 
     public void sendBy(BiConsumer<Integer, ByteString> sender) {
@@ -75,6 +77,7 @@ public final class InquiryExchange implements AutoCloseable {
         forCoverage.shutdownNow();
         forStories.shutdownNow();
         forRows.shutdownNow();
+        forParcels.shutdownNow();
     }
 
     /** What it returns waits for the answer, which has an error if none came in time. */
@@ -128,6 +131,8 @@ public final class InquiryExchange implements AutoCloseable {
     private ExecutorService poolFor(Inquiry inquiry) {
         if (inquiry.getSubject() == Inquiry.Subject.COVERAGE) {
             return forCoverage;
+        } else if (inquiry.getWrittenOnly()) {
+            return forParcels;
         }
         return inquiry.getSubject() == Inquiry.Subject.STORY
                         || (inquiry.getSitesCount() == 1 && inquiry.getSubject() != Inquiry.Subject.STREAM)

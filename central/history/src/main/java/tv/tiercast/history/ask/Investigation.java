@@ -1,10 +1,14 @@
 package tv.tiercast.history.ask;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -12,7 +16,6 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tv.tiercast.history.row.AudienceMinute;
 import tv.tiercast.history.row.CoveredSpan;
@@ -20,6 +23,7 @@ import tv.tiercast.history.row.HarmMinute;
 import tv.tiercast.history.row.HistoryGap;
 import tv.tiercast.history.row.Inquiry;
 import tv.tiercast.history.row.InquiryAnswer;
+import tv.tiercast.history.row.MinuteSeries;
 import tv.tiercast.history.row.PastEvent;
 import tv.tiercast.history.row.SiteMinute;
 import tv.tiercast.history.row.TimelineStep;
@@ -33,6 +37,8 @@ import tv.tiercast.runtime.OperationFailedException;
 public final class Investigation {
     private static final Duration COVERAGE_PATIENCE = Duration.ofSeconds(5);
     private static final Duration PATIENCE = Duration.ofSeconds(50);
+    /** Audiences are read in stretches, so that no answer grows with the period. */
+    private static final long STRETCH_MS = 360 * HistoryTable.MINUTE_MS;
 
     /**
      * Whom to ask.
@@ -48,6 +54,7 @@ public final class Investigation {
     private final Set<Integer> shards;
     private final Map<Integer, List<CoveredSpan>> coverage = new TreeMap<>();
     private final Map<Integer, String> failures = new TreeMap<>();
+    private final List<Integer> damaged = new ArrayList<>();
     private BestCopies copies;
 
     /**
@@ -57,25 +64,23 @@ public final class Investigation {
      * @param needsViewers whether only copies with viewers' numbers will do
      */
     public Investigation(Witnesses witnesses, List<Integer> sites, long fromMs, long toMs, boolean needsViewers) {
+        this(witnesses, sites, fromMs, toMs, Inquiry.newBuilder().setNeedsViewers(needsViewers));
+    }
+
+    Investigation(Witnesses witnesses, List<Integer> sites, long fromMs, long toMs, Inquiry.Builder terms) {
         this.witnesses = witnesses;
         this.fromMs = fromMs;
-        this.period = Inquiry.newBuilder()
-                .setFromMs(fromMs - fromMs % HistoryTable.MINUTE_MS)
+        this.period = terms.setFromMs(fromMs - fromMs % HistoryTable.MINUTE_MS)
                 .setToMs(toMs)
                 .setShardCount(witnesses.shardCount)
                 .addAllSites(sites)
-                .setNeedsViewers(needsViewers)
                 .build();
         this.shards = (sites.isEmpty()
                         ? IntStream.range(0, witnesses.shardCount).boxed()
                         : sites.stream())
                 .map(site -> site % witnesses.shardCount)
                 .collect(Collectors.toSet());
-        Map<Integer, Inquiry> inquiries = new TreeMap<>();
-        witnesses.controllers.forEach(controller ->
-                inquiries.put(controller, about(Inquiry.Subject.COVERAGE).build()));
-        send(inquiries, COVERAGE_PATIENCE)
-                .forEach((controller, answer) -> coverage.put(controller, answer.getSpansList()));
+        survey(witnesses.controllers);
         this.copies = chooseCopies();
     }
 
@@ -126,16 +131,35 @@ public final class Investigation {
 
     /** The first events that were learnt of in a part of the period. */
     public List<PastEvent> stream(long startMs, long endMs, int limit) {
-        return ask(
-                        about(Inquiry.Subject.STREAM)
-                                .setFromMs(startMs)
-                                .setToMs(endMs)
-                                .setLimit(limit),
-                        InquiryAnswer::getEventsList)
-                .stream()
-                .sorted(EventOrder.AS_LEARNT)
-                .limit(limit)
-                .toList();
+        return stream(about(Inquiry.Subject.STREAM).setFromMs(startMs).setToMs(endMs), limit);
+    }
+
+    /** The first events of one millisecond, after so many. Those are skipped where they lie, and never fetched. */
+    List<PastEvent> restOfMoment(long learntMs, int passed, int limit) {
+        Inquiry moment = about(Inquiry.Subject.STREAM)
+                .setFromMs(learntMs)
+                .setToMs(learntMs + 1)
+                .build();
+        NavigableMap<Integer, Long> counts = new TreeMap<>();
+        ask(moment.toBuilder().setSubject(Inquiry.Subject.STREAM_COUNTS), InquiryAnswer::getCountsList)
+                .forEach(count -> counts.put(count.getSite(), count.getEvents()));
+        long skipped = passed;
+        while (!counts.isEmpty() && counts.firstEntry().getValue() <= skipped) {
+            skipped -= counts.pollFirstEntry().getValue();
+        }
+        List<PastEvent> events = new ArrayList<>();
+        if (!counts.isEmpty()) {
+            events.addAll(stream(
+                    moment.toBuilder()
+                            .clearSites()
+                            .addSites(counts.pollFirstEntry().getKey())
+                            .setSkipped((int) skipped),
+                    limit));
+        }
+        if (!counts.isEmpty() && events.size() < limit) {
+            events.addAll(stream(moment.toBuilder().clearSites().addAllSites(counts.keySet()), limit - events.size()));
+        }
+        return events;
     }
 
     public List<SiteMinute> siteTotals() {
@@ -148,18 +172,40 @@ public final class Investigation {
 
     /** Oldest first. Steps of which nothing is recorded are left out. */
     public List<TimelineStep> timeline(long stepMs) {
+        Map<Long, Long> lowestKbps = new HashMap<>();
+        byMinute(ask(about(Inquiry.Subject.LOWEST_BUDGETS), InquiryAnswer::getSeriesList))
+                .forEach((minuteMs, kbps) -> lowestKbps.merge(minuteMs - minuteMs % stepMs, kbps, Math::min));
         return RowSums.of(ask(about(Inquiry.Subject.TIMELINE).setStepMs(stepMs), InquiryAnswer::getStepsList)).stream()
                 .sorted(Comparator.comparingLong(TimelineStep::getFromMs))
                 .map(sum -> meanOf(sum, copies.recordedMinutes(sum.getFromMs(), sum.getFromMs() + stepMs)))
+                .map(step -> step.toBuilder()
+                        .setLowestBudgetKbps(lowestKbps.getOrDefault(step.getFromMs(), 0L))
+                        .build())
                 .toList();
     }
 
-    /** Each channel's audience at the end of the period, and at each step before it. */
-    public List<AudienceMinute> channels(long stepMs) {
-        return RowSums.of(ask(about(Inquiry.Subject.CHANNELS).setStepMs(stepMs), InquiryAnswer::getAudiencesList));
+    /** By channel, its audience over every minute. With channel 0, it is of all that were watched. */
+    public Map<Integer, AudienceTotal> audiences(int channel) {
+        Map<Integer, AudienceTotal> totals = new TreeMap<>();
+        for (long startMs = period.getFromMs(); startMs < period.getToMs(); startMs += STRETCH_MS) {
+            if (copies.recordedMinutes(startMs, startMs + STRETCH_MS) > 0) {
+                ask(
+                                about(Inquiry.Subject.CHANNEL_VIEWERS)
+                                        .setChannel(channel)
+                                        .setFromMs(startMs)
+                                        .setToMs(Math.min(period.getToMs(), startMs + STRETCH_MS)),
+                                InquiryAnswer::getSeriesList)
+                        .stream()
+                        .collect(Collectors.groupingBy(MinuteSeries::getChannel))
+                        .forEach((watched, series) -> totals.put(
+                                watched,
+                                totals.getOrDefault(watched, AudienceTotal.NONE).plus(byMinute(series))));
+            }
+        }
+        return totals;
     }
 
-    /** The same for each tier of one channel. */
+    /** The audience of each tier of a channel at the end of the period, and at each step before it. */
     public List<AudienceMinute> tiers(int channel, long stepMs) {
         return RowSums.of(ask(
                 about(Inquiry.Subject.TIERS).setChannel(channel).setStepMs(stepMs), InquiryAnswer::getAudiencesList));
@@ -174,11 +220,60 @@ public final class Investigation {
         return (period.getToMs() - 1) / HistoryTable.MINUTE_MS * HistoryTable.MINUTE_MS;
     }
 
-    /** At how many of those steps the audience was counted. */
-    public int recordedSteps(long stepMs) {
-        return (int) LongStream.iterate(lastMinuteMs(), ms -> ms >= period.getFromMs(), ms -> ms - stepMs)
-                .filter(ms -> copies.recordedMinutes(ms, ms + HistoryTable.MINUTE_MS) > 0)
-                .count();
+    /** How many minutes of the period have anything recorded. */
+    public int recordedMinutes() {
+        return copies.recordedMinutes(period.getFromMs(), lastMinuteMs() + HistoryTable.MINUTE_MS);
+    }
+
+    boolean hasHeardFrom(int controller) {
+        return coverage.containsKey(controller);
+    }
+
+    /** By holder, the best copies of the minutes that these controllers lack, or have only a part of while another has them whole. */
+    Map<Integer, List<CoveredSpan>> lackedBy(IntPredicate lacking) {
+        Map<Integer, List<CoveredSpan>> weighed = new TreeMap<>(coverage); weighed.replaceAll((controller, spans) -> lacking.test(controller) ? Lists.transform(spans, BestCopies::favoured) : spans);
+        return Maps.filterKeys(copiesAmong(weighed).shares(), controller -> !lacking.test(controller));
+    }
+
+    private void survey(List<Integer> controllers) {
+        coverage.keySet().removeAll(controllers);
+        send(
+                        Maps.toMap(
+                                controllers,
+                                controller -> about(Inquiry.Subject.COVERAGE).build()),
+                        COVERAGE_PATIENCE)
+                .forEach((controller, answer) -> coverage.put(
+                        controller,
+                        Stream.concat(answer.getSpansList().stream(), answer.getCopiedSpansList().stream())
+                                .toList()));
+        surveyDamaged();
+    }
+
+    /** Each time, at least one more file has been set aside. */
+    private void surveyDamaged() {
+        List<Integer> again = List.copyOf(damaged);
+        damaged.clear();
+        if (!again.isEmpty()) {
+            survey(again);
+        }
+    }
+
+    private List<PastEvent> stream(Inquiry.Builder inquiry, int limit) {
+        return ask(inquiry.setLimit(limit), InquiryAnswer::getEventsList).stream()
+                .sorted(EventOrder.AS_LEARNT)
+                .limit(limit)
+                .toList();
+    }
+
+    /** Adds up the parts that several controllers have of one series. */
+    private static Map<Long, Long> byMinute(List<MinuteSeries> parts) {
+        Map<Long, Long> sums = new HashMap<>();
+        for (MinuteSeries part : parts) {
+            for (int i = 0; i < part.getMinutesCount(); i++) {
+                sums.merge(part.getMinutes(i) * HistoryTable.MINUTE_MS, part.getFigures(i), Long::sum);
+            }
+        }
+        return sums;
     }
 
     private List<PastEvent> around(Inquiry.Builder inquiry, long momentMs, int before, int after) {
@@ -212,6 +307,7 @@ public final class Investigation {
                         .toList();
             }
             coverage.keySet().removeAll(failures.keySet());
+            surveyDamaged();
             copies = chooseCopies();
         }
     }
@@ -226,6 +322,8 @@ public final class Investigation {
             InquiryAnswer answer = call.get();
             if (answer.getError().isEmpty()) {
                 answers.put(controller, answer);
+            } else if (answer.getFoundDamage()) {
+                damaged.add(controller);
             } else {
                 failures.put(controller, answer.getError());
             }
@@ -237,8 +335,12 @@ public final class Investigation {
         if (coverage.isEmpty()) {
             throw new OperationFailedException("no history could be read; " + failuresInWords());
         }
+        return copiesAmong(coverage);
+    }
+
+    private BestCopies copiesAmong(Map<Integer, List<CoveredSpan>> spans) {
         return new BestCopies(
-                coverage,
+                spans,
                 shards,
                 (int) (period.getFromMs() / HistoryTable.MINUTE_MS),
                 (int) (lastMinuteMs() / HistoryTable.MINUTE_MS) + 1);

@@ -158,7 +158,7 @@ public final class FleetFollower {
     private ShardMinute begin(int shard, long minuteMs) {
         ShardMinute minute = new ShardMinute(shard, minuteMs, namesViewers);
         write(() -> {
-            if (writer.hasEndedWith(minuteMs)) {
+            if (writer.hasWritten(minuteMs)) {
                 minute.leaveOut();
             }
         });

@@ -1,5 +1,8 @@
 package tv.tiercast.history.store;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -14,36 +17,44 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Folders;
 
-/** The history's files. A file appears whole or not at all. Any thread may call it. */
+/** The history's files. A file appears whole or not at all, and none is decoded unless it is {@link #verified}. Any thread may call it. */
 public final class HistoryFolder {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryFolder.class);
     private static final String SCRATCH = "tiercast-scratch";
 
     private final Path root;
+    private final LongSupplier freeBytes;
     private final ReadWriteLock inUse = new ReentrantReadWriteLock();
     private final AtomicLong scratchNames = new AtomicLong();
-    private final Map<HistoryTable, Long> lastWrites = new EnumMap<>(HistoryTable.class);
-    private boolean recovered;
+    /** Held while a number is taken, and while files change their names, which a listing could miss. */
+    private final Object numbering = new Object();
+
+    private boolean scratchEmptied;
 
     /** It touches the disk only when it is first used. */
     public HistoryFolder(Path root) {
+        this(root, () -> freeBytesAt(root.toFile()));
+    }
+
+    /** @param freeBytes on its disk */
+    public HistoryFolder(Path root, LongSupplier freeBytes) {
+        this.freeBytes = freeBytes;
         this.root = root.toAbsolutePath();
     }
 
@@ -55,32 +66,63 @@ public final class HistoryFolder {
     /** A new name in a folder that is emptied at each start. */
     public Path scratch() throws IOException {
         prepare();
-        return root.resolve(SCRATCH).resolve(Long.toString(scratchNames.incrementAndGet()));
+        return scratchNamed(scratchNames.incrementAndGet());
     }
 
-    /** SQL that holds for a {@code minute_ms} of which no file is known to be damaged. */
-    public String undamagedMinutes() throws IOException {
-        StringBuilder sql = new StringBuilder("true");
+    /** The minutes, counted from 1970, of which a file is known to be damaged. */
+    public RangeSet<Long> damagedMinutes() throws IOException {
+        RangeSet<Long> minutes = TreeRangeSet.create();
         for (HistoryTable table : HistoryTable.values()) {
             for (HistoryFile file : list(table, "*.damaged")) {
-                sql.append(" AND minute_ms NOT BETWEEN " + file.fromMs() + " AND " + file.lastMs());
+                minutes.add(Range.closedOpen(
+                        file.fromMs() / HistoryTable.MINUTE_MS, file.lastMs() / HistoryTable.MINUTE_MS + 1));
             }
         }
-        return sql.toString();
+        return minutes;
     }
 
-    /** After an error in reading these times, finds the files that are at fault. Their minutes then count as not recorded. */
-    public void setDamagedAside(SQLException error, HistoryTable table, long fromMs, long toMs, SqlEngine engine)
-            throws IOException {
-        if (SqlEngine.isOutOfMeans(error)) {
-            return;
+    /** Whether some rows of these times cannot be read until {@link OldFiles} has got to them. */
+    public boolean awaitsConversion(long fromMs, long toMs) throws IOException {
+        return unconverted().stream().anyMatch(file -> file.overlaps(fromMs, toMs));
+    }
+
+    /** The newest first. */
+    List<HistoryFile> unconverted() throws IOException {
+        List<HistoryFile> files = new ArrayList<>();
+        for (HistoryTable table : HistoryTable.values()) {
+            list(table).stream().filter(HistoryFile::awaitsConversion).forEach(files::add);
         }
-        for (HistoryFile file : overlapping(table, fromMs, toMs)) {
-            if (engine.findsDamageIn(pathOf(file))) {
-                LOG.warn("{} is damaged, and is set aside", pathOf(file));
-                Files.move(pathOf(file), pathOf(file.asDamaged()));
+        files.sort(Comparator.comparingLong(HistoryFile::lastMs).reversed());
+        return files;
+    }
+
+    /** Their paths, once every byte is checked. A damaged file can crash the decoder, or pass for other rows. */
+    List<Path> verified(List<HistoryFile> files) throws IOException {
+        List<Path> sound = new ArrayList<>();
+        for (HistoryFile file : files) {
+            if (file.awaitsConversion()) {
+                throw new IOException(OldFiles.UNDER_WAY);
+            } else if (HistoryFile.checksumOf(pathOf(file)).equals(file.checksum())) {
+                sound.add(pathOf(file));
+            } else {
+                setAside(file);
             }
         }
+        if (sound.size() < files.size()) {
+            throw new DamagedHistoryException();
+        }
+        return sound;
+    }
+
+    /** Its minutes then count as not recorded. */
+    void setAside(HistoryFile file) throws IOException {
+        LOG.warn("{} is damaged, and is set aside", pathOf(file));
+        Files.move(pathOf(file), pathOf(file.asDamaged()), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** The files that have rows of these times. */
+    public TableFiles written(HistoryTable table, long fromMs, long toMs) throws IOException {
+        return new TableFiles(this, overlapping(table, fromMs, toMs), null);
     }
 
     List<HistoryFile> overlapping(HistoryTable table, long fromMs, long toMs) throws IOException {
@@ -89,34 +131,51 @@ public final class HistoryFolder {
                 .toList();
     }
 
-    /** In the order of their writing. */
+    /** In the order of their writing, without those whose rows another has. */
     List<HistoryFile> list(HistoryTable table) throws IOException {
-        return list(table, "*");
+        List<HistoryFile> files = list(table, "*");
+        files.removeAll(supersededAmong(files));
+        return files;
     }
 
     Path pathOf(HistoryFile file) {
         return root.resolve(file.table().folderName()).resolve(file.name());
     }
 
-    /** What a failed write, or a question that was given up, has left in the scratch folder. */
-    void deleteLeftovers() throws IOException {
-        long abandonedMs = System.currentTimeMillis() - TimeUnit.MINUTES.toMillis(5);
-        File[] old =
-                root.resolve(SCRATCH).toFile().listFiles(file -> file.isFile() && file.lastModified() < abandonedMs);
-        for (File file : Objects.requireNonNullElse(old, new File[0])) {
-            Files.deleteIfExists(file.toPath());
+    /** Ends the merges and conversions that a crash has interrupted. */
+    void deleteSuperseded() throws IOException {
+        for (HistoryTable table : HistoryTable.values()) {
+            for (HistoryFile file : supersededAmong(list(table, "*"))) {
+                Files.deleteIfExists(pathOf(file));
+            }
         }
     }
 
-    long freeBytes() {
-        return root.toFile().getUsableSpace();
+    List<File> scratchFiles() {
+        return List.of(Objects.requireNonNullElse(root.resolve(SCRATCH).toFile().listFiles(File::isFile), new File[0]));
     }
 
-    /** Takes a file from {@link #scratch}, whose rows lie between these times. */
+    /** The path that {@link #scratch} has given with this name. */
+    Path scratchNamed(long name) {
+        return root.resolve(SCRATCH).resolve(Long.toString(name));
+    }
+
+    boolean hasLessFreeThan(long bytes) {
+        return freeBytes.getAsLong() < bytes;
+    }
+
+    /** Takes a file from {@link #scratch}, whose rows lie between these times. The folder may be another disk's by now. */
     void add(Path written, HistoryTable table, long fromMs, long lastMs) throws IOException {
-        long write = nextWrite(table);
+        String checksum = HistoryFile.checksumOf(written);
         sync(written);
-        place(written, new HistoryFile(table, fromMs, lastMs, write, write, false));
+        synchronized (numbering) {
+            long write = 1
+                    + list(table, "*").stream()
+                            .mapToLong(HistoryFile::lastWrite)
+                            .max()
+                            .orElse(0);
+            place(written, new HistoryFile(table, fromMs, lastMs, write, write, checksum, false));
+        }
     }
 
     /** Puts a file from {@link #scratch} in the place of consecutive ones that have the same rows. */
@@ -127,12 +186,15 @@ public final class HistoryFolder {
                 parts.stream().mapToLong(HistoryFile::lastMs).max().orElseThrow(),
                 parts.get(0).firstWrite(),
                 parts.get(parts.size() - 1).lastWrite(),
+                HistoryFile.checksumOf(written),
                 false);
         sync(written);
         lockOutReaders();
         try {
-            place(written, merged);
-            delete(parts);
+            synchronized (numbering) {
+                place(written, merged);
+                delete(parts);
+            }
         } finally {
             inUse.writeLock().unlock();
         }
@@ -166,34 +228,33 @@ public final class HistoryFolder {
             paths.forEach(path ->
                     HistoryFile.named(table, String.valueOf(path.getFileName())).ifPresent(files::add));
         } catch (NoSuchFileException | NotDirectoryException e) {
-            return List.of();
+            return files;
         }
-        files.sort(Comparator.comparingLong(HistoryFile::firstWrite).thenComparingLong(file -> -file.lastWrite()));
+        files.sort(Comparator.comparingLong(HistoryFile::firstWrite)
+                .thenComparingLong(file -> -file.lastWrite())
+                .thenComparing(file -> file.checksum().isEmpty()));
         return files;
     }
 
-    private synchronized long nextWrite(HistoryTable table) {
-        return lastWrites.merge(table, 1L, Long::sum);
+    /** Takes them in the order of their writing. */
+    private static Set<HistoryFile> supersededAmong(List<HistoryFile> files) {
+        Set<HistoryFile> superseded = new HashSet<>();
+        List<HistoryFile> reaching = new ArrayList<>();
+        for (HistoryFile file : files) {
+            reaching.removeIf(earlier -> earlier.lastWrite() < file.firstWrite());
+            if (reaching.stream().anyMatch(earlier -> earlier.supersedes(file))) {
+                superseded.add(file);
+            }
+            reaching.add(file);
+        }
+        return superseded;
     }
 
-    /** Clears away what a crash has left, once: unfinished files, and the parts of one that was merged. */
     private synchronized void prepare() throws IOException {
-        if (!recovered) {
-            if (Files.exists(root.resolve(SCRATCH))) {
-                MoreFiles.deleteRecursively(root.resolve(SCRATCH), RecursiveDeleteOption.ALLOW_INSECURE);
-            }
-            for (HistoryTable table : HistoryTable.values()) {
-                long lastWrite = 0;
-                for (HistoryFile file : list(table)) {
-                    if (file.lastWrite() <= lastWrite) {
-                        Files.delete(pathOf(file));
-                    }
-                    lastWrite = Math.max(lastWrite, file.lastWrite());
-                }
-                lastWrites.put(table, lastWrite);
-            }
-            recovered = true;
+        if (!scratchEmptied && Files.exists(root.resolve(SCRATCH))) {
+            MoreFiles.deleteRecursively(root.resolve(SCRATCH), RecursiveDeleteOption.ALLOW_INSECURE);
         }
+        scratchEmptied = true;
         createPrivate(root.resolve(SCRATCH));
     }
 
@@ -216,5 +277,10 @@ public final class HistoryFolder {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             channel.force(true);
         }
+    }
+
+    /** A disk that cannot be asked has no size at all, and is not known to be full. */
+    private static long freeBytesAt(File folder) {
+        return folder.getTotalSpace() == 0 ? Long.MAX_VALUE : folder.getUsableSpace();
     }
 }

@@ -40,6 +40,11 @@ public enum HistoryTable {
         return hasEvents() ? "(at_ms + delay_ms)" : "minute_ms";
     }
 
+    /** SQL for when it happened. */
+    String happenedMs() {
+        return hasEvents() ? "at_ms" : "minute_ms";
+    }
+
     public boolean hasSites() {
         return row.findFieldByName("site") != null;
     }

@@ -1,10 +1,14 @@
 package tv.tiercast.history.store;
 
 import com.google.common.collect.Lists;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Deletes the oldest hours, and merges small files so that a question opens few. */
+/** Deletes the oldest hours, converts {@link OldFiles}, and merges small files so that a question opens few. One thread owns it. */
 public final class Housekeeper {
     private static final Logger LOG = LoggerFactory.getLogger(Housekeeper.class);
 
@@ -23,13 +27,25 @@ public final class Housekeeper {
     /** About as many rows as can be sorted in {@link #MEMORY_MIB}. */
     private static final long MERGED_BYTES = 16 << 20;
 
-    private static final int MEMORY_MIB = 320;
+    static final int MEMORY_MIB = 320;
     private static final int MOST_PUT_OFF = 15;
+    private static final long TIDY_EVERY_MS = 20_000;
+    private static final Duration CONVERTING = Duration.ofSeconds(20);
+    private static final long ABANDONED_AFTER_MS = 300_000;
+    /** The time that an operator has to put a wrong clock right. */
+    private static final long CLOCK_DOUBTED_MS = 86_400_000;
 
     private final HistoryFolder folder;
     private final long keptMs;
     private final long maxBytes;
     private final Runnable onEmptied;
+    /** By hour, since when the time of day has called it too old. Like the next two, these are monotonic times. */
+    private final Map<Long, Long> overdueSinceMs = new HashMap<>();
+
+    private long nextTidyMs = Long.MIN_VALUE;
+    private long nextSweepMs = Long.MIN_VALUE;
+    private List<File> oldScratch = List.of();
+    private volatile long roomFromMs;
     private long warnedHour;
     private int putOff;
 
@@ -41,12 +57,19 @@ public final class Housekeeper {
         this.onEmptied = onEmptied;
     }
 
-    /** While the controller is busy, merging waits, though not for ever. */
-    public void tidy(long wallMs, boolean busy) {
+    /** Call it every second. While the controller is busy, merging waits, though not for ever. */
+    public void tidy(long wallMs, long monotonicMs, boolean busy) {
+        makeRoom(wallMs);
+        if (monotonicMs < nextTidyMs) {
+            return;
+        }
+        nextTidyMs = monotonicMs + TIDY_EVERY_MS;
         try {
-            folder.deleteLeftovers();
+            folder.deleteSuperseded();
+            sweepScratch(monotonicMs);
+            deleteExpired(wallMs, monotonicMs);
             deleteOldest(wallMs);
-            if (busy && ++putOff <= MOST_PUT_OFF) {
+            if (!new OldFiles(folder).convertFor(CONVERTING) || (busy && ++putOff <= MOST_PUT_OFF)) {
                 return;
             }
             putOff = 0;
@@ -58,29 +81,78 @@ public final class Housekeeper {
         }
     }
 
-    private void deleteOldest(long wallMs) throws IOException {
-        NavigableMap<Long, List<HistoryFile>> hours = new TreeMap<>();
-        long bytes = 0;
-        for (HistoryTable table : Lists.reverse(List.of(HistoryTable.values()))) {
-            for (HistoryFile file : folder.list(table)) {
-                hours.computeIfAbsent(file.hour(), hour -> new ArrayList<>()).add(file);
-                bytes += sizeOf(file);
+    /** Gives way if the disk is nearly full. Otherwise it is quick. */
+    public void makeRoom(long wallMs) {
+        try {
+            if (folder.hasLessFreeThan(KEPT_FREE_BYTES)) {
+                deleteOldest(wallMs);
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("The next tidying tries again, and warns", e);
+        }
+    }
+
+    /** The time from which rows would be kept, if they were added now. Any thread may call it. */
+    public long keepsFromMs(long wallMs) {
+        return folder.hasLessFreeThan(KEPT_FREE_BYTES) ? wallMs : Math.max(wallMs - keptMs, roomFromMs);
+    }
+
+    /** Deletes what a failed write, or a question that was given up, has left. */
+    private void sweepScratch(long monotonicMs) throws IOException {
+        if (monotonicMs >= nextSweepMs) {
+            nextSweepMs = monotonicMs + ABANDONED_AFTER_MS;
+            for (File file : oldScratch) {
+                Files.deleteIfExists(file.toPath());
+            }
+            oldScratch = folder.scratchFiles();
+        }
+    }
+
+    /** The time of day may have jumped, so it needs a second witness: enough later hours in the folder, or a day of saying the same. */
+    private void deleteExpired(long wallMs, long monotonicMs) throws IOException {
+        NavigableMap<Long, List<HistoryFile>> hours = filesByHour();
+        Map<Long, List<HistoryFile>> overdue =
+                keptMs == 0 ? hours : hours.headMap(TimeUnit.MILLISECONDS.toHours(wallMs - keptMs));
+        overdueSinceMs.keySet().retainAll(overdue.keySet());
+        for (Map.Entry<Long, List<HistoryFile>> hour : overdue.entrySet()) {
+            long sinceMs = overdueSinceMs.computeIfAbsent(hour.getKey(), first -> monotonicMs);
+            if (TimeUnit.HOURS.toMillis(hours.tailMap(hour.getKey(), false).size()) >= keptMs
+                    || monotonicMs - sinceMs >= CLOCK_DOUBTED_MS) {
+                folder.delete(hour.getValue());
             }
         }
-        long firstKeptHour = TimeUnit.MILLISECONDS.toHours(wallMs - keptMs);
+    }
+
+    /** Until the rest fits. */
+    private void deleteOldest(long wallMs) throws IOException {
+        NavigableMap<Long, List<HistoryFile>> hours = filesByHour();
+        long bytes = hours.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(this::sizeOf)
+                .sum();
         for (Map.Entry<Long, List<HistoryFile>> hour : hours.entrySet()) {
-            if (hour.getKey() >= firstKeptHour) {
-                if (bytes <= maxBytes && folder.freeBytes() >= KEPT_FREE_BYTES) {
-                    return;
-                }
-                warnOfRoom(wallMs, bytes > maxBytes);
+            if (bytes <= maxBytes && !folder.hasLessFreeThan(KEPT_FREE_BYTES)) {
+                return;
             }
+            warnOfRoom(wallMs, bytes > maxBytes);
+            roomFromMs = TimeUnit.HOURS.toMillis(hour.getKey() + 1);
             bytes -= hour.getValue().stream().mapToLong(this::sizeOf).sum();
             folder.delete(hour.getValue());
         }
         if (!hours.isEmpty()) {
             onEmptied.run();
         }
+    }
+
+    /** Each hour's coverage comes first. */
+    private NavigableMap<Long, List<HistoryFile>> filesByHour() throws IOException {
+        NavigableMap<Long, List<HistoryFile>> hours = new TreeMap<>();
+        for (HistoryTable table : Lists.reverse(List.of(HistoryTable.values()))) {
+            for (HistoryFile file : folder.list(table)) {
+                hours.computeIfAbsent(file.hour(), hour -> new ArrayList<>()).add(file);
+            }
+        }
+        return hours;
     }
 
     private void warnOfRoom(long wallMs, boolean atLimit) {
@@ -121,17 +193,7 @@ public final class Housekeeper {
         HistoryFile first = parts.get(0);
         Path merged = folder.scratch();
         try (SqlEngine engine = new SqlEngine(1, MEMORY_MIB, folder.scratch())) {
-            try {
-                engine.write(SqlEngine.rowsOf(parts.stream().map(folder::pathOf).toList()), first.table(), merged);
-            } catch (SQLException e) {
-                folder.setDamagedAside(
-                        e,
-                        first.table(),
-                        first.lastMs(),
-                        parts.get(parts.size() - 1).lastMs() + 1,
-                        engine);
-                throw e;
-            }
+            engine.write(SqlEngine.rowsOf(folder.verified(parts)), first.table(), merged);
         }
         folder.replace(parts, merged);
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import java.sql.Array;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.duckdb.DuckDBAppender;
 
-/** Maps the fields of a flat message to columns, and back. */
+/** Maps the fields of a flat message to columns, and back. A last column has the number of a {@link Parcels parcel}, or 0. */
 final class RowColumns {
     private static final Map<EnumValueDescriptor, String> LABELS = new ConcurrentHashMap<>();
 
@@ -24,6 +25,13 @@ final class RowColumns {
     static String declare(Descriptor row) {
         return row.getFields().stream()
                 .map(field -> field.getName() + " " + typeOf(field))
+                .collect(Collectors.joining(", ", "", ", parcel BIGINT"));
+    }
+
+    /** SQL for each field, in its own type. */
+    static String casts(Descriptor row) {
+        return row.getFields().stream()
+                .map(field -> field.getName() + "::" + typeOf(field) + " AS " + field.getName())
                 .collect(Collectors.joining(", "));
     }
 
@@ -45,6 +53,7 @@ final class RowColumns {
                 to.append((String) value);
             }
         }
+        to.append(0L);
         to.endRow();
     }
 
@@ -61,7 +70,11 @@ final class RowColumns {
             Message.Builder message = prototype.newBuilderForType();
             for (int column = 0; column < fields.size(); column++) {
                 Object cell = rows.getObject(column + 1);
-                if (cell != null) {
+                if (cell instanceof Array list) {
+                    for (Object item : (Object[]) list.getArray()) {
+                        message.addRepeatedField(fields.get(column), valueOf(fields.get(column), item));
+                    }
+                } else if (cell != null) {
                     message.setField(fields.get(column), valueOf(fields.get(column), cell));
                 }
             }

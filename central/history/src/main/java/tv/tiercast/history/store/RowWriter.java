@@ -61,36 +61,32 @@ public final class RowWriter {
     /** The files with the rows of these times. A draft has the gathered ones, and those of the unfinished minute. */
     public TableFiles filesOf(HistoryTable table, long fromMs, long toMs, List<? extends Message> unfinished)
             throws IOException, SQLException {
-        List<Path> paths = new ArrayList<>(written(table, fromMs, toMs).paths());
+
         Gathered gathered = tables.get(table);
         String rows = DRAFT;
         if (gathered != null && gathered.fromMs < toMs) {
             gathered.appender.flush();
             rows = "(FROM " + DRAFT + " UNION ALL FROM " + table.folderName() + ")";
         } else if (unfinished.isEmpty()) {
-            return new TableFiles(paths, null);
+            return written(table, fromMs, toMs);
         }
         try (DuckDBAppender appender = engine().create(DRAFT, table)) {
             for (Message row : unfinished) {
                 RowColumns.append(row, appender);
             }
+            appender.flush();
         }
         Path draft = toScratch(rows, table);
-        paths.add(draft);
-        return new TableFiles(paths, draft);
+        return new TableFiles(folder, folder.overlapping(table, fromMs, toMs), draft);
     }
 
     public TableFiles written(HistoryTable table, long fromMs, long toMs) throws IOException {
-        return new TableFiles(
-                folder.overlapping(table, fromMs, toMs).stream()
-                        .map(folder::pathOf)
-                        .toList(),
-                null);
+        return folder.written(table, fromMs, toMs);
     }
 
-    /** Whether some writing has ended with the figures of this minute. */
-    public boolean hasEndedWith(long minuteMs) throws IOException {
-        return folder.list(HistoryTable.COVERAGE).stream().anyMatch(file -> file.lastMs() == minuteMs);
+    /** Whether the files reach over this minute already. */
+    public boolean hasWritten(long minuteMs) throws IOException {
+        return folder.list(HistoryTable.COVERAGE).stream().anyMatch(file -> file.overlaps(minuteMs, minuteMs + 1));
     }
 
     /** Forgets the gathered rows and frees their memory. It can be used again. */
@@ -112,7 +108,9 @@ public final class RowWriter {
     private void write(HistoryTable table) throws IOException, SQLException {
         Gathered gathered = tables.remove(table);
         if (gathered != null) {
-            gathered.appender.close();
+            try (DuckDBAppender appender = gathered.appender) {
+                appender.flush(); // closing would swallow an error
+            }
             folder.add(toScratch(table.folderName(), table), table, gathered.fromMs, gathered.lastMs);
         }
     }

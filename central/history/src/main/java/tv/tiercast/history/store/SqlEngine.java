@@ -2,7 +2,6 @@ package tv.tiercast.history.store;
 
 import com.google.common.base.Throwables;
 import com.google.protobuf.Message;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -55,18 +54,9 @@ public final class SqlEngine implements AutoCloseable {
         }
     }
 
-    /** Whether the file's contents are at fault, as they are not when memory or time runs out. */
-    boolean findsDamageIn(Path file) {
-        try {
-            execute("SELECT max(COLUMNS(*)) FROM " + rowsOf(List.of(file)));
-            return false;
-        } catch (SQLException e) {
-            return !isOutOfMeans(e) && Files.isReadable(file);
-        }
-    }
-
+    /** Whether the error says nothing about the files that were read. */
     static boolean isOutOfMeans(SQLException error) {
-        return Stream.of("Out of Memory", "INTERRUPT", "No space left", "Too many open files")
+        return Stream.of("No space left", "quota exceeded", "Cannot open file", "Could not write")
                 .anyMatch(String.valueOf(error.getMessage())::contains);
     }
 
