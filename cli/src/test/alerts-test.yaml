@@ -133,3 +133,21 @@ tests:
               runbook_url: https://c1/runbook#viewers_parked
               sites: 3 (Quay), 4 (Mill)
               cause: the budget has no room
+
+  - name: an alert has the cause and the sites of its own severity, and links to the controller that was scraped last
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tiercast",instance="c0"}', values: 1 0x4}
+      - {series: 'up{job="tiercast",instance="c1"}', values: 1 1 0x3}
+      - {series: 'up{job="tiercast",instance="c2"}', values: 1 0x4}
+      - {series: 'tiercast_alarm{alarm="no_standby",severity="warning"}', values: 1x5}
+      - {series: 'tiercast_alarm_detail{alarm="no_standby",severity="advice",detail="a"}', values: 1x5}
+      - {series: 'tiercast_alarm_detail{alarm="no_standby",severity="warning",detail="b"}', values: 1x5}
+      - {series: 'tiercast_site_alarm{alarm="no_standby",severity="advice",site="0",name="west"}', values: 1x5}
+      - {series: 'tiercast_site_alarm{alarm="no_standby",severity="warning",site="7",name="east"}', values: 1x5}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: TiercastAlarm
+        exp_alerts:
+          - exp_labels: {severity: warning, alarm: no_standby}
+            exp_annotations: {summary: tiercast status shows the alarm no_standby, runbook: "docs/on-call.md#no_standby", runbook_url: "https://c1/runbook#no_standby", sites: 7 (east), cause: b}

@@ -24,12 +24,15 @@ groups:
 
       - record: tiercast:site_alarm:held
         expr: >-
-          max by (alarm, site, name, region) (tiercast_site_alarm)
+          max by (alarm, severity, site, name, region) (tiercast_site_alarm)
           or (tiercast:site_alarm:held unless on () tiercast_shards_unserved and on () last_over_time(tiercast_shards_unserved[1h]))
 
-      # A controller that is up, if there is one.
+      - record: tiercast:last_scraped
+        expr: timestamp(up{job="tiercast"} == 1) or (tiercast:last_scraped and up) or up{job="tiercast"}
+
+      # The controller that was scraped last. Without a quorum it soon refuses the token, but it still serves the runbook.
       - record: tiercast:runbook_host
-        expr: topk(1, up{job="tiercast"})
+        expr: topk(1, tiercast:last_scraped)
 
       - alert: TiercastNoQuorum
         expr: min(tiercast_shards_unserved) > 0 or absent(tiercast_shards_unserved)
@@ -91,8 +94,8 @@ groups:
           summary: Tiers do not reach their sites
           runbook: "docs/on-call.md#{{ $labels.alarm }}"
           runbook_url: '{{ with query "tiercast:runbook_host" }}https://{{ first . | label "instance" }}/runbook#{{ $labels.alarm }}{{ end }}'
-          sites: '{{ range $i, $site := printf "tiercast:site_alarm:held{alarm=%q}" $labels.alarm | query | sortByLabel "site" }}{{ if $i }}, {{ end }}{{ $site.Labels.site }} ({{ $site.Labels.name }}){{ end }}'
-          cause: '{{ with printf "tiercast_alarm_detail{alarm=%q}" $labels.alarm | query }}{{ first . | label "detail" }}{{ end }}'
+          sites: '{{ range $i, $site := printf "tiercast:site_alarm:held{alarm=%q,severity=%q}" $labels.alarm $labels.severity | query | sortByLabel "site" }}{{ if $i }}, {{ end }}{{ $site.Labels.site }} ({{ $site.Labels.name }}){{ end }}'
+          cause: '{{ with printf "tiercast_alarm_detail{alarm=%q,severity=%q}" $labels.alarm $labels.severity | query }}{{ first . | label "detail" }}{{ end }}'
 
       # A controller that is cut off hears nobody, so only those that reach the most shards are believed.
       - alert: TiercastLostRedundancy
@@ -151,5 +154,5 @@ groups:
           summary: "tiercast status shows the alarm {{ $labels.alarm }}"
           runbook: "docs/on-call.md#{{ $labels.alarm }}"
           runbook_url: '{{ with query "tiercast:runbook_host" }}https://{{ first . | label "instance" }}/runbook#{{ $labels.alarm }}{{ end }}'
-          sites: '{{ range $i, $site := printf "tiercast:site_alarm:held{alarm=%q}" $labels.alarm | query | sortByLabel "site" }}{{ if $i }}, {{ end }}{{ $site.Labels.site }} ({{ $site.Labels.name }}){{ end }}'
-          cause: '{{ with printf "tiercast_alarm_detail{alarm=%q}" $labels.alarm | query }}{{ first . | label "detail" }}{{ end }}'
+          sites: '{{ range $i, $site := printf "tiercast:site_alarm:held{alarm=%q,severity=%q}" $labels.alarm $labels.severity | query | sortByLabel "site" }}{{ if $i }}, {{ end }}{{ $site.Labels.site }} ({{ $site.Labels.name }}){{ end }}'
+          cause: '{{ with printf "tiercast_alarm_detail{alarm=%q,severity=%q}" $labels.alarm $labels.severity | query }}{{ first . | label "detail" }}{{ end }}'

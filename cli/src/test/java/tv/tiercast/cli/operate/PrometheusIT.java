@@ -60,6 +60,18 @@ class PrometheusIT {
                 String text = query.asText().replace("$__rate_interval", "5m").replaceAll("\\$(region|channel)", ".*");
                 eventually(() -> assertThat(value(text)).as(text).isNotNaN());
             }
+            for (JsonNode query : queries) {
+                String text = query.asText().replaceAll("\\$(region|channel)", ".*");
+                // As while a former leader's last scrape lingers.
+                String twice = text.replaceAll(
+                        "tiercast_(site_viewers|channel_viewers)\\b(\\{[^}]*})?",
+                        "($0 or label_replace($0, 'instance', 'former', '', ''))");
+                if (!twice.equals(text)) {
+                    eventually(() -> assertThat(value("sum(" + twice + ") - sum(" + text + ")"))
+                            .as(text)
+                            .isZero());
+                }
+            }
             eventually(() -> {
                 JsonNode page = annotationsOf("TiercastViewersParked");
                 assertThat(page.path("sites").asText()).matches("0 \\([^,]+\\)");

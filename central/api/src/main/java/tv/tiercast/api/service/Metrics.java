@@ -37,7 +37,7 @@ import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
 
 /**
- * This controller's Prometheus metrics. A site is reported only by its leader, so sums over controllers are right.
+ * This controller's Prometheus metrics. A site is reported only by its leader, though a former one's last scrape may linger.
  * Regions and alarms are reported by every controller, so that alerts outlive a failed scrape.
  */
 public final class Metrics {
@@ -127,7 +127,11 @@ public final class Metrics {
                 .toList();
         addSites(all, led);
         QualityMetrics.add(
-                all, backend.operator().figures(), led, backend.index().config());
+                all,
+                backend.operator().figures(),
+                led,
+                backend::shardOf,
+                backend.index().config());
         addRegions(all, view.sites());
         addAlarms(all, status.status().getAlarmsList(), view.sites());
         return all.build();
@@ -153,7 +157,7 @@ public final class Metrics {
                             && regions.count(site.getRegion()) < SITES_NAMED_IN_A_REGION
                             && regions.size() < SITES_NAMED) {
                         regions.add(site.getRegion());
-                        sites.add(Series.labelsOf(site).add("alarm", alarm.getName()));
+                        sites.add(Series.labelsOf(site).merge(name));
                     }
                 }
             }

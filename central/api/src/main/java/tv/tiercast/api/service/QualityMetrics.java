@@ -6,7 +6,6 @@ import static tv.tiercast.api.service.Series.gauges;
 import com.google.common.primitives.Longs;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -14,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import tv.tiercast.api.model.SiteSummary;
@@ -32,18 +33,23 @@ import tv.tiercast.protocol.ledger.Reason;
 
 /** The metrics of what viewers get, from the figures that their sites report. */
 final class QualityMetrics {
-    private record Reported(Labels labels, AudienceFigures audience) {}
+    private record Reported(int shard, Labels labels, AudienceFigures audience) {}
 
     private record Group(int channel, int kbps) {}
 
     private QualityMetrics() {}
 
-    static void add(MetricSnapshots.Builder all, FleetFigures figures, List<SiteSummary> led, NetworkConfig network) {
+    static void add(
+            MetricSnapshots.Builder all,
+            FleetFigures figures,
+            List<SiteSummary> led,
+            IntUnaryOperator shardOf,
+            NetworkConfig network) {
         List<Reported> sites = new ArrayList<>();
         for (SiteSummary site : led) {
             AudienceFigures audience = figures.audienceOf(site.getSite());
             if (audience != null && isHeard(site)) {
-                sites.add(new Reported(Series.labelsOf(site), audience));
+                sites.add(new Reported(shardOf.applyAsInt(site.getSite()), Series.labelsOf(site), audience));
             }
         }
         List<Reported> watched =
@@ -67,7 +73,14 @@ final class QualityMetrics {
                         watched,
                         Reported::labels,
                         site -> site.audience.getScoreSum() / site.audience.getViewers()))
-                .metricSnapshot(channelViewers(sites, network))
+                .metricSnapshot(gauges(
+                        "channel_viewers",
+                        "Viewers of each tier in each shard, where 0 is the slate",
+                        sites.stream().collect(Collectors.groupingBy(Reported::shard)).entrySet().stream()
+                                .flatMap(shard -> channelViewers(shard.getKey(), shard.getValue(), network).stream())
+                                .toList(),
+                        Map.Entry::getKey,
+                        Map.Entry::getValue))
                 .metricSnapshot(refusals(counts))
                 .metricSnapshot(histogram(
                         "request_seconds",
@@ -86,7 +99,8 @@ final class QualityMetrics {
     }
 
     /** Only the catalog's tiers and the slate have series, so that no site can add any. */
-    private static GaugeSnapshot channelViewers(List<Reported> sites, NetworkConfig network) {
+    private static List<Map.Entry<Labels, Long>> channelViewers(
+            int shard, List<Reported> sites, NetworkConfig network) {
         Map<Group, Long> members = new HashMap<>();
         for (Reported site : sites) {
             AudienceFigures audience = site.audience;
@@ -110,17 +124,14 @@ final class QualityMetrics {
                                             "name",
                                             channel.getName(),
                                             "kbps",
-                                            "" + kbps),
+                                            "" + kbps,
+                                            "shard",
+                                            "" + shard),
                                     count));
                         }
                     });
         }
-        return gauges(
-                "channel_viewers",
-                "Viewers of each tier, where 0 is the slate",
-                series,
-                Map.Entry::getKey,
-                Map.Entry::getValue);
+        return series;
     }
 
     /** The usual reasons start at 0, since Prometheus would not see a series' first rise. */
