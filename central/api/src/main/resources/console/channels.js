@@ -1,6 +1,6 @@
 // Who watches which channel, and at which tier.
 
-import {card, el, link, meter, muted, table, tile} from './dom.js';
+import {badge, card, el, link, meter, muted, table, tile} from './dom.js';
 import {count, dateTime, rate} from './format.js';
 import {address, minute, periodPage} from './period.js';
 import {plot} from './plot.js';
@@ -36,11 +36,14 @@ function drawOne(history, chosen, width) {
       tile('Load', rate(figures.load_kbps), 'on all uplinks')),
     ...history.rules.length ? [card('Rules, running or due', ruleTable(history.rules))] : [],
     card('Viewers by tier', plot({...history, steps: stepsOf(counts)}, lines, count, width)),
-    card('Tiers', table(['>Rate', 'Picture', 'Address', '>Viewers', '', '>Lowered', '>Sites'], tiers, tier => [
+    card('Tiers', table(['>Rate', 'Picture', 'Address', '>Viewers', '', '>Lowered', '>Sites', ''], tiers, tier => [
       tier.kbps ? rate(tier.kbps) : 'slate', tier.picture, tier.address, count(tier.viewers), meter(tier.viewers, figures.viewers),
-      count(tier.lowered), count(tier.sites)])),
+      count(tier.lowered), count(tier.sites), outage(history.disabled_tiers.find(each => each.kbps === tier.kbps))])),
   ];
 }
+
+const outage = disabled => disabled
+  ? badge('warning', `Disabled${disabled.until_wall_ms ? ` until ${dateTime(disabled.until_wall_ms)}` : ''}`) : '';
 
 function ruleTable(rules) {
   return table(['Least priority', '>Reserved tier', 'Region', 'From', 'Until'], rules, rule => [

@@ -13,12 +13,16 @@ export function alarmList(status) {
     alarm.sites === '' ? link('#/controllers', 'Controllers') : sitesLink(alarm.sites)));
 }
 
-/** `sites` is a list such as "3,10-19". */
+/** `sites` is a list such as "3,10-19", where "1-5/2" stands for 1, 3 and 5. */
 function sitesLink(sites) {
   if (/^\d+$/.test(sites)) {
     return link(`#/site/${sites}`, `Site ${sites}`);
   }
-  return link(`#/sites/${sites}`, sites.split(',').length > SHOWN_RANGES ? 'These sites' : `Sites ${sites}`);
+  const listed = sites.split(',').flatMap(range => {
+    const [first, last, step] = range.split(/[-/]/).map(Number);
+    return step ? Array.from({length: (last - first) / step + 1}, (_, i) => first + i * step) : range;
+  });
+  return link(`#/sites/${sites}`, listed.length > SHOWN_RANGES ? 'These sites' : `Sites ${listed.join(',')}`);
 }
 
 export function controllersPage() {

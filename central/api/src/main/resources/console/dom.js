@@ -47,7 +47,7 @@ function patch(node, wanted) {
     node.replaceWith(wanted);
     return;
   }
-  node.getAttributeNames().filter(name => !wanted.hasAttribute(name)).forEach(name => node.removeAttribute(name));
+  node.getAttributeNames().filter(name => name !== 'open' && !wanted.hasAttribute(name)).forEach(name => node.removeAttribute(name));
   for (const {name, value} of wanted.attributes) {
     if (name === 'style') {
       node.style.cssText = value; // the page's security policy forbids setting the attribute

@@ -37,7 +37,14 @@ export const siteName = site => site.name || `Site ${site.site}`;
 
 export const clock = wallMs => new Date(wallMs).toLocaleTimeString('en-GB');
 
-export const dateTime = wallMs => new Date(wallMs).toLocaleString('sv-SE');
+/** In the form that a field for times takes. */
+export const localTime = wallMs => new Date(wallMs).toLocaleString('sv-SE');
+
+/** The other moment with the same local time, in the hour that comes twice when summer time ends. */
+export const twinOf = wallMs => [-60, -30, 30, 60].map(minutes => wallMs + minutes * 60_000)
+  .find(otherMs => (new Date(otherMs).getTimezoneOffset() - new Date(wallMs).getTimezoneOffset()) * 60_000 === otherMs - wallMs);
+
+export const dateTime = wallMs => new Date(wallMs).toLocaleString('sv-SE', twinOf(wallMs) && {timeZoneName: 'shortOffset'});
 
 /** A time, with its date unless that is today. */
 export const moment = wallMs => new Date(wallMs).toDateString() === new Date().toDateString() ? clock(wallMs) : dateTime(wallMs);

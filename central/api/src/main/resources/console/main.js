@@ -162,6 +162,7 @@ function askForToken(cause) {
   main.replaceChildren(card('Sign in',
     el('form', {class: 'row', submit}, field, el('button', {class: 'primary'}, 'Sign in')),
     el('p', {class: 'muted'}, 'Paste an API token, or open the link that "tiercast console" prints.'),
+    el('p', {class: 'muted'}, 'If you went on to another controller, your sign-in went with you. Forward leads back there.'),
     el('output', {class: 'critical'}, cause)));
   field.focus();
 }

@@ -3,7 +3,7 @@
 import {search} from './api.js';
 import {card, el, link, muted, show, table} from './dom.js';
 import {dateTime, siteName} from './format.js';
-import {address, csvButton, gapNotes, timeField} from './period.js';
+import {address, csvButton, gapNotes, timeField, timeIn} from './period.js';
 
 const HOUR_MS = 3_600_000;
 
@@ -13,7 +13,7 @@ const maySee = caller => ['operator', 'viewing_history'].includes(caller.role);
 export function earlierForm(caller, number, atMs, ...more) {
   const submit = event => {
     event.preventDefault();
-    location.hash = `#/viewer/${number}/at/${Date.parse(event.target.at.value)}`;
+    location.hash = `#/viewer/${number}/at/${timeIn(event.target.at)}`;
   };
   return maySee(caller)
     ? el('form', {class: 'row', id: 'earlier', submit}, timeField('at', 'Time', atMs), el('button', {}, 'Why at that time?'), ...more)
@@ -39,7 +39,8 @@ export function pastViewerPage(caller, number, atMs) {
       card(`At ${dateTime(viewer.at_ms)}`, viewer.explanation, 'site' in viewer
         && el('p', {}, link(address('timeline', around), `The timeline of ${siteName({site: viewer.site, name: viewer.site_name})}`))),
       viewer.events.length > 0 && card('Around that time, newest first', table(['When', 'What'], viewer.events.reverse(),
-        ({event, explanation}) => [dateTime(event.at_ms), explanation], told => isPlace(told) ? 'current' : '')));
+        ({event, explanation}) => [link(`#/viewer/${number}/at/${event.at_ms}`, dateTime(event.at_ms)), explanation],
+        told => isPlace(told) ? 'current' : '')));
   }
 
   const form = earlierForm(caller, number, Number(atMs), csvButton(question, `viewer-${number}`, gaps), link(`#/viewer/${number}`, 'Now'));

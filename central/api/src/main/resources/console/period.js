@@ -2,16 +2,24 @@
 
 import {download, search} from './api.js';
 import {el, link, show} from './dom.js';
-import {dateTime} from './format.js';
+import {dateTime, localTime, twinOf} from './format.js';
 
 const LENGTHS_MS = {'1h': 3_600_000, '6h': 21_600_000, '24h': 86_400_000, '7d': 604_800_000};
 const FRESH_MS = 15_000;
 const NAMED_GAPS = 3;
 
-export const minute = wallMs => dateTime(wallMs).slice(0, -3);
+export const minute = wallMs => dateTime(wallMs).replace(/(:\d\d):\d\d/, '$1');
 
-export const timeField = (name, label, wallMs) =>
-  el('input', {type: 'datetime-local', name, 'aria-label': label, required: '', value: minute(wallMs).replace(' ', 'T')});
+export const timeField = (name, label, wallMs) => el('label', {}, `${label} `,
+  el('input', {type: 'datetime-local', step: 1, name, required: '', 'data-ms': wallMs, value: localTime(wallMs).replace(' ', 'T')}));
+
+const isEdited = field => Date.parse(field.value) !== Date.parse(field.defaultValue);
+
+/** Of a time that comes twice, it is the last that has passed. */
+export function timeIn(field) {
+  const firstMs = Date.parse(field.value);
+  return !isEdited(field) ? Number(field.dataset.ms) : twinOf(firstMs) <= Date.now() ? twinOf(firstMs) : firstMs;
+}
 
 export const address = (page, fields) => `#/${page}?${query(fields)}`;
 
@@ -38,8 +46,8 @@ export function periodPage({title, page, path, given, usual, ofSites, draw}) {
   const submit = event => {
     event.preventDefault();
     const form = Object.fromEntries(new FormData(event.target));
-    const edited = [event.target.from, event.target.to].some(field => field.value !== field.defaultValue);
-    location.hash = address(page, {...edited ? {from: Date.parse(form.from), to: Date.parse(form.to)} : chosen,
+    const edited = [event.target.from, event.target.to].some(isEdited);
+    location.hash = address(page, {...edited ? {from: timeIn(event.target.from), to: timeIn(event.target.to)} : chosen,
       sites: form.sites?.trim(), region: form.region?.trim()});
   };
   const text = (name, label, value = '') => el('input', {name, size: 10, placeholder: label, 'aria-label': label, value});
@@ -53,13 +61,16 @@ export function periodPage({title, page, path, given, usual, ofSites, draw}) {
   async function refresh() {
     if (Date.now() >= dueMs) {
       const askedMs = Date.now();
-      const answer = await search(question());
+      const answer = await search(question()).finally(() => dueMs || show(body));
       dueMs = chosen.to < askedMs ? Infinity : Date.now() + Math.max(FRESH_MS, 50 * (Date.now() - askedMs));
       show(gaps, gapNotes(answer.gaps));
       show(body, draw(answer, chosen, body.clientWidth));
     }
   }
 
-  const heading = title + (region ? ` of ${region}` : sites ? ` of ${/[,-]\d/.test(sites) ? 'sites' : 'site'} ${sites}` : '');
+  const heading = title + (region ? ` of ${region}` : sites ? ` of ${kindOf(sites)}${sites}` : '');
   return {title: heading, nodes: [el('h1', {}, heading), form, gaps, body], refresh, everyMs: 2000};
 }
+
+/** `sites` is a number, a list of numbers, or a name. */
+const kindOf = sites => /^\d+$/.test(sites) ? 'site ' : /^[\d\s,/-]+$/.test(sites) ? 'sites ' : '';

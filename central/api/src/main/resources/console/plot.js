@@ -1,7 +1,7 @@
-// Figures over a period of the history. Each step is flat, and tells its figures under the pointer.
+// Figures over a period of the history. Each step is flat, and tells its figures under the pointer. A table has them for keys and fingers.
 
 import {roundUp} from './chart.js';
-import {badge, el, muted, svg} from './dom.js';
+import {badge, el, muted, svg, table} from './dom.js';
 import {dateTime} from './format.js';
 import {minute} from './period.js';
 
@@ -43,5 +43,7 @@ export function plot({steps, step_ms: stepMs, to_ms: toMs, gaps}, lines, format,
       steps.map(step => svg('a', zoom ? {href: zoom(step), tabindex: -1} : {},
         svg('rect', {class: 'step', ...band(step.from_ms, step.from_ms + stepMs)}, svg('title', {}, figures(step)))))),
     el('div', {class: 'row'}, lines.map(line => badge(line.tone, line.label + (most([line]) > top ? ' (along the top where it is off the scale)' : '')))),
+    el('details', {}, el('summary', {class: 'muted'}, 'The figures'), table(['When', ...lines.map(line => `>${line.label}`)], steps,
+      step => [zoom ? el('a', {href: zoom(step)}, minute(step.from_ms)) : minute(step.from_ms), ...lines.map(line => format(line.of(step)))])),
   ];
 }

@@ -19,7 +19,7 @@ export function timelinePage(caller, given) {
       el('div', {class: 'row'}, link(address('report', {...chosen, sites, region}), 'The report of this period'),
         muted(`Each step is ${timeline.step_ms / 60_000} min. Click one to look closer.`)),
       card('Uplink', plot(timeline, [
-        line('Budget', 'short', 'budget_kbps', true),
+        line('Lowest budget', 'short', 'lowest_budget_kbps', true),
         line('Need', 'dark', 'need_kbps'),
         line('Carried', 'advice', 'load_kbps'),
       ], rate, width, zoom)),

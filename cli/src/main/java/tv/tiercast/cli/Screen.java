@@ -2,6 +2,7 @@ package tv.tiercast.cli;
 
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,9 +67,12 @@ public final class Screen {
         return JsonWriter.label(constant).replace('_', ' ');
     }
 
+    /** In the hour that comes twice when summer time ends, it has its offset. */
     public static String time(long wallMs) {
-        return DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSS", Locale.ROOT)
-                .format(Instant.ofEpochMilli(wallMs).atZone(ZoneId.systemDefault()));
+        ZonedDateTime time = Instant.ofEpochMilli(wallMs).atZone(ZoneId.systemDefault());
+        boolean twice = !time.withEarlierOffsetAtOverlap().equals(time.withLaterOffsetAtOverlap());
+        return DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSS" + (twice ? " xxx" : ""), Locale.ROOT)
+                .format(time);
     }
 
     public static String site(int number, String name) {

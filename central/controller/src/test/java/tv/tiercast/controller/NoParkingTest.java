@@ -6,6 +6,9 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.controller.query.Page;
+import tv.tiercast.controller.query.Query;
+import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -42,11 +45,15 @@ class NoParkingTest {
     }
 
     @Test
-    void aRemovedSiteAdmitsNobodyAndItsBudgetGoesWithItsViewers() {
+    void aRemovedSiteAdmitsNobodyAndItsBudgetGoesWithItsViewers() throws InvalidProtocolBufferException {
         cluster.configureWithoutParking(network -> network.removeSites(0));
         cluster.run(1_000);
 
         assertThat(refusalsOf(9, 2)).containsExactly(Reason.BUDGET);
+        assertThat(cluster.reply(0, 0, Query.newBuilder().setOverview(Page.getDefaultInstance()))
+                        .getDrainingList())
+                .extracting(SiteState::getViewers)
+                .containsExactly(3);
         IntStream.rangeClosed(1, 3).forEach(viewer -> agent.request(viewer, 0));
         cluster.await("the budget to go", () -> agent.ledger.budgetKbps() == 0);
         assertNobodyWasParked();

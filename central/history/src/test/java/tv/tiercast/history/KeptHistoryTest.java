@@ -163,6 +163,34 @@ class KeptHistoryTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 9})
+    void aLeaderThatIsPausedAsAMinuteEndsTakesNothingOutOfIt(int pausedS) {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            three.pass(59);
+            three.paused.add(0);
+            three.commit(0, SiteRecord.newBuilder().addChanges(join(1, 1, 400)));
+            three.pass(pausedS);
+            three.paused.clear();
+            Ledger ahead = three.ledgers[0];
+            three.ledgers[0] = Ledger.fromSnapshot(
+                    three.ledgers[1].snapshot().toBuilder().setSite(0).build());
+            three.paused.addAll(List.of(1, 2));
+            three.pass(1); // its first look is at the ledger that it had
+            three.paused.clear();
+            three.ledgers[0] = ahead;
+            if (pausedS > 3) {
+                assertThat(admitted(three)).as("before it has caught up").isEqualTo(1);
+            }
+            three.catchUp();
+            three.pass(10);
+            assertThat(three.ask().timeline(MINUTE_MS))
+                    .extracting(TimelineStep::getAdmitted)
+                    .containsExactly(1L, 0L);
+            assertThat(three.ask().gaps()).isEmpty();
+        }
+    }
+
     @Test
     void missedRecordsLeaveAGapAndTheSiteIsFollowedAgain() {
         try (ThreeHistories three = new ThreeHistories(root, true)) {
@@ -202,7 +230,7 @@ class KeptHistoryTest {
         RowWriter writer = new RowWriter(folder);
         FleetFollower stalled = new FleetFollower(writer, true);
         Ledger ledger = new Ledger(0);
-        OneSiteShard shard = new OneSiteShard(Lineup.builtIn(), ledger, true);
+        OneSiteShard shard = new OneSiteShard(Lineup.builtIn(), ledger, true, null);
         SiteRecord.Builder idle = SiteRecord.newBuilder();
         IntStream.range(0, 300_000)
                 .forEach(viewer -> idle.addChangesBuilder().setViewer(viewer).setGone(true));

@@ -2,18 +2,41 @@ package tv.tiercast.history;
 
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.LoadSample;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** A shard with one site of the same number. It has only what the history reads. */
-record OneSiteShard(Lineup lineup, Ledger ledger, boolean connected) implements ShardView, SiteView {
+record OneSiteShard(
+        Lineup lineup,
+        Ledger ledger,
+        boolean connected,
+        @Nullable Budget fittedEarly) implements ShardView, SiteView {
+    @Override
+    public Budget dueBudget() {
+        return fittedEarly == null ? ledger.budget() : fittedEarly;
+    }
+
+    @Override
+    public @Nullable StandingFallback fallback() {
+        return fittedEarly == null
+                ? null
+                : StandingFallback.newBuilder()
+                        .setBudgetKbps(Budgets.effectiveKbps(fittedEarly))
+                        .setParked(1)
+                        .build();
+    }
+
     @Override
     public int shard() {
         return ledger.site();

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.chain.Chain;
 import tv.tiercast.core.chain.Steps;
@@ -80,6 +81,7 @@ class RecordedEventsTest {
                 .extracting(AudienceMinute::getChannel, AudienceMinute::getKbps, AudienceMinute::getLowered)
                 .containsExactlyInAnyOrder(tuple(1, 2500, 0L), tuple(2, 400, 1L));
         assertThat(three.ask().siteEvents(three.wallMs, 9, 0))
+                .filteredOn(event -> event.getKind() == Kind.BUDGET)
                 .extracting(PastEvent::getDetail)
                 .containsExactly("declared by noc", "its normal budget");
     }
@@ -104,6 +106,73 @@ class RecordedEventsTest {
         assertThat(three.ask().timeline(120_000))
                 .extracting(TimelineStep::getLowestBudgetKbps)
                 .containsExactly(NORMAL_KBPS + 500, 2 * NORMAL_KBPS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3760, uplink", "3000, link_cut"})
+    void aMonitorsShareOfASoundLinkIsNoCut(long linkKbps, String cause) {
+        three.commit(
+                0,
+                cut().setBudget(Budgets.of(4000).toBuilder()
+                        .setLinkKbps(linkKbps)
+                        .setLinkShare(0.94)));
+        three.pass(5);
+        assertThat(three.ask().harms()).extracting(HarmMinute::getCause).containsOnly(cause);
+    }
+
+    @Test
+    void anOperatorsCutIsNotBlamedOnTheLinkWhileItIsYetToBeStored() {
+        three.fittedEarly = declared(500);
+        three.pass(2);
+        assertThat(three.ask().harms()).extracting(HarmMinute::getCause).containsOnly("declared_cut");
+    }
+
+    @Test
+    void theControllersOwnAlarmsAreRecorded() {
+        three.commit(0, cut());
+        three.pass(2);
+        three.commit(
+                0,
+                SiteRecord.newBuilder()
+                        .setBudget(Budgets.of(NORMAL_KBPS))
+                        .addChanges(move(7, 1, 2500, Reason.RECOVERY)));
+        three.pass(2);
+        assertThat(three.ask().siteEvents(three.wallMs, 9, 0))
+                .extracting(PastEvent::getKind, PastEvent::getDetail)
+                .containsSubsequence(tuple(Kind.ALARM, "viewers_parked"), tuple(Kind.ALARM_ENDED, "viewers_parked"));
+    }
+
+    @Test
+    void whatKeepsAViewerLowIsRecordedWhenItChangesWithoutAMove() {
+        three.commit(0, cut().addLapsedClaims(8));
+        three.pass(1);
+        three.commit(0, SiteRecord.newBuilder().addNewClaims(8));
+        three.pass(1);
+        three.commit(0, SiteRecord.newBuilder().addLapsedClaims(8));
+        three.pass(1);
+        assertThat(storyOf(8))
+                .extracting(PastEvent::getKind, PastEvent::getRationed)
+                .containsExactly(
+                        tuple(Kind.JOINED, false),
+                        tuple(Kind.MOVED, false),
+                        tuple(Kind.STAYED, true),
+                        tuple(Kind.STAYED, false));
+    }
+
+    @Test
+    void refusalsThatAreHeardOfAfterTheJoinThatEndedThemStillShutItOut() {
+        three.commit(0, SiteRecord.newBuilder().addChanges(join(20, 3, 400)));
+        Refusal refusal = Refusal.newBuilder()
+                .setViewer(20)
+                .setChannel(3)
+                .setReason(Reason.CUT_OFF)
+                .build();
+        three.tell(chronicler -> chronicler.onLocalRefusal(0, refusal, three.wallMs - 8000));
+        three.tell(chronicler -> chronicler.onLocalRefusal(0, refusal, three.wallMs - 3000));
+        three.pass(1);
+        assertThat(three.ask(List.of(0), START_MS, false).siteTotals().get(0).getShutOutS())
+                .isEqualTo(8);
+        assertThat(storyOf(20)).extracting(PastEvent::getFromChannel).containsExactly(0, 0, 0);
     }
 
     @Test
@@ -142,7 +211,11 @@ class RecordedEventsTest {
         SiteSnapshot opening = three.ledgers[0].snapshot().toBuilder()
                 .setVersion(2000)
                 .setKbps(0, 800)
-                .setOwner(Owner.newBuilder().setEpoch(2).setCertificate("b").setReplaced("a"))
+                .setOwner(Owner.newBuilder()
+                        .setEpoch(2)
+                        .setCertificate("b")
+                        .setViewerAddress("b:7500")
+                        .setReplaced("a"))
                 .build();
         three.ledgers[0] = Ledger.fromSnapshot(opening);
         three.tell(chronicler -> chronicler.onOpening(opening, three.wallMs));

@@ -1,6 +1,8 @@
 package tv.tiercast.history;
 
+import com.google.common.collect.Maps;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -11,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
@@ -33,10 +36,17 @@ final class ThreeHistories implements AutoCloseable {
     static final long NORMAL_KBPS = 100_000;
 
     final Ledger[] ledgers = {new Ledger(0), new Ledger(1)};
+    /** Controllers that take no looks. */
+    final Set<Integer> paused = new HashSet<>();
+
     final Set<Integer> cutOff = new HashSet<>();
     long wallMs = START_MS - 2000;
+    /** A budget that the sites have parked one viewer for, in a cut that is not yet stored. */
+    @Nullable
+    Budget fittedEarly;
 
     private final Map<Integer, ControllerHistory> running = new ConcurrentSkipListMap<>();
+    private final List<Runnable> missed = new ArrayList<>();
     private final Lineup lineup = Lineup.builtIn();
     private final Path root;
     private final boolean namesViewers;
@@ -50,7 +60,7 @@ final class ThreeHistories implements AutoCloseable {
                         site,
                         SiteRecord.newBuilder()
                                 .setBudget(Budgets.of(NORMAL_KBPS))
-                                .setOwner(Owner.newBuilder().setEpoch(1))));
+                                .setOwner(Owner.newBuilder().setEpoch(1).setViewerAddress("agent:7500"))));
         pass(2);
     }
 
@@ -101,7 +111,7 @@ final class ThreeHistories implements AutoCloseable {
 
     void commit(int site, SiteRecord.Builder made) {
         SiteRecord record = unheard(site, made);
-        tell(chronicler -> chronicler.onRecord(record, wallMs));
+        tell(chronicler -> chronicler.onRecord(record, record.getWallMs()));
     }
 
     /** As when a replica is sent a snapshot in place of the records. */
@@ -115,16 +125,29 @@ final class ThreeHistories implements AutoCloseable {
     }
 
     void tell(Consumer<Chronicler> news) {
-        running.values().forEach(history -> news.accept(history.chronicler()));
+        running.forEach((id, history) -> {
+            if (paused.contains(id)) {
+                missed.add(() -> news.accept(history.chronicler()));
+            } else {
+                news.accept(history.chronicler());
+            }
+        });
+    }
+
+    /** Those that were paused hear what they have missed. */
+    void catchUp() {
+        missed.forEach(Runnable::run);
+        missed.clear();
     }
 
     /** The running controller with the lowest number leads. */
     void pass(int seconds) {
         for (int second = 0; second < seconds; second++) {
             for (int site = 0; site < 2; site++) {
-                OneSiteShard shard = new OneSiteShard(lineup, ledgers[site], !cutOff.contains(site));
-                running.forEach((id, history) ->
-                        history.chronicler().onTick(shard, wallMs, true, id.equals(Collections.min(running.keySet()))));
+                OneSiteShard shard = new OneSiteShard(lineup, ledgers[site], !cutOff.contains(site), fittedEarly);
+                Maps.filterKeys(running, id -> !paused.contains(id))
+                        .forEach((id, history) -> history.chronicler()
+                                .onTick(shard, wallMs, true, id.equals(Collections.min(running.keySet()))));
             }
             wallMs += 1000;
         }

@@ -44,7 +44,7 @@ public final class BudgetsCommand extends ClientCommand {
 
     /** To the second. */
     static String time(long wallMs) {
-        return Screen.time(wallMs).replaceFirst("\\.\\d+$", "");
+        return Screen.time(wallMs).replaceFirst("\\.\\d+", "");
     }
 
     /** Sites without a quorum may have it too, so they are asked, and the command fails if they do not answer. */

@@ -3,7 +3,6 @@ package tv.tiercast.cli.operate;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -21,8 +20,6 @@ import tv.tiercast.api.wire.HistoryEndpoints;
 import tv.tiercast.api.wire.JsonWriter;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
-import tv.tiercast.runtime.TextFile;
-import tv.tiercast.runtime.keys.SecretFiles;
 
 @Command(
         name = "events",
@@ -69,25 +66,39 @@ public final class EventsCommand extends HistoryCommand {
                 .setWithViewers(withViewers)
                 .setLimit(PAGE);
         if (cursorFile != null) {
-            SecretFiles.requireWritable(cursorFile);
-            request.setAfter(
-                    Files.exists(cursorFile) ? TextFile.read(cursorFile, 1).strip() : "");
+            request.setAfter(CursorFile.open(cursorFile));
         }
         Set<Long> warnedOfMs = new HashSet<>();
         for (boolean first = true; ; first = false) {
-            EventPage page = client.call(HistoryEndpoints.EVENTS, request.build());
+            EventPage page = nextPage(client, request.build());
             warnOf(page.getGapsList().stream()
                     .filter(gap -> warnedOfMs.add(gap.getFromMs()))
                     .toList());
             print(page, first);
             if (cursorFile != null) {
-                SecretFiles.write(cursorFile, page.getCursor() + "\n");
+                CursorFile.save(cursorFile, page.getCursor());
             }
             if (json || !(page.getMore() || follow)) {
                 return 0;
             }
             request.setAfter(page.getCursor());
             Uninterruptibles.sleepUninterruptibly(page.getMore() ? Duration.ZERO : FOLLOW_EVERY);
+        }
+    }
+
+    /** With {@code --follow} it outlasts an outage, though not a refusal. */
+    private EventPage nextPage(OperatorClient client, EventsRequest request) {
+        for (boolean warned = false; ; warned = true) {
+            try {
+                return client.call(HistoryEndpoints.EVENTS, request);
+            } catch (OperationFailedException e) {
+                if (!follow || !OperatorClient.isOutage(e)) {
+                    throw e;
+                } else if (!warned) {
+                    progress("waiting, since " + e.getMessage());
+                }
+                Uninterruptibles.sleepUninterruptibly(FOLLOW_EVERY);
+            }
         }
     }
 

@@ -91,7 +91,7 @@ abstract class HistoryCommand extends ClientCommand {
     }
 
     static String minute(long wallMs) {
-        return Screen.time(wallMs).substring(0, "2027-01-08 20:15".length());
+        return Screen.time(wallMs).replaceFirst(":\\d\\d\\.\\d+", "");
     }
 
     /** A length of time, or of viewing, in a unit that suits it. */

@@ -16,9 +16,9 @@ import tv.tiercast.api.model.ControllerId;
 import tv.tiercast.api.model.ControllerStatus;
 import tv.tiercast.api.model.DrainRequest;
 import tv.tiercast.api.model.Status;
+import tv.tiercast.api.service.MembershipCalls;
 import tv.tiercast.api.setup.ClusterKeys;
 import tv.tiercast.api.wire.Endpoints;
-import tv.tiercast.api.wire.HistoryEndpoints;
 import tv.tiercast.api.wire.MemberAddresses;
 import tv.tiercast.replication.Member;
 import tv.tiercast.replication.Replica;
@@ -147,7 +147,7 @@ abstract class MembershipCommand extends ClientCommand {
                         ControllerId.newBuilder().setId(id).build());
                 return null;
             } catch (OperationFailedException e) {
-                if (!String.valueOf(e.getMessage()).contains(HistoryEndpoints.BEING_COPIED)) {
+                if (!String.valueOf(e.getMessage()).contains(MembershipCalls.BEING_COPIED)) {
                     throw e;
                 }
                 Uninterruptibles.sleepUninterruptibly(ASK_OF_HISTORY_EVERY);

@@ -84,9 +84,11 @@ final class Moments {
         LocalTime time = parts.group("time") == null
                 ? LocalTime.MIDNIGHT
                 : LocalTime.parse(parts.group("time").replaceFirst("^(\\d):", "0$1:"));
-        LocalDate latest = now.toLocalDate().minusDays(time.isAfter(now.toLocalTime()) ? 1 : 0);
+        ZonedDateTime today = now.toLocalDate().atTime(time).atZone(now.getZone());
+        ZonedDateTime minute = now.truncatedTo(ChronoUnit.MINUTES);
+        LocalDate latest = now.toLocalDate().minusDays(today.isAfter(now) ? 1 : 0);
         LocalDate next =
-                now.toLocalDate().plusDays(time.isBefore(now.toLocalTime().truncatedTo(ChronoUnit.MINUTES)) ? 1 : 0);
+                now.toLocalDate().plusDays(today.withLaterOffsetAtOverlap().isBefore(minute) ? 1 : 0);
         String day = Objects.requireNonNullElse(parts.group("day"), "");
         LocalDate date = coming && day.equals("tomorrow")
                 ? now.toLocalDate().plusDays(1)
@@ -102,6 +104,13 @@ final class Moments {
                                         .with(TemporalAdjusters.previousOrSame(
                                                 DayOfWeek.valueOf(day.toUpperCase(Locale.ROOT))));
                 };
-        return date.atTime(time).atZone(now.getZone());
+        // These differ in the hour that comes twice when summer time ends.
+        ZonedDateTime first = date.atTime(time).atZone(now.getZone());
+        ZonedDateTime second = first.withLaterOffsetAtOverlap();
+        if (first.equals(second) || (coming ? first.isBefore(minute) : second.isAfter(now))) {
+            return coming ? second : first;
+        }
+        throw new BadInputException("'" + text + "' comes twice, since summer time ends; add the zone, "
+                + first.getOffset() + " or " + second.getOffset());
     }
 }

@@ -67,7 +67,7 @@ final class TierOptions {
                             tier -> List.of(
                                     Integer.toString(tier.getChannel()),
                                     Integer.toString(tier.getKbps()),
-                                    tier.getUntilWallMs() == 0 ? "it is enabled" : Screen.time(tier.getUntilWallMs())));
+                                    tier.getUntilWallMs() == 0 ? "--enable-tier" : Screen.time(tier.getUntilWallMs())));
         }
     }
 

@@ -44,7 +44,7 @@ public final class TimelineCommand extends HistoryCommand {
         }
         ToLongFunction<TimelineStep> when = TimelineStep::getFromMs;
         new Sparklines(steps.get(0).getFromMs(), timeline.getToMs(), timeline.getStepMs(), timeline.getGapsList())
-                .add("Budget, Mbit/s", steps, when, step -> step.getBudgetKbps() / 1000)
+                .add("Budget, Mbit/s", steps, when, step -> step.getLowestBudgetKbps() / 1000.0)
                 .add("Need, Mbit/s", steps, when, step -> step.getNeedKbps() / 1000)
                 .add("Load, Mbit/s", steps, when, step -> step.getLoadKbps() / 1000)
                 .add("Viewers", steps, when, TimelineStep::getViewers)

@@ -58,7 +58,11 @@ class HistoryIT {
             assertThat(tiercast.run("events", 0, "--cursor", "place").all()).doesNotContain("declared by");
 
             cluster.stop(1, 2);
+            Distribution.Command patient = tiercast.start("events", 0, "--follow");
+            patient.says("waiting, since no controller could answer");
             cluster.startControllers(0, 1, 2);
+            patient.says("declared by operator");
+            patient.process().destroyForcibly().onExit().join();
             tiercast.run("why", 1, "--at", parkedMs).says("parked on .* without a picture");
         }
     }
@@ -82,6 +86,9 @@ class HistoryIT {
             browser.click("main a[href*='timeline']");
             browser.shows("main", "Timeline of site 0(?s).*declared by operator");
             browser.find(".chart .line.parking");
+            browser.click("summary");
+            browser.shows("details[open]", "Lowest budget(?s).*\\d\\d:\\d\\d\\s+0 kbit/s");
+            cluster.tiercast.run("channel", 1, "--disable-tier", 1800);
             browser.find("#period [name=region]").sendKeys("nowhere\n");
             browser.shows("#trouble", "sites or a region, not both");
 
@@ -89,6 +96,7 @@ class HistoryIT {
             browser.click("nav a[href='#/channels']");
             browser.click("main a[href^='#/channel/1?']");
             browser.shows(".tiles", "(?i)Viewers\\s+16");
+            browser.shows("main", "Disabled");
             assertThat(browser.script("return document.documentElement.scrollWidth <= innerWidth"))
                     .isEqualTo(true);
 
@@ -97,6 +105,11 @@ class HistoryIT {
             browser.script("location.hash = arguments[0]", "#/viewer/1/at/" + parkedMs);
             browser.shows("#why", "parked on .* without a picture");
             browser.shows("tr.current", "parked");
+            browser.shows("#why", "budget was then 0 Mbit/s: declared by operator");
+            browser.click("tr.current a");
+            browser.click("#earlier button");
+            browser.shows("#why", "parked on .* without a picture");
+            assertThat(browser.find("#earlier input").getDomAttribute("step")).isEqualTo("1");
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
 import java.time.ZonedDateTime;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,5 +58,14 @@ class MomentsTest {
         assertThatThrownBy(() -> Moments.wallMs(text, NOW))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining("'" + text + "'");
+    }
+
+    @Test
+    void aTimeThatComesTwiceIsTheOnlyOneThatCanBeMeantOrNeedsItsZone() {
+        ZonedDateTime between = ZonedDateTime.parse("2027-10-31T02:10+01:00[Europe/Berlin]");
+        assertThat(Instant.ofEpochMilli(Moments.wallMs("02:30", between))).isEqualTo("2027-10-31T00:30:00Z");
+        assertThat(Instant.ofEpochMilli(Moments.comingWallMs("02:30", between))).isEqualTo("2027-10-31T01:30:00Z");
+        assertThatThrownBy(() -> Moments.wallMs("02:05", between))
+                .hasMessageContaining("add the zone, +02:00 or +01:00");
     }
 }

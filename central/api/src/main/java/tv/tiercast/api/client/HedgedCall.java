@@ -22,6 +22,8 @@ import tv.tiercast.runtime.OperationFailedException;
  * under way at a time.
  */
 final class HedgedCall<A> {
+    static final String NO_ANSWER = "no controller could answer:";
+
     private static final long RETRY_PAUSE_MS = 50;
 
     /**
@@ -114,8 +116,8 @@ final class HedgedCall<A> {
         if (trying.isEmpty() && unsettled != null) {
             result.complete(unsettled);
         } else if (trying.isEmpty()) {
-            result.completeExceptionally(new OperationFailedException(
-                    "no controller could answer:\n  " + String.join("\n  ", failures.values())));
+            result.completeExceptionally(
+                    new OperationFailedException(NO_ANSWER + "\n  " + String.join("\n  ", failures.values())));
         }
     }
 

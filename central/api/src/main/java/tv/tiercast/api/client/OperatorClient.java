@@ -132,6 +132,11 @@ public final class OperatorClient implements AutoCloseable {
         }
     }
 
+    /** Whether a call that is safe to repeat has failed only because no controller could answer it. */
+    public static boolean isOutage(OperationFailedException failure) {
+        return String.valueOf(failure.getMessage()).startsWith(HedgedCall.NO_ANSWER);
+    }
+
     /** Makes a call that takes no parameters. */
     public <A extends Message> A call(Endpoint<Empty, A> endpoint) {
         return call(endpoint, Empty.getDefaultInstance());

@@ -86,7 +86,7 @@ public final class ApiServer implements AutoCloseable {
         AuditLog audit = new AuditLog(backend, timer);
         routes = new ArrayList<>(Routes.of(backend, fleet, status, history, past, audit, credentials));
         routes.addAll(EnrolmentRoutes.of(backend, audit, credentials, keys));
-        routes.addAll(HistoryRoutes.of(history, past));
+        routes.addAll(HistoryRoutes.of(history, fleet, past));
         RestoredTokens.watch(backend, timer);
         metrics = Suppliers.memoize(() -> new Metrics(backend, fleet, status, credentials));
         listener = new HttpsListener(credentials, address);

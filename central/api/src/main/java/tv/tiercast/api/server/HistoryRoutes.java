@@ -3,6 +3,7 @@ package tv.tiercast.api.server;
 import java.util.List;
 import tv.tiercast.api.server.SettingsGate.Need;
 import tv.tiercast.api.service.AudienceCalls;
+import tv.tiercast.api.service.FleetQueries;
 import tv.tiercast.api.service.HistoryAccess;
 import tv.tiercast.api.service.PastViewerCalls;
 import tv.tiercast.api.service.PeriodCalls;
@@ -12,8 +13,8 @@ import tv.tiercast.api.wire.HistoryEndpoints;
 final class HistoryRoutes {
     private HistoryRoutes() {}
 
-    static List<Route<?, ?>> of(HistoryAccess history, PastViewerCalls viewers) {
-        PeriodCalls periods = new PeriodCalls(history);
+    static List<Route<?, ?>> of(HistoryAccess history, FleetQueries fleet, PastViewerCalls viewers) {
+        PeriodCalls periods = new PeriodCalls(history, fleet);
         AudienceCalls audiences = new AudienceCalls(history);
         return List.of(
                 new Route<>(HistoryEndpoints.VIEWER, Need.PREFERRED, (request, who) -> viewers.viewer(request)),

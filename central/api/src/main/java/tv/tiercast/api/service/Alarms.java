@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -18,6 +17,7 @@ import tv.tiercast.api.model.SiteSummary.Condition;
 import tv.tiercast.api.model.Status;
 import tv.tiercast.controller.call.Vitals;
 import tv.tiercast.controller.operator.Takeover;
+import tv.tiercast.controller.query.SiteAlarm;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.vitals.Concern;
@@ -26,15 +26,9 @@ import tv.tiercast.runtime.SiteSet;
 
 /**
  * What needs a person's attention, most urgent first. docs/on-call.md has a runbook under each name. An alarm about
- * sites is one line of {@link #sites()}; a node raises one of its own by listing a {@link Concern} in its vitals.
+ * sites is a {@link SiteAlarm}, with its words in {@link #sites()}; a node raises one of its own by listing a {@link Concern} in its vitals.
  */
 final class Alarms {
-    private static final long TAKEOVER_SHOWN_MS = 600_000;
-    /** The controllers take a fallback in within milliseconds, or within a failover. */
-    private static final long FALLBACK_OVERDUE_MS = 5_000;
-
-    private static final long FULL_DISK_BYTES = 16L << 20;
-    private static final long LOW_SITE_DISK_BYTES = 256L << 20;
 
     private final List<Alarm> alarms = new ArrayList<>();
     private final Status status;
@@ -54,6 +48,7 @@ final class Alarms {
                         controller, controllers.getOrDefault(controller.getId(), NodeVitals.getDefaultInstance())));
         found.siteNodes();
         found.maintenance(view.where(true));
+        found.draining(view.draining());
         found.alarms.sort(Comparator.comparing(alarm -> !alarm.getCritical()));
         return found.alarms;
     }
@@ -79,7 +74,7 @@ final class Alarms {
                 true,
                 "still on a fallback, as far as the controllers have heard: viewers stay lowered, and no request is settled",
                 SiteSet.of(view.sites().stream()
-                        .filter(site -> site.getFallback().getLastedMs() >= FALLBACK_OVERDUE_MS)
+                        .filter(site -> SiteAlarm.isOverdue(site.getFallback()))
                         .mapToInt(SiteSummary::getSite)));
         parked(site -> site.getParked() - site.getWithoutTier(), "too short of budget to show every channel");
         parked(SiteState::getWithoutTier, "left without a channel, or a tier for a device, by the configuration");
@@ -87,8 +82,7 @@ final class Alarms {
         sites("site_short", false, Condition.SHORT, "short of budget, with viewers below their goal");
         long wallMs = System.currentTimeMillis();
         view.states().stream()
-                .filter(site ->
-                        site.hasReadingDueFirst() && site.getReadingDueFirst().getOverdueWallMs() < wallMs)
+                .filter(site -> SiteAlarm.READING_OVERDUE.standsAt(site, wallMs))
                 .collect(Collectors.groupingBy(
                         site -> site.getReadingDueFirst().getSource(),
                         TreeMap::new,
@@ -99,7 +93,7 @@ final class Alarms {
                         site -> late.contains(site.getSite()),
                         "held to the last " + source + ", which has not been renewed"));
         view.states().stream()
-                .filter(site -> Takeover.lastOf(site.getOwner()).isAfter(wallMs - TAKEOVER_SHOWN_MS))
+                .filter(site -> SiteAlarm.AGENT_TAKEOVER.standsAt(site, wallMs))
                 .collect(Collectors.groupingBy(
                         site -> site.getOwner().getCertificate() + " from "
                                 + Takeover.lastOf(site.getOwner()).replaced(),
@@ -107,13 +101,11 @@ final class Alarms {
                         Collectors.mapping(SiteState::getSite, Collectors.toSet())))
                 .forEach((who, taken) -> sites(
                         "agent_takeover", false, site -> taken.contains(site.getSite()), "newly taken over by " + who));
-        // Controllers name the certificates that they have seen expire, but a restart ends that memory.
+
         sites(
                 "certificate",
                 true,
-                site -> (site.getUnheard() || site.getSilentSinceStart())
-                        && site.getOwner().getCertificateEndsWallS() != 0
-                        && site.getOwner().getCertificateEndsWallS() < TimeUnit.MILLISECONDS.toSeconds(wallMs),
+                site -> SiteAlarm.CERTIFICATE.standsAt(site, wallMs),
                 "not heard since the controllers started, and last claimed with a certificate that has now expired");
         SiteSet unreported = SiteSet.of(
                 view.states().stream().filter(SiteState::getUnreported).mapToInt(SiteState::getSite));
@@ -154,6 +146,21 @@ final class Alarms {
                     .setAdvice(true)
                     .setDetail(subject(sites) + "under maintenance"
                             + (names.isEmpty() ? "" : ", which holds back " + names))
+                    .setSites(sites.toString())
+                    .build());
+        }
+    }
+
+    private void draining(Map<Integer, Integer> viewersBySite) {
+        SiteSet sites = SiteSet.of(viewersBySite.keySet().stream().mapToInt(site -> site));
+        if (sites.size() > 0) {
+            alarms.add(Alarm.newBuilder()
+                    .setName("site_draining")
+                    .setAdvice(true)
+                    .setDetail(subject(sites) + "removed from the network, and still serving "
+                            + viewersBySite.values().stream()
+                                    .mapToInt(viewers -> viewers)
+                                    .sum() + " viewers")
                     .setSites(sites.toString())
                     .build());
         }
@@ -233,7 +240,7 @@ final class Alarms {
         if (!controller.getGone()) {
             // A full disk stops a controller, so its last words may be the cause.
             String who = name + (controller.getReachable() ? ": " : ", when last heard: ");
-            concerns(vitals, Vitals.MIN_FREE_DISK_BYTES)
+            SiteAlarm.concernsOf(vitals, Vitals.MIN_FREE_DISK_BYTES)
                     .forEach(concern -> add(concern.getName(), concern.getCritical(), who + concern.getDetail(), ""));
         }
     }
@@ -243,7 +250,7 @@ final class Alarms {
         record Raised(int site, String role, Concern concern) {}
         Map<String, List<Raised>> byKind = view.states().stream()
                 .flatMap(site -> site.getVitalsList().stream()
-                        .flatMap(node -> concerns(node, LOW_SITE_DISK_BYTES).stream()
+                        .flatMap(node -> SiteAlarm.concernsOf(node, SiteAlarm.LOW_SITE_DISK_BYTES).stream()
                                 .map(concern -> new Raised(site.getSite(), node.getRole(), weighed(concern, site)))))
                 .collect(Collectors.groupingBy(
                         raised -> raised.concern.getName() + " " + raised.role + " " + raised.concern.getCritical()
@@ -269,20 +276,6 @@ final class Alarms {
         return concern.getName().equals(Concerns.NO_STANDBY) && site.getOwner().getHadSecondAgent()
                 ? concern.toBuilder().setAdvice(false).build()
                 : concern;
-    }
-
-    private static List<Concern> concerns(NodeVitals node, long lowDiskBytes) {
-        List<Concern> concerns = new ArrayList<>(node.getConcernsList());
-        if (node.hasDiskFreeBytes() && node.getDiskFreeBytes() < lowDiskBytes) {
-            boolean full = node.getDiskFreeBytes() < FULL_DISK_BYTES;
-            concerns.add(Concern.newBuilder()
-                    .setName("disk")
-                    .setCritical(full)
-                    .setDetail("its disk is " + (full ? "full" : "nearly full") + ", with "
-                            + (node.getDiskFreeBytes() >> 20) + " MiB free")
-                    .build());
-        }
-        return concerns;
     }
 
     private void add(String name, boolean critical, String detail, String where) {

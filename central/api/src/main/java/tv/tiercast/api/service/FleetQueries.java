@@ -12,6 +12,7 @@ import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.SiteSummary.Condition;
 import tv.tiercast.api.model.SitesRequest;
 import tv.tiercast.controller.query.Query;
+import tv.tiercast.controller.query.SiteAlarm;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.Regions;
@@ -32,8 +33,18 @@ public final class FleetQueries {
      * @param sites worst first
      * @param servedBy the leader of each shard that answered with a quorum
      * @param states of the sites in those shards, by rising number
+     * @param draining the viewers of each removed site that still serves some
      */
-    record View(List<SiteSummary> sites, Map<Integer, Integer> servedBy, List<SiteState> states, long takenNanos) {
+    record View(
+            List<SiteSummary> sites,
+            Map<Integer, Integer> servedBy,
+            List<SiteState> states,
+            Map<Integer, Integer> draining,
+            long takenNanos) {
+        View(List<SiteSummary> sites, Map<Integer, Integer> servedBy, List<SiteState> states, long takenNanos) {
+            this(sites, servedBy, states, Map.of(), takenNanos);
+        }
+
         /** Only the sites that are under maintenance, or only the others. */
         View where(boolean maintenance) {
             return new View(
@@ -83,10 +94,12 @@ public final class FleetQueries {
         Map<Integer, SiteSummary> summaries = new HashMap<>();
         Map<Integer, Integer> servedBy = new HashMap<>();
         List<SiteState> states = new ArrayList<>();
+        Map<Integer, Integer> draining = new HashMap<>();
         shards.sweep(page -> Query.newBuilder().setOverview(page)).forEach((shard, answer) -> {
             if (!answer.stale()) {
                 servedBy.put(shard, answer.controller());
                 states.addAll(answer.reply().getStatesList());
+                answer.reply().getDrainingList().forEach(site -> draining.put(site.getSite(), site.getViewers()));
             }
             for (SiteState state : answer.reply().getStatesList()) {
                 SiteConfig site = index.find(state.getSite());
@@ -99,7 +112,12 @@ public final class FleetQueries {
                 .forEach(site -> summaries.computeIfAbsent(
                         site.getId(), id -> unknown(site).build()));
         states.sort(Comparator.comparingInt(SiteState::getSite));
-        return new View(summaries.values().stream().sorted(WORST_FIRST).toList(), servedBy, states, System.nanoTime());
+        return new View(
+                summaries.values().stream().sorted(WORST_FIRST).toList(),
+                servedBy,
+                states,
+                draining,
+                System.nanoTime());
     }
 
     static SiteSummary summary(SiteConfig site, SiteState state, boolean stale) {
@@ -141,11 +159,8 @@ public final class FleetQueries {
         if (state.getAgent().isEmpty()) {
             return Condition.NO_AGENT;
         }
-        if (!state.getConnected()) {
-            boolean fitted = state.hasFallback()
-                    && state.getFallback().getLoadKbps()
-                            <= (state.hasPendingBudgetKbps() ? state.getPendingBudgetKbps() : state.getBudgetKbps());
-            return state.getBudgetPending() && !fitted ? Condition.BUDGET_PENDING : Condition.CUT_OFF;
+        if (SiteAlarm.isCutOff(state)) {
+            return SiteAlarm.mayBeOverBudget(state) ? Condition.BUDGET_PENDING : Condition.CUT_OFF;
         }
         if (state.getForwarderDown()) {
             return Condition.FORWARDER_DOWN;
@@ -156,7 +171,7 @@ public final class FleetQueries {
         if (state.getDark() > 0) {
             return Condition.DARK;
         }
-        if (state.getLowered() > 0 && !state.getRecovering()) {
+        if (SiteAlarm.isShort(state)) {
             return Condition.SHORT;
         }
         if (refused(state) > 0) {

@@ -7,7 +7,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import tv.tiercast.api.wire.Endpoint;
-import tv.tiercast.api.wire.HistoryEndpoints;
 import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.history.ControllerHistory;
 import tv.tiercast.history.HistorySettings;
@@ -117,7 +116,7 @@ public final class HistoryAccess {
     void requireHandedOn(int controller) {
         int minutes = backend.cluster().isInTouchWith(controller) ? history.minutesOnlyAt(controller) : 0;
         if (minutes > 0) {
-            throw ApiException.conflict(HistoryEndpoints.BEING_COPIED + " from controller " + controller
+            throw ApiException.conflict(MembershipCalls.BEING_COPIED + " from controller " + controller
                     + ", which alone has " + minutes + " min of it. To remove it without that, stop it first");
         }
     }

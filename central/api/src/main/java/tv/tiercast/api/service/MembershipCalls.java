@@ -23,6 +23,9 @@ import tv.tiercast.replication.Member;
 
 /** Adding, draining and removing controllers, recovery, and backups. */
 public final class MembershipCalls {
+    /** Begins the refusal to remove a controller, which is worth repeating. */
+    public static final String BEING_COPIED = "the history is still being copied";
+
     private final Backend backend;
     private final AuditLog audit;
     private final HistoryAccess history;

@@ -33,17 +33,28 @@ final class PastExplanations {
             case ALARM_ENDED -> "end of " + event.getDetail();
             case TAKEOVER -> "site taken over by " + event.getDetail();
             case OPENED -> "site opened by " + event.getDetail();
-            case STAYED -> "still " + ofViewer(event, index);
+            case STAYED ->
+                event.getKbps() == 0
+                        ? "still " + ofViewer(event, index)
+                        : "still on " + index.channelName(event.getChannel()) + " at " + event.getKbps()
+                                + " kbit/s, and "
+                                + (event.getRationed()
+                                        ? "kept below its goal by the budget"
+                                        : "not known to lack budget");
             default -> ofViewer(event, index);
         };
     }
 
     /** What a viewer held after this event. Its picture and score are by the present ladder. */
-    static String place(PastEvent event, SiteIndex index) {
+    static String place(PastEvent event, PastEvent lastMove, boolean holding, SiteIndex index) {
         String channel = index.channelName(event.getChannel());
         String who = "It was a " + Priorities.label(event.getPriority()) + " " + event.getDevice();
         if (event.getKbps() == 0) {
-            return who + ", parked on " + channel + " without a picture: " + Reasons.describe(event.getReason()) + ".";
+            return who + ", parked on " + channel + " without a picture: "
+                    + (holding && event.getRationed()
+                            ? "there was room again, but its site's hold after a cut had yet to pass"
+                            : Reasons.describe(event.getReason()))
+                    + ".";
         }
         Ladder ladder = index.lineup().ladder(event.getChannel());
         int tier = ladder == null ? -1 : ladder.tierOf((int) event.getKbps());
@@ -53,15 +64,18 @@ final class PastExplanations {
                 : " (" + Pictures.label(ladder.config().getTiers(tier)) + ", score "
                         + Units.roundedScore(ladder.score(device, tier, event.getLossPpm() / 1e6)) + ")";
         return who + " on " + channel + " at " + event.getKbps() + " kbit/s" + picture
-                + (event.getRationed() ? ", which its site's budget kept below its goal" : "") + ". Its last move was "
-                + ofViewer(event, index) + ".";
+                + (!event.getRationed()
+                        ? ""
+                        : holding
+                                ? ", below its goal until its site's hold after a cut had passed"
+                                : ", which its site's budget kept below its goal")
+                + ". Its last move was " + ofViewer(lastMove, index) + ".";
     }
 
     /** What its site's minute adds to that. */
     static String site(TimelineStep minute) {
-        return " In that minute its site carried " + mbps(minute.getLoadKbps()) + " Mbit/s, and needed "
-                + mbps(minute.getNeedKbps())
-                + ", with a budget of " + mbps(minute.getBudgetKbps()) + ", on average."
+        return " In that minute the site carried " + mbps(minute.getLoadKbps()) + " Mbit/s and needed "
+                + mbps(minute.getNeedKbps()) + " Mbit/s, on average."
                 + (minute.getDark() > 0 ? " Viewers there had a tier and yet no picture; see the alarms." : "")
                 + (minute.getSitesCutOff() > 0
                         ? " The site was cut off, so the viewer may have held less, or lost packets."

@@ -3,7 +3,9 @@ package tv.tiercast.api.service;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -25,6 +27,9 @@ public final class PastViewerCalls {
     private static final Duration LOOK_BACK = Duration.ofMinutes(62);
 
     private static final Duration LOOK_AHEAD = Duration.ofMinutes(15);
+    /** A cut-off site tells of its refusals only when it returns. */
+    private static final Duration LEARNT_WITHIN = Duration.ofDays(1);
+
     private static final Duration FOR_THE_FORGOTTEN = Duration.ofDays(1);
     private static final Duration CLOCKS_DIFFER = Duration.ofSeconds(5);
     private static final int EVENTS_EACH_WAY = 20;
@@ -44,16 +49,23 @@ public final class PastViewerCalls {
         long atMs = now ? nowMs - 1 : request.getAtMs();
         long toMs = Math.min(history.period(atMs, 0, LOOK_BACK).toMs(), atMs + LOOK_AHEAD.toMillis());
         HistoryAccess.Period around = history.period(atMs - LOOK_BACK.toMillis(), toMs, LOOK_BACK);
-        Investigation past = history.open(only(request.getSite()), around, true);
-        List<PastEvent> story = past.story(request.getViewer(), atMs, EVENTS_EACH_WAY, EVENTS_EACH_WAY);
+        Investigation past = history.open(
+                only(request.getSite()),
+                new HistoryAccess.Period(around.fromMs(), Math.min(nowMs, atMs + LEARNT_WITHIN.toMillis())),
+                true);
+        List<PastEvent> story = past.story(request.getViewer(), atMs, toMs, EVENTS_EACH_WAY, EVENTS_EACH_WAY);
+        List<HistoryGap> gaps =
+                past.gaps().stream().filter(gap -> gap.getFromMs() < toMs).toList();
         PastViewer.Builder answer =
                 PastViewer.newBuilder().setViewer(request.getViewer()).setAtMs(atMs);
         if (story.isEmpty()) {
-            return answer.addAllGaps(past.gaps())
-                    .setExplanation(unseen(past.gaps()))
-                    .build();
+            return answer.addAllGaps(gaps).setExplanation(unseen(gaps)).build();
         }
         int site = likeliestSite(story, atMs);
+        Optional<PastEvent> refusal = story.stream()
+                .filter(event -> event.getAtMs() <= atMs && isRequest(event))
+                .reduce((earlier, later) -> later)
+                .filter(event -> event.getKind() == PastEvent.Kind.REFUSED);
         story = story.stream().filter(event -> event.getSite() == site).toList();
         List<PastEvent> before = Lists.reverse(
                 story.stream().filter(event -> event.getAtMs() <= atMs).toList());
@@ -61,38 +73,49 @@ public final class PastViewerCalls {
                 .filter(event -> event.getKind() != PastEvent.Kind.REFUSED)
                 .findFirst();
         long sinceMs = last.map(PastEvent::getAtMs).orElse(0L);
-        answer.addAllGaps(
-                past.gaps().stream().filter(gap -> gap.getToMs() > sinceMs).toList());
+        answer.addAllGaps(gaps.stream().filter(gap -> gap.getToMs() > sinceMs).toList());
         List<HistoryGap> doubts = answer.getGapsList().stream()
                 .filter(gap -> gap.getFromMs() <= atMs)
                 .toList();
         last.filter(event -> event.getKind() != PastEvent.Kind.LEFT).ifPresent(answer::setPlace);
 
         SiteIndex index = history.index();
-        String words;
-        if (before.isEmpty()) {
-            words = unseen(doubts);
-        } else {
-            words = (answer.hasPlace() ? PastExplanations.place(answer.getPlace(), index) : "It was not admitted.")
-                    + (before.get(0).getKind() == PastEvent.Kind.REFUSED
-                            ? " It had last been " + PastExplanations.words(before.get(0), index) + "."
-                            : "")
-                    + (doubts.isEmpty()
-                            ? ""
-                            : " That is the last that is known, since the history has a gap before that time.");
-        }
         long minuteMs = atMs - atMs % HistoryTable.MINUTE_MS;
         Investigation atSite = history.open(List.of(site), around);
         atSite.timeline(HistoryTable.MINUTE_MS).stream()
                 .filter(step -> step.getFromMs() == minuteMs)
                 .forEach(answer::setSiteMinute);
-        Stream.concat(atSite.siteEvents(atMs, EVENTS_EACH_WAY, EVENTS_EACH_WAY).stream(), story.stream())
+        List<PastEvent> ofSite = atSite.siteEvents(atMs, EVENTS_EACH_WAY, EVENTS_EACH_WAY);
+        Optional<PastBudget> budget =
+                answer.hasSiteMinute() ? PastBudget.at(atMs, ofSite, answer.getSiteMinute()) : Optional.empty();
+        String words;
+        if (before.isEmpty()) {
+            words = unseen(doubts);
+        } else {
+            words = (answer.hasPlace()
+                            ? PastExplanations.place(
+                                    answer.getPlace(),
+                                    lastMove(answer.getPlace(), before),
+                                    budget.filter(then -> then.hasEndedCut(answer.getSiteMinute()))
+                                            .isPresent(),
+                                    index)
+                            : "It was not admitted.")
+                    + refusal.map(refused -> " It had last been " + PastExplanations.words(refused, index)
+                                    + (refused.getSite() == site ? "" : ", at site " + refused.getSite()) + ".")
+                            .orElse("")
+                    + (doubts.isEmpty()
+                            ? ""
+                            : " That is the last that is known, since the history has a gap before that time.");
+        }
+        Stream.concat(ofSite.stream(), story.stream())
                 .sorted(Comparator.comparingLong(PastEvent::getAtMs))
                 .forEach(event -> answer.addEvents(PastExplanations.told(event, index)));
         SiteConfig config = index.find(site);
         return answer.setSite(site)
                 .setSiteName(config == null ? "" : config.getName())
-                .setExplanation(words + (answer.hasSiteMinute() ? PastExplanations.site(answer.getSiteMinute()) : ""))
+                .setExplanation(words
+                        + budget.map(PastBudget::words).orElse("")
+                        + (answer.hasSiteMinute() ? PastExplanations.site(answer.getSiteMinute()) : ""))
                 .build();
     }
 
@@ -138,11 +161,26 @@ public final class PastViewerCalls {
         return site.isEmpty() ? List.of() : List.of(history.index().site(site).getId());
     }
 
-    /** A session outlives its viewer by minutes, so it is where it had last asked for something. */
-    private static int likeliestSite(List<PastEvent> story, long atMs) {
+    /** The event that put it in its place, if that is among these, which are the newest first. */
+    private static PastEvent lastMove(PastEvent place, List<PastEvent> before) {
+        return before.stream()
+                .filter(event -> event.getKind() != PastEvent.Kind.REFUSED && event.getKind() != PastEvent.Kind.STAYED)
+                .findFirst()
+                .filter(move -> move.getChannel() == place.getChannel() && move.getKbps() == place.getKbps())
+                .orElse(place);
+    }
+
+    /** One where it had a session. A session outlives its viewer by minutes, so of several it is where it had last asked for something. */
+    static int likeliestSite(List<PastEvent> story, long atMs) {
+        Map<Integer, Boolean> admitted = new HashMap<>();
+        story.stream()
+                .filter(event -> event.getAtMs() <= atMs && event.getKind() != PastEvent.Kind.REFUSED)
+                .forEach(event -> admitted.put(event.getSite(), event.getKind() != PastEvent.Kind.LEFT));
         return story.stream()
                 .filter(event -> event.getAtMs() <= atMs)
-                .max(Comparator.comparing(PastViewerCalls::isRequest).thenComparingLong(PastEvent::getAtMs))
+                .max(Comparator.comparing((PastEvent event) -> admitted.getOrDefault(event.getSite(), false))
+                        .thenComparing(PastViewerCalls::isRequest)
+                        .thenComparingLong(PastEvent::getAtMs))
                 .orElse(story.get(0))
                 .getSite();
     }

@@ -3,12 +3,15 @@ package tv.tiercast.api.service;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import tv.tiercast.api.model.EventPage;
 import tv.tiercast.api.model.EventsRequest;
 import tv.tiercast.api.model.HistoryReport;
 import tv.tiercast.api.model.PeriodRequest;
 import tv.tiercast.api.model.SiteTimeline;
 import tv.tiercast.api.wire.Endpoint;
+import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.history.ask.EventCursor;
 import tv.tiercast.history.ask.Investigation;
 import tv.tiercast.history.row.PastEvent;
@@ -28,7 +31,10 @@ public final class PeriodCalls {
 
     private final HistoryAccess history;
 
-    public PeriodCalls(HistoryAccess history) {
+    private final FleetQueries fleet;
+
+    public PeriodCalls(HistoryAccess history, FleetQueries fleet) {
+        this.fleet = fleet;
         this.history = history;
     }
 
@@ -56,7 +62,10 @@ public final class PeriodCalls {
         HistoryAccess.Period period =
                 history.period(request.getFromMs(), request.getToMs(), USUAL).fromWholeMinute();
         Investigation past = history.open(history.sites(request.getSites(), request.getRegion()), period);
-        return SiteAccounts.report(past.siteTotals(), past.harms(), history.index())
+        Map<Integer, Double> monitorShares = fleet.view().states().stream()
+                .filter(SiteState::hasLinkShare)
+                .collect(Collectors.toMap(SiteState::getSite, SiteState::getLinkShare));
+        return SiteAccounts.report(past.siteTotals(), past.harms(), history.index(), monitorShares)
                 .setFromMs(period.fromMs())
                 .setToMs(period.toMs())
                 .addAllGaps(past.gaps())

@@ -3,6 +3,7 @@ package tv.tiercast.api.service;
 import com.google.common.collect.Lists;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.HistoryReport;
 import tv.tiercast.api.model.SiteAccount;
@@ -26,10 +27,12 @@ final class SiteAccounts {
 
     private SiteAccounts() {}
 
-    static HistoryReport.Builder report(List<SiteMinute> totals, List<HarmMinute> harms, SiteIndex index) {
+    /** @param monitorShares by site, the part of its link that a monitor now gives to TV */
+    static HistoryReport.Builder report(
+            List<SiteMinute> totals, List<HarmMinute> harms, SiteIndex index, Map<Integer, Double> monitorShares) {
         List<SiteAccount> accounts = totals.stream()
                 .sorted(BY_LOSS.reversed().thenComparingInt(SiteMinute::getSite))
-                .map(site -> account(site, index.find(site.getSite())))
+                .map(site -> account(site, index.find(site.getSite()), monitorShares.getOrDefault(site.getSite(), 1.0)))
                 .toList();
         List<SiteMinute> total = RowSums.of(
                 Lists.transform(totals, site -> site.toBuilder().clearSite().build()));
@@ -47,10 +50,11 @@ final class SiteAccounts {
                         .toList());
     }
 
-    private static SiteAccount account(SiteMinute totals, @Nullable SiteConfig config) {
+    private static SiteAccount account(SiteMinute totals, @Nullable SiteConfig config, double monitorShare) {
         SiteAccount.Builder account = SiteAccount.newBuilder().setTotals(totals);
         if (config != null) {
-            double lackingKbps = totals.getPeakNeedKbps() / SPENDABLE / config.getTvShare() - config.getUplinkKbps();
+            double lackingKbps = totals.getPeakNeedKbps() / SPENDABLE / Math.min(config.getTvShare(), monitorShare)
+                    - config.getUplinkKbps();
             account.setName(config.getName())
                     .setRegion(config.getRegion())
                     .setUplinkKbps(config.getUplinkKbps())

@@ -15,8 +15,6 @@ import tv.tiercast.api.wire.Endpoint.Kind;
 
 /** The calls that read the history. */
 public final class HistoryEndpoints {
-    /** Begins the refusal to remove a controller, which is worth repeating. */
-    public static final String BEING_COPIED = "the history is still being copied";
 
     public static final Endpoint<PastViewerRequest, PastViewer> VIEWER = new Endpoint<>(
             "GET",

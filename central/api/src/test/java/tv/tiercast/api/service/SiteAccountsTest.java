@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.api.model.HistoryReport;
 import tv.tiercast.api.model.SiteAccount;
@@ -29,7 +30,8 @@ class SiteAccountsTest {
                             .addSites(site(0))
                             .addSites(site(1))
                             .addSites(site(2).setName(FORMULA))
-                            .build()))
+                            .build()),
+                    Map.of())
             .build();
 
     @Test
@@ -41,6 +43,20 @@ class SiteAccountsTest {
                 .extracting(site -> site.getTotals().getSite(), SiteAccount::getUpgradeKbps)
                 .containsExactly(tuple(1, 20_000L), tuple(0, 143_000L));
         assertThat(report.getTotal().getParkedS()).isEqualTo(510);
+    }
+
+    @Test
+    void anUpgradeAllowsForTheShareThatAMonitorKeepsBack() {
+        assertThat(SiteAccounts.report(
+                                List.of(needing(0, 49_500).build()),
+                                List.of(),
+                                new SiteIndex(NetworkConfig.newBuilder()
+                                        .addSites(site(0))
+                                        .build()),
+                                Map.of(0, 0.25))
+                        .getUpgradesList())
+                .extracting(SiteAccount::getUpgradeKbps)
+                .containsExactly(100_000L);
     }
 
     @Test

@@ -43,8 +43,7 @@ public final class Queries implements QueryHandler {
         Query query = parse(bytes);
         Reply.Builder reply = Reply.newBuilder();
         switch (query.getKindCase()) {
-            case OVERVIEW ->
-                page(shard, query.getOverview(), SITES_PER_PAGE, reply, site -> reply.addStates(state(shard, site)));
+            case OVERVIEW -> overview(shard, query.getOverview(), reply);
             case STATE -> one(shard, query.getState(), site -> reply.addStates(state(shard, site)));
             case COPY -> one(shard, query.getCopy(), site -> reply.setCopy(copy(shard, site, query.getWithSeries())));
             case DECLARED -> declared(shard, query.getDeclared(), reply);
@@ -122,6 +121,19 @@ public final class Queries implements QueryHandler {
             }
             visited += weight.applyAsInt(site);
             visit.accept(site);
+        }
+    }
+
+    private static void overview(ShardView shard, Page page, Reply.Builder reply) {
+        page(shard, page, SITES_PER_PAGE, reply, site -> reply.addStates(state(shard, site)));
+        if (page.getFromSite() == 0) {
+            shard.sitesEver().stream()
+                    .filter(site -> shard.site(site.ledger().site()) == null
+                            && site.ledger().size() > 0
+                            && site.contact().connected())
+                    .forEach(site -> reply.addDrainingBuilder()
+                            .setSite(site.ledger().site())
+                            .setViewers(site.ledger().size()));
         }
     }
 
@@ -242,7 +254,8 @@ public final class Queries implements QueryHandler {
         return site.measurements().isFresh(site.ledger().owner().getClockId(), site.siteNowMs());
     }
 
-    private static SiteState state(ShardView shard, SiteView site) {
+    /** It makes no pass over the viewers. */
+    public static SiteState state(ShardView shard, SiteView site) {
         Ledger ledger = site.ledger();
         Shortage shortage = Shortage.isPossible(shard.lineup(), ledger) ? site.shortage() : Shortage.NONE;
         SiteView.Contact contact = site.contact();
@@ -264,6 +277,9 @@ public final class Queries implements QueryHandler {
                 .setDark(new Darkness(site.vitals()).count(ledger));
         if (ledger.budget().getTiers().hasLink()) {
             state.setLinkBudgetKbps(ledger.budget().getTiers().getLink().getBudgetKbps());
+        }
+        if (ledger.budget().hasLinkShare()) {
+            state.setLinkShare(ledger.budget().getLinkShare());
         }
         long dueKbps = Budgets.effectiveKbps(site.dueBudget());
         state.setBudgetKbps(ledger.owner().getEpoch() == 0 ? dueKbps : ledger.budgetKbps());

@@ -101,7 +101,13 @@ public final class Investigation {
      * a site's last events are all refusals, the one before them is added.
      */
     public List<PastEvent> story(long viewer, long momentMs, int before, int after) {
-        Inquiry story = about(Inquiry.Subject.STORY).setViewer(viewer).build();
+        return story(viewer, momentMs, period.getToMs(), before, after);
+    }
+
+    /** The same, of what happened before {@code untilMs}. It may have been learnt of in the rest of the period. */
+    public List<PastEvent> story(long viewer, long momentMs, long untilMs, int before, int after) {
+        Inquiry story =
+                about(Inquiry.Subject.STORY).setViewer(viewer).setToMs(untilMs).build();
         List<PastEvent> events = new ArrayList<>(around(story.toBuilder(), momentMs, before, after));
         Map<Integer, Boolean> placedBySite = events.stream()
                 .filter(event -> event.getAtMs() <= momentMs)
@@ -231,7 +237,9 @@ public final class Investigation {
 
     /** By holder, the best copies of the minutes that these controllers lack, or have only a part of while another has them whole. */
     Map<Integer, List<CoveredSpan>> lackedBy(IntPredicate lacking) {
-        Map<Integer, List<CoveredSpan>> weighed = new TreeMap<>(coverage); weighed.replaceAll((controller, spans) -> lacking.test(controller) ? Lists.transform(spans, BestCopies::favoured) : spans);
+        Map<Integer, List<CoveredSpan>> weighed = new TreeMap<>(coverage);
+        weighed.replaceAll(
+                (controller, spans) -> lacking.test(controller) ? Lists.transform(spans, BestCopies::favoured) : spans);
         return Maps.filterKeys(copiesAmong(weighed).shares(), controller -> !lacking.test(controller));
     }
 
@@ -279,7 +287,7 @@ public final class Investigation {
     private List<PastEvent> around(Inquiry.Builder inquiry, long momentMs, int before, int after) {
         List<PastEvent> earlier = ask(
                 inquiry.clone().setFromMs(fromMs).setToMs(momentMs + 1).setLimit(before), InquiryAnswer::getEventsList);
-        List<PastEvent> later = momentMs + 1 >= period.getToMs()
+        List<PastEvent> later = momentMs + 1 >= inquiry.getToMs()
                 ? List.of()
                 : ask(
                         inquiry.setFromMs(momentMs + 1).setLimit(after).setOldestFirst(true),

@@ -1,5 +1,6 @@
 package tv.tiercast.history.follow;
 
+import com.google.common.collect.Iterables;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.ledger.Budget;
@@ -13,12 +14,19 @@ import tv.tiercast.protocol.ledger.Declaration;
 record BudgetSource(String cause, String words) {
     static final BudgetSource NORMAL = new BudgetSource("uplink", "its normal budget");
 
+    /** A link's rate is rounded several times on its way here. */
+    private static final double WHOLE_LINK = 0.999;
+
     static BudgetSource of(Budget budget) {
-        long kbps = Budgets.effectiveKbps(budget);
-        if (kbps == budget.getBaseKbps()) {
+        return of(Budgets.effectiveKbps(budget), budget, budget);
+    }
+
+    /** A site may have fitted a figure before its ledger has it, if that is due or is its monitor's. */
+    static BudgetSource of(long kbps, Budget recorded, Budget due) {
+        if (kbps == recorded.getBaseKbps()) {
             return NORMAL;
         }
-        for (Declaration declared : budget.getDeclarationsList()) {
+        for (Declaration declared : Iterables.concat(recorded.getDeclarationsList(), due.getDeclarationsList())) {
             if (!declared.getWithdrawn() && declared.getKbps() == kbps) {
                 return declared.getLinkReading()
                         ? new BudgetSource("link_cut", "the link, by " + declared.getSource())
@@ -27,6 +35,11 @@ record BudgetSource(String cause, String words) {
                                 "declared by " + declared.getSource() + PlannedBudgets.remark(declared));
             }
         }
-        return new BudgetSource("link_cut", "the link, by the site's monitor");
+        // A monitor may give TV a smaller share of a sound link than the configuration does.
+        boolean sound = recorded.hasLinkShare()
+                && kbps / recorded.getLinkShare() >= WHOLE_LINK * recorded.getBaseKbps() / Budgets.tvShare(recorded);
+        return sound
+                ? new BudgetSource(NORMAL.cause, "TV's share of the whole link, by the site's monitor")
+                : new BudgetSource("link_cut", "the link, by the site's monitor");
     }
 }

@@ -1,14 +1,19 @@
 package tv.tiercast.history.follow;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
+import java.util.function.ObjLongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.operator.Chronicler;
@@ -21,16 +26,14 @@ import tv.tiercast.history.store.TableFiles;
 public final class FleetFollower {
     private static final Logger LOG = LoggerFactory.getLogger(FleetFollower.class);
 
-    /** By then every shard has ended its minute, so that they share files. */
-    private static final long WRITE_AFTER_MS = 2000;
-
     private static final long WARN_EVERY_MS = 600_000;
 
     private final ShardTap tap = new ShardTap();
     private final RowWriter writer;
     private final boolean namesViewers;
     private final Map<Integer, SiteFollower> sites = new HashMap<>();
-    private final Map<Integer, ShardMinute> minutes = new TreeMap<>();
+    private final ListMultimap<Integer, ShardMinute> minutes =
+            MultimapBuilder.treeKeys().arrayListValues().build();
     private long wallMs;
     private long writtenMinute;
     private long nextWarningMs;
@@ -81,9 +84,7 @@ public final class FleetFollower {
     public TableFiles filesOf(HistoryTable table, long fromMs, long toMs) throws IOException {
         catchUp();
         List<Message> unfinished = new ArrayList<>();
-        minutes.values().stream()
-                .filter(minute -> minute.minuteMs < toMs)
-                .forEach(minute -> unfinished.addAll(minute.rows(table, toMs)));
+        forRowsOf(table, minuteMs -> minuteMs < toMs, toMs, (row, minuteMs) -> unfinished.add(row));
         try {
             return writer.filesOf(table, fromMs, toMs, unfinished);
         } catch (SQLException e) {
@@ -97,10 +98,7 @@ public final class FleetFollower {
     /** Writes the unfinished minutes. */
     public void finish() {
         catchUp();
-        onRowsLost();
-        minutes.values().forEach(this::gather);
-        minutes.clear();
-        write(writer::writeAll);
+        writeMinutes(minuteMs -> true);
     }
 
     public void onRowsLost() {
@@ -119,25 +117,21 @@ public final class FleetFollower {
     void onSecond(int shard, ShardSecond look) {
         wallMs = look.wallMs();
         startedMs = Math.min(startedMs, wallMs);
-        ShardMinute minute = minutes.get(shard);
-        if (minute == null || minute.minuteMs != look.minuteMs()) {
-            ShardMinute ended = minute;
-            minute = begin(shard, look.minuteMs());
-            if (ended != null) {
-                ended.end(look, this::site);
-                gather(ended);
-            }
-            if (ended == null || failedThisMinute) {
+        List<ShardMinute> unwritten = minutes.get(shard);
+        unwritten.forEach(minute -> minute.add(look, this::site));
+        if (unwritten.stream().noneMatch(ShardMinute::isOpen)) {
+            ShardMinute minute = begin(shard, look.minuteMs());
+            if (unwritten.isEmpty() || failedThisMinute) {
                 minute.spoil();
             }
-            minutes.put(shard, minute);
+            unwritten.add(minute);
+            minute.add(look, this::site);
         }
-        minute.add(look, this::site);
-        long dueMinute = (wallMs - WRITE_AFTER_MS) / HistoryTable.MINUTE_MS;
+        long dueMinute = (wallMs - ShardMinute.SETTLED_AFTER_MS) / HistoryTable.MINUTE_MS;
         if (dueMinute != writtenMinute) {
             writtenMinute = dueMinute;
             failedThisMinute = false;
-            write(writer::writeAll);
+            writeMinutes(minuteMs -> minuteMs != look.minuteMs());
         }
     }
 
@@ -165,13 +159,35 @@ public final class FleetFollower {
         return minute;
     }
 
-    private void gather(ShardMinute minute) {
+    private void writeMinutes(LongPredicate chosen) {
         for (HistoryTable table : HistoryTable.values()) {
-            for (Message row : minute.rows(table, minute.minuteMs + HistoryTable.MINUTE_MS)) {
-                write(() -> writer.add(table, row, minute.minuteMs, minute.minuteMs));
+            forRowsOf(
+                    table,
+                    chosen,
+                    Long.MAX_VALUE,
+                    (row, minuteMs) -> write(() -> writer.add(table, row, minuteMs, minuteMs)));
+        }
+        minutes.values().removeIf(minute -> chosen.test(minute.minuteMs));
+        sites.values().forEach(site -> site.tally.minutes.keySet().removeIf(chosen::test));
+        write(writer::writeAll);
+    }
+
+    /** Hands on each row of the chosen minutes, with its minute, as they are known at {@code askedMs}. */
+    private void forRowsOf(HistoryTable table, LongPredicate chosen, long askedMs, ObjLongConsumer<Message> rows) {
+        Set<Long> leftOut = new HashSet<>();
+        for (ShardMinute minute : minutes.values()) {
+            if (minute.isLeftOut()) {
+                leftOut.add(minute.minuteMs);
+            } else if (chosen.test(minute.minuteMs)) {
+                minute.rows(table, askedMs).forEach(row -> rows.accept(row, minute.minuteMs));
             }
         }
-        minute.clearTallies();
+        sites.values()
+                .forEach(site -> site.tally.minutes.forEach((minuteMs, tally) -> {
+                    if (chosen.test(minuteMs) && !leftOut.contains(minuteMs)) {
+                        tally.rows(table).forEach(row -> rows.accept(row, minuteMs));
+                    }
+                }));
     }
 
     private void write(Writing writing) {

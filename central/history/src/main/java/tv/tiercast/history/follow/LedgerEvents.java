@@ -1,6 +1,12 @@
 package tv.tiercast.history.follow;
 
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import tv.tiercast.core.chain.Chain;
+import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
@@ -34,15 +40,31 @@ final class LedgerEvents {
                 : event;
     }
 
-    /** For a record that has a change for each viewer that it moves. */
-    static void changesOf(SiteRecord record, Ledger before, Consumer<PastEvent.Builder> events) {
+    /** Applies a record that has a change for each viewer that it moves, and returns the ledger after it. */
+    static Ledger follow(SiteRecord record, Ledger before, Consumer<PastEvent.Builder> events) {
         Consumer<PastEvent.Builder> numbered = event -> events.accept(event.setVersion(record.getVersion()));
         ofSite(
                 before,
                 record.hasOwner() ? record.getOwner() : before.owner(),
                 record.hasBudget() ? record.getBudget() : before.budget(),
                 numbered);
-        record.getChangesList().forEach(change -> of(change, before, numbered));
+        List<PastEvent.Builder> moves = new ArrayList<>();
+        record.getChangesList().forEach(change -> of(change, before, moves::add));
+        Ledger after = Chain.follow(before, Steps.of(record));
+
+        Set<Long> remarked = new LinkedHashSet<>(record.getNewClaimsList());
+        remarked.addAll(record.getLapsedClaimsList());
+        for (PastEvent.Builder move : moves) {
+            remarked.remove(move.getViewer());
+            int slot = after.slotOf(move.getViewer());
+            numbered.accept(move.setRationed(slot != Ledger.NONE && after.isRationed(slot)));
+        }
+        for (long viewer : remarked) {
+            if (after.contains(viewer)) {
+                numbered.accept(stayed(after, after.slotOf(viewer)));
+            }
+        }
+        return after;
     }
 
     static void between(Ledger before, Ledger after, Consumer<PastEvent.Builder> events) {
@@ -61,11 +83,13 @@ final class LedgerEvents {
     static void stayedSince(long version, Ledger ledger, Consumer<PastEvent.Builder> events) {
         for (int slot = 0; slot < ledger.size(); slot++) {
             if (ledger.number(slot) <= version) {
-                events.accept(placed(placeOf(ledger, slot), ledger, slot)
-                        .setKind(PastEvent.Kind.STAYED)
-                        .setVersion(ledger.number(slot)));
+                events.accept(stayed(ledger, slot).setVersion(ledger.number(slot)));
             }
         }
+    }
+
+    private static PastEvent.Builder stayed(Ledger ledger, int slot) {
+        return placed(placeOf(ledger, slot), ledger, slot).setKind(PastEvent.Kind.STAYED);
     }
 
     private static void of(ChangeOrBuilder change, Ledger before, Consumer<PastEvent.Builder> events) {
@@ -82,7 +106,9 @@ final class LedgerEvents {
         } else {
             boolean moved =
                     change.getKbps() != before.kbps(slot) || (ranked && change.getPriority() != before.priority(slot));
-            kind = moved ? PastEvent.Kind.MOVED : null;
+            kind = moved
+                    ? PastEvent.Kind.MOVED
+                    : change.getRationed() != before.isRationed(slot) ? PastEvent.Kind.STAYED : null;
         }
         if (kind != null) {
             events.accept(placed(change, before, slot).setKind(kind));
@@ -116,7 +142,7 @@ final class LedgerEvents {
                 .setChannel(change.getChannel())
                 .setKbps(change.getKbps())
                 .setReasonValue(change.getReasonValue())
-                .setRationed(change.getRationed() || isForBudget(change.getReason()))
+                .setRationed(change.getRationed())
                 .setCeilingKbps(change.getCeilingKbps())
                 .setLossPpm(change.getLossPpm());
         return Priorities.isValid(change.getPriority())

@@ -14,16 +14,28 @@ import tv.tiercast.history.row.AudienceMinute;
 import tv.tiercast.history.row.CoverageMinute;
 import tv.tiercast.history.store.HistoryTable;
 
-/** The minute of one shard that is being recorded. */
+/** A minute of one shard that is not yet written. */
 final class ShardMinute {
     /** A look stands for the seconds since the last one, if there are no more than this, as in an election. */
     private static final int BRIDGED_S = 3;
+
+    /** A replica that is paused or cut off has noticed by then, so one that still has a quorum has had the minute's last records. */
+    private static final long BORNE_OUT_AFTER_MS = 3000;
+    /** By then it is known whether a minute is whole. */
+    static final long SETTLED_AFTER_MS = BORNE_OUT_AFTER_MS + 1000 * BRIDGED_S;
 
     final long minuteMs;
     private final int shard;
     private final boolean namesViewers;
     private final Set<SiteFollower> sites = new LinkedHashSet<>();
     private @Nullable ShardSecond last;
+    /** As it ended; null until then. */
+    private @Nullable List<AudienceMinute> lastAudiences;
+
+    private long lookedMs;
+    /** Up to this look, no longer time than is bridged has been without a quorum. */
+    private long inTouchMs;
+
     private int countedThroughS;
     private int seconds;
     private int ledS;
@@ -34,22 +46,29 @@ final class ShardMinute {
         this.namesViewers = namesViewers;
         this.shard = shard;
         this.minuteMs = minuteMs;
+        this.inTouchMs = minuteMs;
     }
 
+    /** Takes every look at its shard, of this minute or a later one. */
     void add(ShardSecond look, IntFunction<SiteFollower> followers) {
-        spoiled |= look.missedRecords();
-        if (look.hasQuorum()) {
+        if (isOpen() && look.minuteMs() != minuteMs) {
+            if (last != null && countedThroughS < 60 && countedThroughS >= 60 - BRIDGED_S) {
+                count(last, 60, followers);
+            }
+            lastAudiences = audiences();
+        } else if (isOpen() && look.hasQuorum()) {
             count(look, look.secondOfMinute() + 1, followers);
             last = look;
         }
+        if (!isBorneOut()) {
+            spoiled |= look.missedRecords();
+            lookedMs = look.wallMs();
+            inTouchMs = look.hasQuorum() && isInTouchAt(lookedMs) ? lookedMs : inTouchMs;
+        }
     }
 
-    /** The minute is over, and this look is of another. */
-    void end(ShardSecond next, IntFunction<SiteFollower> followers) {
-        spoiled |= next.missedRecords();
-        if (last != null && countedThroughS < 60 && countedThroughS >= 60 - BRIDGED_S) {
-            count(last, 60, followers);
-        }
+    boolean isOpen() {
+        return lastAudiences == null;
     }
 
     /** Some of its rows are lost. */
@@ -62,20 +81,18 @@ final class ShardMinute {
         repeated = true;
     }
 
+    boolean isLeftOut() {
+        return repeated;
+    }
+
     /** What it has so far. It is whole if nothing is missing up to this time. */
     List<? extends Message> rows(HistoryTable table, long wallMs) {
-        if (seconds == 0 || repeated) {
+        if (seconds == 0) {
             return List.of();
         }
         long dueS = Math.min(60, (wallMs - minuteMs) / 1000);
         return switch (table) {
-            case SITES ->
-                sites.stream().map(site -> site.tally.totals(minuteMs)).toList();
-            case HARMS ->
-                sites.stream()
-                        .flatMap(site -> site.tally.harms(minuteMs).stream())
-                        .toList();
-            case AUDIENCES -> audiences();
+            case AUDIENCES -> lastAudiences == null ? audiences() : lastAudiences;
             case COVERAGE ->
                 List.of(CoverageMinute.newBuilder()
                         .setMinuteMs(minuteMs)
@@ -83,14 +100,20 @@ final class ShardMinute {
                         .setSeconds(seconds)
                         .setLedS(ledS)
                         .setNamesViewers(namesViewers)
-                        .setWhole(!spoiled && dueS - countedThroughS <= BRIDGED_S)
+                        .setWhole(!spoiled
+                                && dueS - countedThroughS <= BRIDGED_S
+                                && (isBorneOut() || isInTouchAt(Math.max(wallMs, lookedMs))))
                         .build());
-            case VIEWER_EVENTS, SITE_EVENTS -> List.of();
+            case VIEWER_EVENTS, SITE_EVENTS, SITES, HARMS -> List.of();
         };
     }
 
-    void clearTallies() {
-        sites.forEach(site -> site.tally.clear());
+    private boolean isBorneOut() {
+        return inTouchMs >= minuteMs + HistoryTable.MINUTE_MS + BORNE_OUT_AFTER_MS;
+    }
+
+    private boolean isInTouchAt(long wallMs) {
+        return wallMs / 1000 - inTouchMs / 1000 <= BRIDGED_S;
     }
 
     private void count(ShardSecond look, int throughS, IntFunction<SiteFollower> followers) {
@@ -103,7 +126,7 @@ final class ShardMinute {
         seconds += passedS;
         ledS += look.leading() ? passedS : 0;
         for (SiteSecond second : look.sites()) {
-            SiteFollower site = followers.apply(second.site());
+            SiteFollower site = followers.apply(second.state().getSite());
             sites.add(site);
             site.onSecond(second, look, passedS);
         }

@@ -94,7 +94,7 @@ final class ShardTap implements Chronicler {
                 }
                 copied += 1 + ledger.size();
             }
-            seconds.add(SiteSecond.of(site));
+            seconds.add(SiteSecond.of(view, site));
         }
         ShardSecond look = new ShardSecond(wallMs, view.lineup(), seconds, hasQuorum, leading, copied > 0);
         offer(1 + seconds.size(), fleet -> fleet.onSecond(shard, look));

@@ -1,17 +1,20 @@
 package tv.tiercast.history.follow;
 
 import com.google.common.collect.Sets;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import tv.tiercast.core.chain.Chain;
-import tv.tiercast.core.chain.Steps;
+import tv.tiercast.controller.query.SiteAlarm;
+import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.history.row.PastEvent;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** Follows one site in a ledger of its own, so that it can take its time over each record. */
 final class SiteFollower {
@@ -21,12 +24,22 @@ final class SiteFollower {
     /** A site dates its own records, so a wrong clock must not spread them over the history. */
     private static final long MAX_DELAY_MS = 86_400_000;
 
+    /** A site that runs has reached a new replica by then. */
+    private static final int HEARD_WITHIN_S = 10;
+    /** An agent tells of its own refusals within this time of any later record. */
+    private static final long OVERTAKEN_MS = 3000;
+
+    /** What a viewer held until it joined, tuned or left. */
+    private record Before(long viewer, long untilMs, int channel, int kbps) {}
+
     final SiteTally tally;
+    private final Deque<Before> recent = new ArrayDeque<>(0);
     private final Predicate<PastEvent.Builder> rows;
     private final SiteNeed need = new SiteNeed();
     private Ledger ledger;
     private Set<String> alarms = Set.of();
-    private boolean heard;
+    private List<NodeVitals> lastVitals = List.of();
+    private long silentS;
     private long lastRecordMs;
     private long rollCall = -1;
     private long rollCallVersion = Long.MAX_VALUE;
@@ -61,19 +74,31 @@ final class SiteFollower {
         lastRecordMs = Math.min(loggedMs, Math.max(lastRecordMs, record.getWallMs()));
         Consumer<PastEvent.Builder> events = dated(lastRecordMs, loggedMs);
         LedgerEvents.refusalsOf(record, ledger, events);
-        LedgerEvents.changesOf(record, ledger, events);
-        ledger = Chain.follow(ledger, Steps.of(record));
+        ledger = LedgerEvents.follow(record, ledger, events);
     }
 
+    /** The viewer's next request may have been admitted and recorded before this news came. */
     void onLocalRefusal(Refusal refusal, long refusedMs, long wallMs) {
-        dated(refusedMs, Math.max(wallMs, Math.min(refusedMs, wallMs + 1000))).accept(LedgerEvents.of(refusal, ledger));
+        PastEvent.Builder event = LedgerEvents.of(refusal, ledger);
+        recent.stream()
+                .filter(held -> held.viewer == refusal.getViewer() && held.untilMs > refusedMs)
+                .findFirst()
+                .ifPresent(held -> {
+                    event.setFromChannel(held.channel).setFromKbps(held.kbps);
+                    tally.endWaitAtNextLook(held.viewer, held.untilMs);
+                });
+        dated(refusedMs, Math.max(wallMs, Math.min(refusedMs, wallMs + 1000))).accept(event);
     }
 
     void onSecond(SiteSecond second, ShardSecond look, int seconds) {
         long wallMs = look.wallMs();
         need.update(look.lineup(), ledger, second, wallMs);
         tally.addSeconds(second, seconds, ledger, look, need);
-        noteAlarms(second, wallMs);
+        silentS += second.state().getSilentSinceStart() ? seconds : 0;
+        if (!second.state().getSilentSinceStart() || silentS > HEARD_WITHIN_S) {
+            noteAlarms(second.state(), wallMs);
+        }
+        recent.removeIf(held -> Math.abs(wallMs - held.untilMs) > OVERTAKEN_MS);
         // Sites take turns, and all replicas pick the same minute.
         long turn = (wallMs + (1 + ledger.site()) * 61_000L) / ROLL_CALL_MS;
         if (turn != rollCall && rollCall >= 0) {
@@ -83,21 +108,14 @@ final class SiteFollower {
         rollCall = turn;
     }
 
-    private void noteAlarms(SiteSecond second, long wallMs) {
-        heard |= second.contact().connected();
-        Set<String> now = new TreeSet<>();
-        if (second.contact().connected()) {
-            second.vitals().forEach(node -> node.getConcernsList().forEach(concern -> now.add(concern.getName())));
-        } else if (heard) {
-            now.addAll(alarms);
-            now.add("site_cut_off");
-            if (second.fallenBack()) {
-                now.add("fallback_standing");
-            }
-        }
-        if (second.contact().forwarderDown()) {
-            now.add("forwarder_down");
-        }
+    /** A cut-off ends no node's concern. */
+    private void noteAlarms(SiteState state, long wallMs) {
+        lastVitals = state.getConnected() ? state.getVitalsList() : lastVitals;
+        Set<String> now = SiteAlarm.namesAt(
+                state.getConnected()
+                        ? state
+                        : state.toBuilder().addAllVitals(lastVitals).build(),
+                wallMs);
         for (String name : Sets.symmetricDifference(alarms, now)) {
             dated(wallMs, wallMs)
                     .accept(PastEvent.newBuilder()
@@ -111,6 +129,12 @@ final class SiteFollower {
         long delayMs = Math.max(0, Math.min(MAX_DELAY_MS, learntMs - happenedMs));
         return event -> {
             need.onEvent(event);
+            switch (event.getKind()) {
+                case JOINED, TUNED, LEFT ->
+                    recent.add(new Before(
+                            event.getViewer(), learntMs - delayMs, event.getFromChannel(), (int) event.getFromKbps()));
+                default -> {}
+            }
             if (rows.test(
                     event.setSite(ledger.site()).setAtMs(learntMs - delayMs).setDelayMs(delayMs))) {
                 tally.addEvent(event, need.cause());

@@ -40,7 +40,7 @@ final class SiteNeed {
 
     void onEvent(PastEventOrBuilder event) {
         switch (event.getKind()) {
-            case JOINED, TUNED, MOVED, LEFT -> {
+            case JOINED, TUNED, MOVED, LEFT, STAYED -> {
                 if (!event.getRationed()) {
                     ceilingsKbps.remove(event.getViewer());
                 } else if (event.getCeilingKbps() > 0) {
@@ -70,14 +70,13 @@ final class SiteNeed {
             kbps = Offline.of(lineup.under(ledger.budget()), ledger, links, refused)
                     .needKbps();
         }
-        if (second.budgetKbps() < ledger.budget().getBaseKbps()) {
-            // A cut that the ledger lacks yet is one that the site has made by itself.
-            cause = second.budgetKbps() < ledger.budgetKbps()
-                    ? "link_cut"
-                    : BudgetSource.of(ledger.budget()).cause();
-        } else {
-            // With a tenth of the budget to spare, only a hold keeps anyone down.
-            cause = isShort && 10 * kbps < 9 * second.budgetKbps() ? "hold_after_cut" : BudgetSource.NORMAL.cause();
+        cause = second.budgetKbps() < ledger.budget().getBaseKbps()
+                ? BudgetSource.of(second.budgetKbps(), ledger.budget(), second.dueBudget())
+                        .cause()
+                : BudgetSource.NORMAL.cause();
+        // With a tenth of the budget to spare, only a hold keeps anyone down.
+        if (cause.equals(BudgetSource.NORMAL.cause()) && isShort && 10 * kbps < 9 * second.budgetKbps()) {
+            cause = "hold_after_cut";
         }
     }
 }

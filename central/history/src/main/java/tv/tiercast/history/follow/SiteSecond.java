@@ -1,44 +1,33 @@
 package tv.tiercast.history.follow;
 
-import java.util.List;
+import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
-import tv.tiercast.controller.operator.StandingFallback;
+import tv.tiercast.controller.query.Queries;
+import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.protocol.ledger.Budget;
 
-/** A look at one site, which takes constant time. It tells what viewers really hold, as far as that is known. */
-record SiteSecond(
-        int site,
-        int viewers,
-        int parked,
-        int lowered,
-        long budgetKbps,
-        long loadKbps,
-        SiteView.Contact contact,
-        boolean fallenBack,
-        boolean steersVideo,
-        List<NodeVitals> vitals) {
-
-    static SiteSecond of(SiteView site) {
+/** A look at one site, which makes no pass over its viewers. It tells what they really hold, as far as that is known. */
+record SiteSecond(SiteState state, int parked, int lowered, Budget dueBudget) {
+    static SiteSecond of(ShardView shard, SiteView site) {
+        SiteState state = Queries.state(shard, site);
         Ledger ledger = site.ledger();
-        StandingFallback fallback = site.fallback();
-        int parked = fallback == null ? ledger.parked() : fallback.getParked();
-        int belowGoal = Math.max(ledger.rationed() + ledger.parked(), fallback == null ? 0 : fallback.getMoved());
-        return new SiteSecond(
-                ledger.site(),
-                ledger.size(),
-                parked,
-                Math.max(0, belowGoal - parked),
-                fallback == null ? ledger.budgetKbps() : fallback.getBudgetKbps(),
-                fallback == null ? ledger.loadKbps() : fallback.getLoadKbps(),
-                site.contact(),
-                fallback != null,
-                site.steersVideo().orElse(false),
-                site.vitals());
+        int parked = state.hasFallback() ? state.getFallback().getParked() : ledger.parked();
+        int belowGoal = Math.max(
+                ledger.rationed() + ledger.parked(), state.getFallback().getMoved());
+        return new SiteSecond(state, parked, Math.max(0, belowGoal - parked), site.dueBudget());
+    }
+
+    long budgetKbps() {
+        return state.hasFallback() ? state.getFallback().getBudgetKbps() : state.getBudgetKbps();
+    }
+
+    long loadKbps() {
+        return state.hasFallback() ? state.getFallback().getLoadKbps() : state.getCommittedKbps();
     }
 
     /** A bridge goes on without its forwarder. */
     boolean isBlackedOut() {
-        return contact.forwarderDown() && !steersVideo;
+        return state.getForwarderDown() && !state.getSteersVideo();
     }
 }
