@@ -186,6 +186,7 @@ Read these first. They shaped the product most.
 - [unusual-hosts](unusual-hosts.md): The choices for containers, odd names, small packets and locales.
 - [metrics-of-quality](metrics-of-quality.md): Where the metrics of quality come from.
 - [history](history.md): Controllers keep a week of history in Parquet files.
+- [history-under-faults](history-under-faults.md): No history file is decoded unverified or deleted on one witness, and controllers copy what they lack.
 - [packages](packages.md): The agent judges packages and stops, and tickets are issued in bulk.
 - [ports-from-the-centre](ports-from-the-centre.md): A site's ports table lies beside its ledger in the shard.
 - [enrolment](enrolment.md): Each controller has an issuer, so that sites can get and renew their own certificates.

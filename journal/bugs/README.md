@@ -7,7 +7,10 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [add-takes-anothers-port](add-takes-anothers-port.md): `cluster add` took a port of another controller.
 - [address-text-ignored](address-text-ignored.md): A changed `address_text` was ignored with 200.
 - [agent-restart-clears-alarms](agent-restart-clears-alarms.md): An agent's restart cleared `agent_takeover`, and turned `no_standby` into advice.
+- [alarms-missing-from-history](alarms-missing-from-history.md): Most of the controllers' own alarms were missing from the history.
+- [alerts-name-the-wrong-things](alerts-name-the-wrong-things.md): Alerts named the wrong regions, causes and controllers.
 - [aligned-row-is-swallowed](aligned-row-is-swallowed.md): Stray quotation marks swallow a row that alone has a space.
+- [appender-swallows-lost-rows](appender-swallows-lost-rows.md): Rows could vanish from a minute that counted as whole.
 - [arguments-garbled-without-locale](arguments-garbled-without-locale.md): Without a locale, a name with an accent was garbled.
 - [asking-again-lowers-the-asker](asking-again-lowers-the-asker.md): A viewer that asked for the channel that it had was lowered.
 - [audit-forgets-budgets-of-removed-site](audit-forgets-budgets-of-removed-site.md): Removing a site took its budgets out of the audit trail.
@@ -40,6 +43,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [cleared-override-stays](cleared-override-stays.md): A cleared override stayed if the agent came up before the forwarder.
 - [client-keeps-dead-address-of-name](client-keeps-dead-address-of-name.md): Viewers kept reporting to the old address of their agent's name.
 - [clock-decides-cut-after-restore](clock-decides-cut-after-restore.md): After a restore, a clock decided whether a cut counted.
+- [clock-jump-deletes-history](clock-jump-deletes-history.md): A jump of a controller's clock deleted its history.
 - [clock-set-back-stays-pending](clock-set-back-stays-pending.md): A request from a clock that was set back stayed pending.
 - [cmcd-player-on-a-lower-track-is-not-lowered](cmcd-player-on-a-lower-track-is-not-lowered.md): A CMCD player on a lower track keeps its tier where the rungs are close.
 - [cmcd-player-on-its-own-track-is-lowered](cmcd-player-on-its-own-track-is-lowered.md): A CMCD player on its own track was lowered.
@@ -47,6 +51,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [cmcd-set-ups-flood-during-outage](cmcd-set-ups-flood-during-outage.md): The CMCD set-ups made ever more calls while the agent was away.
 - [collector-pause-costs-the-site](collector-pause-costs-the-site.md): Needless takeovers.
 - [configuration-number-used-twice](configuration-number-used-twice.md): A number of the configuration was used twice.
+- [console-history-small-faults](console-history-small-faults.md): Small faults of the console's history pages.
 - [console-misleads](console-misleads.md): The console called a pending budget "In force", and an alarm's link listed every site.
 - [copied-key-folder-is-taken-for-a-node](copied-key-folder-is-taken-for-a-node.md): A copy of a node's keys was taken for a node.
 - [counters-come-before-the-table](counters-come-before-the-table.md): A restarted forwarder sent counters before its table.
@@ -57,12 +62,14 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [damaged-log-darkens-sites](damaged-log-darkens-sites.md): One bad byte in a forwarder's log darkened all its sites.
 - [dark-boxes-block-the-agent](dark-boxes-block-the-agent.md): Boxes that had gone dark blocked the agent's UDP socket.
 - [dash-player-on-its-own-track-is-lowered](dash-player-on-its-own-track-is-lowered.md): A DASH player on its own track was lowered.
+- [dashboard-doubles-at-change-of-leader](dashboard-doubles-at-change-of-leader.md): The dashboard doubled viewers and budgets when a leader changed.
 - [data-folders-are-world-readable](data-folders-are-world-readable.md): Any local user could read the master ticket key.
 - [dead-forwarder-darkens-its-sites](dead-forwarder-darkens-its-sites.md): A dead forwarder darkens its sites.
 - [departed-viewers-fill-the-site](departed-viewers-fill-the-site.md): Viewers that had left filled the site.
 - [directories-queue-behind-a-slow-disk](directories-queue-behind-a-slow-disk.md): Directories queued without bound behind a slow disk.
 - [disk-of-earlier-restore](disk-of-earlier-restore.md): A disk from an earlier restore of the same backup replaced the cluster's settings.
 - [ditto-marks-as-names](ditto-marks-as-names.md): A ditto mark became a channel, or left a site out of its region.
+- [draining-site-shows-nowhere](draining-site-shows-nowhere.md): A removed site that still served viewers showed nowhere.
 - [dual-stack-standby-loses-viewer](dual-stack-standby-loses-viewer.md): A standby wrote to an IPv4 viewer from its IPv6 socket.
 - [earlier-mend-disarms-number-skip](earlier-mend-disarms-number-skip.md): An earlier mend kept an owner from skipping a lost fallback's numbers.
 - [early-report-hides-an-outage](early-report-hides-an-outage.md): One report early in an outage let the audience expire.
@@ -79,8 +86,11 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [findings-of-fresh-seeds](findings-of-fresh-seeds.md): Rare findings of the simulation that were traced and left.
 - [first-move-after-a-restart-is-abrupt](first-move-after-a-restart-is-abrupt.md): The first move after a forwarder's restart does not wait for a key frame.
 - [first-swap-guesses-the-skew](first-swap-guesses-the-skew.md): A site's first swap misses a tier that comes very early.
+- [flipped-bit-changes-history](flipped-bit-changes-history.md): A flipped bit silently changed the history's answers.
+- [flipped-bit-ends-controller](flipped-bit-ends-controller.md): A flipped bit in a history file ended the controller.
 - [flood-locks-out-api-callers](flood-locks-out-api-callers.md): A flood from many addresses locks callers out of the API.
 - [flushed-rules-let-a-query-out](flushed-rules-let-a-query-out.md): A query could leave while the firewall was reloaded.
+- [follow-ends-at-an-outage](follow-ends-at-an-outage.md): `events --follow` ended at the first call that failed.
 - [forgotten-source-takes-late-cut](forgotten-source-takes-late-cut.md): A late cut took effect once 64 other sources had come and gone.
 - [founders-old-disk-splits-cluster](founders-old-disk-splits-cluster.md): A founder's old disk made a second cluster.
 - [founding-file-is-refused-by-the-last-release](founding-file-is-refused-by-the-last-release.md): The last release refused a new key folder.
@@ -90,6 +100,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [grant-loses-its-token](grant-loses-its-token.md): `access grant --profile` made a token and then lost it.
 - [grouped-number-read-as-fraction](grouped-number-read-as-fraction.md): `25.000` in a viewer table was read as 25 kbit/s.
 - [half-emoji-kills-every-controller](half-emoji-kills-every-controller.md): Half an emoji stopped every controller for good.
+- [history-keeps-a-full-disk](history-keeps-a-full-disk.md): On a full disk, the history never gave way to the log.
 - [hls-example-leaves-its-tier](hls-example-leaves-its-tier.md): The hls example left its tier after one failed segment.
 - [hls-example-measures-the-pace](hls-example-measures-the-pace.md): The hls example took a low-latency stream's pace for its link.
 - [holds-stand-still](holds-stand-still.md): Room was kept for over 10 s after an agent's clock stood still.
@@ -104,6 +115,8 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [large-agent-on-the-default-heap](large-agent-on-the-default-heap.md): An agent with many sites and the default heap stalls.
 - [large-backup-cannot-be-restored](large-backup-cannot-be-restored.md): A large backup could not be restored.
 - [large-lane-unmeasured-after-takeover](large-lane-unmeasured-after-takeover.md): A large lane's viewers go unmeasured after a takeover.
+- [late-disk-loses-history](late-disk-loses-history.md): A history disk that was mounted late lost files.
+- [late-refusals-shut-nobody-out](late-refusals-shut-nobody-out.md): The report left out viewers that a cut-off had shut out.
 - [late-reporter-never-lowered](late-reporter-never-lowered.md): A viewer whose reports were 1.2 s late stopped being measured.
 - [late-site-removes-a-watched-channel](late-site-removes-a-watched-channel.md): A late site's hand-back removes a confirmed, watched channel.
 - [late-web-report-raises](late-web-report-raises.md): An undated web report raised a viewer, however late it came.
@@ -127,6 +140,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [lowered-share-commits-for-ever](lowered-share-commits-for-ever.md): A lowered share committed records for ever.
 - [m3u-entry-dropped-unnamed](m3u-entry-dropped-unnamed.md): An M3U entry without an address was dropped unnamed.
 - [many-shards-lose-quorum-to-reads](many-shards-lose-quorum-to-reads.md): With many shards, reads raised a false `no_quorum`.
+- [mean-stands-in-for-budget](mean-stands-in-for-budget.md): A minute's mean stood in for the budget.
 - [mend-guesses-after-a-lost-table](mend-guesses-after-a-lost-table.md): A mend guesses what a lost table held.
 - [mend-takes-back-a-last-raise](mend-takes-back-a-last-raise.md): A mend takes back a raise of the forwarder's last 100 ms.
 - [monitor-counts-the-upload-shaper](monitor-counts-the-upload-shaper.md): A site that uploaded more than it watched had the wrong shaper counted.
@@ -135,6 +149,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [monitor-mirrored-tv-counted-as-shaped](monitor-mirrored-tv-counted-as-shaped.md): Mirrored TV was counted as shaped, and a dead redirect as no limit.
 - [monitor-two-overwrite-each-other](monitor-two-overwrite-each-other.md): With two monitors at a site, the last to speak counted.
 - [monitors-name-read-as-no-link](monitors-name-read-as-no-link.md): A monitor's name without a reading counted as a link of 0.
+- [mounted-cursor-repeats-events](mounted-cursor-repeats-events.md): With a mounted cursor file, every run printed the same events.
 - [move-to-another-forwarder-never-settles](move-to-another-forwarder-never-settles.md): Agents with two forwarders took a site from each other for ever.
 - [moved-site-forgets-hold-downs](moved-site-forgets-hold-downs.md): Moving a large site lost its hold-downs.
 - [moved-site-loses-its-keys](moved-site-loses-its-keys.md): A site that moves to another forwarder loses the keys that only it had.
@@ -172,9 +187,12 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [parked-beside-a-recovered-link](parked-beside-a-recovered-link.md): Viewers were parked though one whose link had recovered could share their group.
 - [parked-for-a-weak-link](parked-for-a-weak-link.md): One viewer's weak link parked others.
 - [parked-to-resume-an-equal](parked-to-resume-an-equal.md): A viewer was parked to resume its equal on another channel.
+- [past-viewer-at-the-wrong-site](past-viewer-at-the-wrong-site.md): `why --at` said that a watching viewer was not admitted.
+- [past-viewer-has-the-former-cause](past-viewer-has-the-former-cause.md): `why --at` gave the former cause.
 - [pause-ends-cut-early](pause-ends-cut-early.md): After a pause, a timed cut ended early.
 - [paused-agent-never-falls-back](paused-agent-never-falls-back.md): An agent took its own pause for a slow disk, for good.
 - [paused-forwarder-keeps-handoff](paused-forwarder-keeps-handoff.md): A handoff outlasted its 2 s while the forwarder was paused or dead.
+- [paused-leader-loses-end-of-minute](paused-leader-loses-end-of-minute.md): A paused leader took the end of a minute out of the report.
 - [paused-owner-jumps-the-line](paused-owner-jumps-the-line.md): A replaced owner went to the head of the standbys' line.
 - [pending-budget-hides-budget-in-force](pending-budget-hides-budget-in-force.md): A pending budget hid the one in force from a stale standby.
 - [plan-switches-codecs](plan-switches-codecs.md): `tiercast plan` let every device switch codec.
@@ -207,11 +225,14 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [removed-sites-overrides-take-room](removed-sites-overrides-take-room.md): The overrides of a removed site took room for good.
 - [renewal-fails-over-to-the-standby](renewal-fails-over-to-the-standby.md): Every renewal of a certificate made the standby take over.
 - [repeat-keeps-old-expiry](repeat-keeps-old-expiry.md): A cut with no end was confirmed, and expired all the same.
+- [repeated-hour-is-read-as-the-first](repeated-hour-is-read-as-the-first.md): In the repeated hour, `why --at` looked an hour too early.
 - [repeated-mends-choke-the-link](repeated-mends-choke-the-link.md): One cut at a large site filled its control link with copies of its table.
 - [repeated-report-is-no-sign-of-life](repeated-report-is-no-sign-of-life.md): A web player that reported every second was expired.
 - [replace-at-same-address-hangs](replace-at-same-address-hangs.md): `cluster replace` at the dead controller's own address never ended.
 - [replaced-agent-calls-web-players-back](replaced-agent-calls-web-players-back.md): A replaced agent called web players back.
 - [replaced-owners-mend-is-judged](replaced-owners-mend-is-judged.md): The checker reports a lowering that no viewer was given.
+- [replacing-controllers-loses-history](replacing-controllers-loses-history.md): Replacing controllers in turn lost the history.
+- [report-blames-a-sound-link](report-blames-a-sound-link.md): The report blamed a cut of a link that had never changed.
 - [request-that-fits-expires-an-audience](request-that-fits-expires-an-audience.md): A request that fitted ended an absent audience's sessions.
 - [restart-ends-a-slow-viewers-claim](restart-ends-a-slow-viewers-claim.md): A restart of the agent ends the claim of a viewer that reports seldom.
 - [restless-site-refuses-for-an-unmet-claim](restless-site-refuses-for-an-unmet-claim.md): A restless site refused joins for a claim that it never met.
@@ -344,6 +365,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [viewer-message-stops-agent](viewer-message-stops-agent.md): An exception over a viewer's message stopped the agent.
 - [viewers-cannot-reach-their-agent](viewers-cannot-reach-their-agent.md): Viewers that could not reach their agent expired, or heard of no move.
 - [web-players-use-up-the-descriptors](web-players-use-up-the-descriptors.md): Two lanes of web players took all the files.
+- [weeks-peak-below-the-hours](weeks-peak-below-the-hours.md): A channel's peak over a week was below its peak over an hour.
 - [what-players-still-suffer](what-players-still-suffer.md): Faults of players and their clocks that stay.
 - [why-blames-a-line-without-evidence](why-blames-a-line-without-evidence.md): `why` blamed a viewer's line where the site could not know.
 - [why-calls-web-viewer-untold](why-calls-web-viewer-untold.md): `why` called a web player untold, though every answer told it.
@@ -356,3 +378,4 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [wobble-counts-as-recovery](wobble-counts-as-recovery.md): A tick of 10 kbit/s counted as a recovery.
 - [wrong-agent-clock-judges-tickets](wrong-agent-clock-judges-tickets.md): Tickets expired by the agent's own clock.
 - [wrong-clock-blocks-cuts](wrong-clock-blocks-cuts.md): One fast clock silenced a source.
+- [wrong-cursor-fills-heap](wrong-cursor-fills-heap.md): A wrong cursor ran the controller out of memory.
