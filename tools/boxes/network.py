@@ -122,7 +122,7 @@ class Site:
             await_that("the ports table is stored", lambda: self.run("ports ports.csv", check=False).returncode == 0)
         for number in range(relays):
             self.start_relay(f"relay-{number}")
-            await_that("the first relay serves", lambda: "Serves the site" in self.log_of("relay-0"))
+            await_that("the first relay serves", lambda: "Serves the boxes and phones" in self.log_of("relay-0"))
         await_that("the site admits viewers", lambda: self.run("watch --viewer 1 --for 0", check=False).returncode == 0)
 
     def start_controller(self) -> None:

@@ -116,7 +116,7 @@ def links(options: argparse.Namespace) -> None:
         print(site.run(f"why {viewer} --site 0").stdout)
 
     site.nodes["relay-0"].send_signal(signal.SIGSTOP)
-    await_that("the standby serves", lambda: "Serves the site" in site.log_of("relay-1"))
+    await_that("the standby serves", lambda: "Serves the boxes and phones" in site.log_of("relay-1"))
     time.sleep(1)  # it opens the port on another thread
     for _ in range(20):
         listed("ts", tickets[5])

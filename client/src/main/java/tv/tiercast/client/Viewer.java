@@ -63,6 +63,8 @@ public final class Viewer {
 
     private KnownAgents agents;
     private List<InetSocketAddress> standbys = List.of();
+    /** The port's, as this viewer last read or wrote them. */
+    private ViewerPort.Whereabouts shared;
 
     private record Wish(int channel, CompletableFuture<Answer> answer) {}
 
@@ -103,6 +105,7 @@ public final class Viewer {
             throw new BadInputException("a device's name has at most " + MAX_DEVICE_CHARS + " characters");
         }
         ViewerPort.Whereabouts start = port.whereabouts;
+        this.shared = start;
         this.agents = start.agents();
         this.agentName = start.agentName();
         this.formerName = agentName;
@@ -265,6 +268,22 @@ public final class Viewer {
         }
     }
 
+    private void shareWhereabouts() {
+        shared = new ViewerPort.Whereabouts(agentName, standbyNames, agents);
+        port.whereabouts = shared;
+    }
+
+    private void followOthers() {
+        if (!port.whereabouts.equals(shared)) {
+            shared = port.whereabouts;
+            agentName = shared.agentName();
+            standbyNames = shared.standbyNames();
+            agents = shared.agents();
+            placeStandbys();
+            session.onNameFollowed();
+        }
+    }
+
     private void followRedirect() {
         book.addressesOf(agentName).stream().findFirst().ifPresent(next -> agents = agents.movedTo(next));
     }
@@ -329,6 +348,7 @@ public final class Viewer {
 
         @Override
         public void onWelcome(boolean ticketLapsed) {
+            shareWhereabouts();
             listener.onWelcome(ticketLapsed);
         }
 
@@ -352,7 +372,7 @@ public final class Viewer {
 
         @Override
         public void onSettled(Answer answer) {
-            port.whereabouts = new ViewerPort.Whereabouts(agentName, standbyNames, agents);
+            shareWhereabouts();
             Wish settled = wishes.remove(0);
             if (answer.getOutcome() == Answer.Outcome.REFUSED) {
                 listener.onRefusal(answer);
@@ -376,6 +396,7 @@ public final class Viewer {
 
         @Override
         public void onAgentLost() {
+            followOthers();
             followName();
             book.lookUp(agentName);
         }
@@ -389,6 +410,7 @@ public final class Viewer {
         public void onStandbys(List<Address> named) {
             standbyNames = named;
             followStandbys();
+            shareWhereabouts();
         }
 
         @Override

@@ -30,7 +30,7 @@ public final class ViewerPort {
     /** A shared port speaks for screens elsewhere, so a train to it would cross none of their lines. */
     final boolean isAtScreen;
 
-    /** A new viewer starts from where another was last answered, and so need not find a takeover for itself. */
+    /** Where a viewer was last answered. A new one starts there, and one that has lost its agent turns there. */
     volatile Whereabouts whereabouts;
 
     /** By number. Several may claim one, as while a ticket is checked, and each reads only what its own ticket has sealed. */
@@ -61,8 +61,8 @@ public final class ViewerPort {
         this.loop = loops.get();
         this.book = new FoundNames(platform, loop, resolver, name -> all().forEach(each -> each.onFound(name)));
         book.note(agent, found);
-        // A shared port often has its agent on loopback, and the standby elsewhere.
-        Address local = isAtScreen ? Viewer.localAddressFor(found.get(0)) : everywhere(found.get(0));
+        // Not on loopback even if the agent is, since its standby may be elsewhere.
+        Address local = everywhere(found.get(0));
         this.socket = platform.network().bind(local, loop, (from, data, length) -> onDatagram(data, length));
         platform.onStop(this::onStop);
     }

@@ -282,6 +282,40 @@ class ViewerTest {
         }
     }
 
+    @Test
+    void aSharedPortRemembersTheStandbyOfAViewerThatOnlyGreeted() {
+        standby = Address.loopback(7501);
+        ViewerPort shared = sharedPort(AGENT);
+        Viewer first = new Viewer(shared, TICKET, "tv", place -> {});
+        first.greet();
+        world.runFor(Duration.ofSeconds(1));
+        first.close();
+        port.close();
+        List<FromViewer> atStandby = listenAt(7501);
+
+        CompletableFuture<Answer> unused = new Viewer(shared, TICKET, "tv", place -> {}).tune(5);
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(atStandby).anyMatch(FromViewer::hasCheckIn);
+    }
+
+    @Test
+    void anUnansweredViewerTurnsToWhereAnotherOfItsPortWasAnswered() {
+        ViewerPort shared = sharedPort(Address.loopback(7499));
+        CompletableFuture<Answer> joined = new Viewer(shared, TICKET, "tv", place -> {}).tune(5);
+        world.runFor(Duration.ofSeconds(5));
+
+        shared.whereabouts = new ViewerPort.Whereabouts(AGENT, List.of(), new KnownAgents(AGENT.resolve()));
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThat(joined).isCompleted();
+    }
+
+    private ViewerPort sharedPort(Address first) {
+        Platform relay = world.machine("relay").boot();
+        return new ViewerPort(relay, relay.newLoop("relay"), first, null);
+    }
+
     /** A viewer that has joined through a name with these addresses, which may change. */
     private Viewer watcherByName(InetSocketAddress... named) {
         Viewer watcher = new Viewer(

@@ -20,6 +20,7 @@ import tv.tiercast.client.ViewerPort;
 import tv.tiercast.forwarder.ForwarderNode;
 import tv.tiercast.forwarder.linux.BridgeView;
 import tv.tiercast.forwarder.linux.LinuxBridge;
+import tv.tiercast.forwarder.plane.BridgeBoxes;
 import tv.tiercast.forwarder.plane.ByteCounters;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.forwarder.plane.DrivenPlane;
@@ -143,7 +144,7 @@ final class BridgeOptions {
             return own == null
                     ? new ByteCounters()
                     : new MulticastPlane(own, leaveTime, () -> table.apply(site).ports(), loop, clockUs)
-                            .withBoxes(() -> table.apply(site).boxesAt(own::hasPort))
+                            .withBoxes(new BridgeBoxes(() -> table.apply(site), own::ports))
                             .withPackages(() -> table.apply(site).packages());
         };
     }
@@ -190,7 +191,9 @@ final class BridgeOptions {
                     new ShadowAudience(
                             site,
                             view::entries,
-                            () -> table.apply(site).boxesAt(view.look().lines()::containsKey),
+                            new BridgeBoxes(
+                                    () -> table.apply(site),
+                                    () -> view.look().lines().keySet()),
                             new ViewerPort(platform, observer, agent, null),
                             observer,
                             new ObservationFile(dataFolder.resolve("observed-" + site + ".csv"), writer)::add));

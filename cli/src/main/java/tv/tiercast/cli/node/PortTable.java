@@ -69,7 +69,7 @@ final class PortTable {
     static Optional<PortMap> saved(Path copy, UnaryOperator<String> checkName) {
         try {
             return Files.exists(copy)
-                    ? Optional.of(PortMap.of(PortsReader.read(copy, Table.text(copy), checkName, note -> {})))
+                    ? Optional.of(PortMap.of(PortsReader.readSaved(copy, Table.text(copy), checkName)))
                     : Optional.empty();
         } catch (BadInputException | UncheckedIOException damaged) {
             return Optional.empty(); // the next good table replaces it

@@ -100,19 +100,19 @@ class PortTableTest {
                         "Viewer;Port;IGMP device;Priority;Line Mbit/s\n1;p1;TV;Premium;12,5\n2;p1;tv;;\n3;p2;;gold;fast\n")
                 .get();
 
-        assertThat(rows.boxes())
+        assertThat(rows.boxes().values())
                 .containsExactly(
                         new BoxScreen(1, "p1", "tv", Priority.PREMIUM, 12_500),
                         new BoxScreen(2, "p1", "tv", Priority.STANDARD, 0));
         assertThat(rows.ports()).isEqualTo(Map.of(1L, BoxScreen.RELAYED, 2L, BoxScreen.RELAYED, 3L, "p2"));
-        assertThat(rows.boxesAt("p2"::equals)).isEmpty();
     }
 
     @Test
     void anExportsOtherColumnsMakeNoBoxes() throws Exception {
         assertThat(start("viewer,port,device,priority class\n1,p1,tv,gold\n")
                         .get()
-                        .boxes())
+                        .boxes()
+                        .values())
                 .isEmpty();
     }
 
@@ -150,6 +150,19 @@ class PortTableTest {
         for (String viewer : List.of("v1", "0", "1.5", "1.000", "1.23457E+11", "9223372036854775808")) {
             assertThatThrownBy(() -> start("viewer,port\n" + viewer + ",p1\n"))
                     .hasMessageContainingAll("ports.csv:2", "'" + viewer + "'");
+        }
+    }
+
+    @Test
+    void aViewerThatNoTicketCanNameIsRefusedAndLeftOutOfAnOldCopy() throws Exception {
+        String tooLong = "viewer,port,igmp_device\n1,p1,tv\n9007199254740992,p2,tv\n";
+        LiveFiles<PortMap> running = start("viewer,port,igmp_device\n1,p1,tv\n");
+        replace(running, tooLong);
+        Files.writeString(copy(), tooLong);
+
+        for (LiveFiles<PortMap> table : List.of(running, open())) {
+            assertThat(table.get().ports()).containsOnlyKeys(1L);
+            assertThat(table.refusal()).contains("ports.csv:3", "9007199254740992");
         }
     }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -274,9 +275,13 @@ public final class Lineup {
         return ladder != null && ladder.forcesUp(device(ledger.device(slot)), ledger.kbps(slot), ledger.address(slot));
     }
 
-    /** The index by which ladders know a device, or -1. */
+    /** The index by which ladders know a device, or -1. Letter case counts only between names that differ in nothing else. */
     public int device(String name) {
-        return deviceByName.getOrDefault(name, -1);
+        Integer exact = deviceByName.get(name);
+        return exact != null
+                ? exact
+                : Iterables.indexOf(
+                        config.getDevicesList(), each -> each.getName().equalsIgnoreCase(name));
     }
 
     public int deviceCount() {

@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Comparator;
@@ -18,6 +19,9 @@ import tv.tiercast.protocol.ticket.Ticket;
 
 /** Makes a ticket for each box in a site's ports table, under the site's newest key. */
 public final class BoxTickets {
+    /** Far more than a relay can send to. It bounds the time that signing takes from delivery, and the size of the list. */
+    static final int MOST_BOXES = 10_000;
+
     private final int site;
     private final Supplier<List<BoxScreen>> table;
     private final Supplier<ByteString> agentsNote;
@@ -40,11 +44,12 @@ public final class BoxTickets {
             readNote = agentsNote.get();
             key = newestKeyIn(readNote).orElse(key);
         }
-        if (key != null && !(Objects.equals(key, before) && table.get().equals(listed))) {
-            listed = table.get();
+        List<BoxScreen> earlier = listed;
+        listed = table.get();
+        if (key != null && !(Objects.equals(key, before) && listed.equals(earlier))) {
             SiteKey signer = new SiteKey(site, key);
             BoxList.Builder list = BoxList.newBuilder();
-            for (BoxScreen box : listed) {
+            for (BoxScreen box : Iterables.limit(listed, MOST_BOXES)) {
                 Ticket ticket = signer.issue(box.viewer(), box.priority(), TicketTerm.getDefaultInstance(), box.port());
                 list.addRowsBuilder()
                         .setTicket(ticket.toText())

@@ -157,6 +157,10 @@ final class SiteRelays {
             concern.setCritical(true)
                     .setDetail("no relay serves the " + (table.get().isEmpty() ? "phones" : "IGMP boxes")
                             + ": run 'tiercast relay'");
+        } else if (table.get().size() > BoxTickets.MOST_BOXES) {
+            concern.setCritical(true)
+                    .setDetail("the ports table gives the site " + table.get().size() + " boxes, and only "
+                            + BoxTickets.MOST_BOXES + " are served");
         } else if (!faults.isEmpty()) {
             concern.setDetail(faults);
         } else if (nowUs - backedUs > ALARM_AFTER_US) {

@@ -131,7 +131,7 @@ public final class RelayNode implements LinkHandler {
             lines.resume(notes);
             openDoor(lines, notes);
             LOG.info(
-                    "Serves the site, and goes on with {} streams of the last relay",
+                    "Serves the boxes and phones, and goes on with {} streams of the last relay",
                     notes.getStreamsCount() + notes.getPhonesCount());
         } else if (!orders.getServe() && lines != null) {
             lines.close();

@@ -52,7 +52,7 @@ public final class BoxAddresses {
         BoxAddress other = byGroup.putIfAbsent(group, next);
         if (other != null && !next.isServedLike(other)) {
             throw error.apply(GroupAddress.formatSource(group) + " is already the group of channel " + other.channel()
-                    + ", and a box's join does not name the UDP port");
+                    + ", and a relay tells channels apart by their groups alone, not by sources or UDP ports");
         }
     }
 }

@@ -13,8 +13,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import tv.tiercast.config.field.Written;
 import tv.tiercast.config.yaml.YamlValue;
@@ -70,23 +68,17 @@ final class ChannelList {
         return file.toString().toLowerCase(Locale.ROOT).matches(".*\\.m3u8?");
     }
 
-    /** Each usable entry's channel. One without a number takes the next that the list leaves free. */
+    /**
+     * The channel of each entry that has a multicast address. One without a number takes the next that the list leaves free, even if
+     * the network then leaves it out, so the numbers rest on the list alone and are the same for a relay.
+     */
     Map<ListEntry, Integer> numbered() {
         Map<ListEntry, Integer> numbers = new LinkedHashMap<>();
-        Set<Integer> given = new HashSet<>();
-        numberEach(given::contains, (entry, number) -> {
-            numbers.put(entry, number);
-            given.add(number);
-        });
-        return numbers;
-    }
-
-    private void numberEach(IntPredicate isUsed, ObjIntConsumer<ListEntry> user) {
         List<ListEntry> entries = entries();
         Set<Integer> taken = entries.stream().map(ChannelList::number).collect(Collectors.toSet());
         int free = 1;
         for (ListEntry entry : entries) {
-            while (taken.contains(free) || isUsed.test(free)) {
+            while (taken.contains(free)) {
                 free++;
             }
             if (number(entry) == 0 && !entry.number().isEmpty()) {
@@ -95,17 +87,18 @@ final class ChannelList {
                         Written.quoted(entry.name()) + " gets number " + free + ", as " + Written.quoted(entry.number())
                                 + " is not from 1 to " + Ledger.MAX_CHANNEL);
             }
-            user.accept(entry, number(entry) == 0 ? free : number(entry));
+            numbers.put(entry, number(entry) == 0 ? free++ : number(entry));
         }
         if (taken.contains(0)) {
             warnings.accept(
                     file + ": entries without tvg-chno are numbered in order, so a new one renumbers those after it");
         }
+        return numbers;
     }
 
     /** Entries with one number are tiers of one channel. */
     List<Channel> read() {
-        numberEach(byNumber::containsKey, (entry, number) -> add(entry, number, GroupAddress.parse(entry.address())));
+        numbered().forEach((entry, number) -> add(entry, number, GroupAddress.parse(entry.address())));
         if (byNumber.isEmpty()) {
             throw error(1, "the list has no multicast channel that can be used");
         }

@@ -84,7 +84,10 @@ public final class NetworkCheck {
 
     void device(DeviceConfig device) {
         name("a device's name", device.getName());
-        require(deviceNames.add(device.getName()), "device " + device.getName() + " is defined twice");
+        require(
+                deviceNames.stream().noneMatch(device.getName()::equalsIgnoreCase),
+                "device " + device.getName() + " is defined twice");
+        deviceNames.add(device.getName());
         require(deviceNames.size() <= Lineup.MAX_DEVICES, "there can be at most " + Lineup.MAX_DEVICES + " devices");
         require(TierFields.HDR_KINDS.containsAll(device.getHdrList()), "device " + device.getName() + ": " + HDR_RULE);
     }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.config.field.Written;
@@ -56,9 +57,22 @@ public final class PortsReader {
 
     /** A forwarder's file, whose rows serve all its sites. */
     public static List<PortRow> read(Path file, String text, UnaryOperator<String> checkPort, Consumer<String> notes) {
-        PortsReader reader = new PortsReader(file, text, checkPort, notes);
+        return new PortsReader(file, text, checkPort, notes).rows(row -> true);
+    }
+
+    /** A forwarder's saved copy. Release 0.6.0 saved viewers that no ticket can name, which must not cost the others their ports. */
+    public static List<PortRow> readSaved(Path file, String text, UnaryOperator<String> checkPort) {
+        return new PortsReader(file, text, checkPort, note -> {})
+                .rows(row -> row.identifier(VIEWER) <= Ticket.MAX_VIEWER);
+    }
+
+    private List<PortRow> rows(Predicate<Row> taken) {
         SiteRows all = new SiteRows();
-        reader.forEachLine(reader.open(List.of(VIEWER, PORT), List.of()), row -> all.add(row, reader.parse(row)));
+        forEachLine(open(List.of(VIEWER, PORT), List.of()), row -> {
+            if (taken.test(row)) {
+                all.add(row, parse(row));
+            }
+        });
         return List.copyOf(all.byViewer.values());
     }
 
@@ -108,11 +122,7 @@ public final class PortsReader {
             int site = chosen == null || table.columns().contains(SITE) ? siteIn(row, numbers) : chosen;
             if (chosen == null || site == chosen) {
                 SiteRows rows = bySite.computeIfAbsent(site, first -> new SiteRows());
-                PortRow parsed = parse(row);
-                rows.add(row, parsed);
-                if (parsed.getViewer() > Ticket.MAX_VIEWER) {
-                    throw row.error("a viewer is a number from 1 to " + Ticket.MAX_VIEWER);
-                }
+                rows.add(row, parse(row));
                 if (rows.byViewer.size() > PackedPorts.MAX_ROWS) {
                     throw row.error("site " + site + " has more than " + PackedPorts.MAX_ROWS + " viewers");
                 }
@@ -164,6 +174,9 @@ public final class PortsReader {
         PortRow.Builder parsed = PortRow.newBuilder()
                 .setViewer(row.identifier(VIEWER))
                 .setPort(row.parse(PORT, name -> ports.computeIfAbsent(name, checkPort)));
+        if (parsed.getViewer() > Ticket.MAX_VIEWER) {
+            throw row.error("a viewer is a number from 1 to " + Ticket.MAX_VIEWER + ", not " + row.quoted(VIEWER));
+        }
         if (row.has(IGMP_DEVICE)) {
             parsed.setIgmpDevice(row.parse(IGMP_DEVICE, name -> devices.computeIfAbsent(name, PortsReader::device)))
                     .setPriority(row.has("priority") ? ViewerTable.priorityIn(row) : Priority.STANDARD)

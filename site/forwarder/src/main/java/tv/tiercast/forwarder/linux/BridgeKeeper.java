@@ -17,6 +17,7 @@ import tv.tiercast.runtime.OperationFailedException;
 /** Puts a bridge's rules and settings in place, keeps them there, and finds what is wrong. One thread uses it. */
 final class BridgeKeeper implements AutoCloseable {
     final RouterPortCure cure;
+    final NftTable rules;
 
     private final String bridge;
     private final String uplink;
@@ -24,7 +25,7 @@ final class BridgeKeeper implements AutoCloseable {
     private final Netlink links = new Netlink(Netlink.ROUTE);
     private final MdbTable table = new MdbTable();
     private final NftSets sets;
-    private final NftTable rules;
+
     private final DeliveryCheck delivery = new DeliveryCheck();
     private final ByteBuffer scratch = ByteBuffer.allocateDirect(64);
     /** Sees what the rules would have stopped, had they not been flushed. */
@@ -138,7 +139,7 @@ final class BridgeKeeper implements AutoCloseable {
 
     private Map<Flow, Long> arrivedBytes() {
         Map<Flow, Long> before = received;
-        received = sets.receivedBytes();
+        received = rules.receivedBytes(sets);
         Map<Flow, Long> arrived = new HashMap<>(received);
         arrived.replaceAll((flow, bytes) -> bytes - before.getOrDefault(flow, 0L));
         arrived.values().removeIf(bytes -> bytes <= 0);

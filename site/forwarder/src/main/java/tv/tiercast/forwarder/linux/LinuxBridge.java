@@ -199,7 +199,7 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
 
     @Override
     public Map<Flow, Long> receivedBytes() {
-        return sets.receivedBytes();
+        return keeper.rules.receivedBytes(sets);
     }
 
     @Override
@@ -247,9 +247,9 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
         tap.reporter.join(passed, false);
     }
 
-    /** Whether the bridge had this port, other than its uplink, within the last second. Any thread may call it. */
-    public boolean hasPort(String name) {
-        return survey.ports().containsKey(name);
+    /** Those that the bridge had within the last second, other than its uplink. Any thread may call it. */
+    public Set<String> ports() {
+        return survey.ports().keySet();
     }
 
     static void requireLinux() {

@@ -31,6 +31,7 @@ final class NftSets implements AutoCloseable {
     private static final int GET_RULES = 10 << 8 | 7;
     private static final int GET_SET_ELEMENTS = 10 << 8 | 13;
     private static final int NFGEN_BYTES = 4;
+    private static final int RULE_CHAIN = 2;
     private static final int ELEMENT_EXPR = 7;
     private static final int EXPR_DATA = 2;
     private static final int COUNTER_BYTES = 1;
@@ -51,17 +52,12 @@ final class NftSets implements AutoCloseable {
 
     /** The table, its chains and its rules, in the kernel's words, with the handles that differ for each copy. */
     List<ByteBuffer> definition() {
-        List<ByteBuffer> parts = new ArrayList<>();
-        for (int type : new int[] {GET_TABLE, GET_CHAINS, GET_RULES}) {
-            request(type, type == GET_TABLE ? 0 : Netlink.DUMP);
-            netlink.send(answer -> {
-                NetlinkAttributes part = new NetlinkAttributes(answer).after(NFGEN_BYTES);
-                if (part.get(TABLE_NAME).text().equals(table)) {
-                    parts.add(part.bytes());
-                }
-            });
-        }
-        return parts;
+        return describe("", GET_TABLE, GET_CHAINS, GET_RULES);
+    }
+
+    /** As much of the {@link #definition} as tells whose the counters are, and is quick to read. */
+    List<ByteBuffer> counting() {
+        return describe("entering", GET_TABLE, GET_RULES);
     }
 
     Set<String> names(String set) {
@@ -118,6 +114,24 @@ final class NftSets implements AutoCloseable {
     @Override
     public void close() {
         netlink.close();
+    }
+
+    /** @param chain the only one whose rules are wanted, or empty for all */
+    private List<ByteBuffer> describe(String chain, int... types) {
+        List<ByteBuffer> parts = new ArrayList<>();
+        for (int type : types) {
+            request(type, type == GET_TABLE ? 0 : Netlink.DUMP);
+            if (type == GET_RULES && !chain.isEmpty()) {
+                netlink.put(RULE_CHAIN, chain);
+            }
+            netlink.send(answer -> {
+                NetlinkAttributes part = new NetlinkAttributes(answer).after(NFGEN_BYTES);
+                if (part.get(TABLE_NAME).text().equals(table)) {
+                    parts.add(part.bytes());
+                }
+            });
+        }
+        return parts;
     }
 
     private static NetlinkAttributes keyOf(NetlinkAttributes element) {

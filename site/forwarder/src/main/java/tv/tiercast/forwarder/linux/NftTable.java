@@ -8,6 +8,7 @@ import com.google.common.net.InetAddresses;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.slf4j.Logger;
@@ -133,6 +134,7 @@ final class NftTable {
     private boolean knowsBridges;
 
     private List<ByteBuffer> installed = List.of();
+    private volatile List<ByteBuffer> counting = List.of();
     /** As of the last time that the table was intact. A saved copy of it may tell of another switch. */
     private IgmpVersion heard = IgmpVersion.UNKNOWN;
 
@@ -183,6 +185,16 @@ final class NftTable {
         }
     }
 
+    /**
+     * The flows' counters, or none while the kernel has another table than the one that was installed. A saved copy brings its old
+     * counts along, and one that is loaded on top counts each packet twice. Any thread may call it, with its own reader.
+     */
+    Map<Flow, Long> receivedBytes(NftSets reader) {
+        List<ByteBuffer> own = counting;
+        Map<Flow, Long> bytes = reader.receivedBytes();
+        return reader.counting().equals(own) ? bytes : Map.of();
+    }
+
     void remove() {
         run(REMOVAL.formatted(name));
     }
@@ -200,6 +212,7 @@ final class NftTable {
                         passed.stream().map(GroupAddress::formatSource).toList())
                 + (heard == IgmpVersion.UNKNOWN ? "" : elements("queried_" + heard, quoted(Set.of(uplink)))));
         installed = kernel.definition();
+        counting = kernel.counting();
     }
 
     /** Where the kernel does not say, any port may be a new line unless it is known as another bridge's. */

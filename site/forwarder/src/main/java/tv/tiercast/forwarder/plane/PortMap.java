@@ -1,12 +1,11 @@
 package tv.tiercast.forwarder.plane;
 
-import java.util.ArrayList;
+import com.google.common.collect.ImmutableListMultimap;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import tv.tiercast.protocol.forwarder.LinePackages;
 import tv.tiercast.protocol.ports.PortRow;
 
@@ -14,27 +13,30 @@ import tv.tiercast.protocol.ports.PortRow;
  * A ports table as data planes take it.
  *
  * @param ports each viewer's, with {@link BoxScreen#RELAYED} for the boxes
+ * @param boxes by port, each line's in the table's order
  */
-public record PortMap(Map<Long, String> ports, List<BoxScreen> boxes, List<LinePackages> packages) {
+public record PortMap(
+        Map<Long, String> ports, ImmutableListMultimap<String, BoxScreen> boxes, List<LinePackages> packages) {
     public static final PortMap EMPTY = of(List.of());
 
     public static PortMap of(List<PortRow> rows) {
         Map<Long, String> ports = new HashMap<>();
-        List<BoxScreen> boxes = new ArrayList<>();
+        ImmutableListMultimap.Builder<String, BoxScreen> boxes = ImmutableListMultimap.builder();
         for (PortRow row : rows) {
             boolean isBox = !row.getIgmpDevice().isEmpty();
             ports.put(row.getViewer(), isBox ? BoxScreen.RELAYED : row.getPort());
             if (isBox) {
-                boxes.add(new BoxScreen(
-                        row.getViewer(), row.getPort(), row.getIgmpDevice(), row.getPriority(), row.getLineKbps()));
+                boxes.put(
+                        row.getPort(),
+                        new BoxScreen(
+                                row.getViewer(),
+                                row.getPort(),
+                                row.getIgmpDevice(),
+                                row.getPriority(),
+                                row.getLineKbps()));
             }
         }
-        return new PortMap(ports, List.copyOf(boxes), packagesOf(rows));
-    }
-
-    /** A file serves all of a forwarder's sites, so a box is of the site whose bridge has its port. */
-    public List<BoxScreen> boxesAt(Predicate<String> hasPort) {
-        return boxes.stream().filter(box -> hasPort.test(box.port())).toList();
+        return new PortMap(ports, boxes.build(), packagesOf(rows));
     }
 
     private static List<LinePackages> packagesOf(List<PortRow> rows) {

@@ -28,6 +28,7 @@ class KernelStateIT {
                 "theKernelsOwnEntriesAreSeenAndReplaced",
                 "oneLineCannotTurnSnoopingOff",
                 "changedRulesAreMended",
+                "aSavedFirewallsCountsAreNotTakenForTraffic",
                 "theKernelEndsAHandoffOnceTheNewGroupFlows",
                 "queriesAboutOneGroupAreAnsweredAndChangeNoVersion"
             })
@@ -106,6 +107,22 @@ class KernelStateIT {
                 Thread.sleep(1_200);
                 assertThat(sh("nft -a list ruleset | head -1")).isEqualTo(mended);
                 assertThat(bridge.faults()).isEmpty();
+            }
+        }
+
+        static void aSavedFirewallsCountsAreNotTakenForTraffic(BridgedSite site) throws Exception {
+            long savedBytes = 1_000_000_000_000L;
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                await("the flow", () -> {
+                    bridge.join(List.of(TIER));
+                    return bridge.receivedBytes().containsKey(TIER);
+                });
+                String saved = sh("nft list ruleset").replaceAll(" bytes \\d+", " bytes " + savedBytes);
+                synchronized (bridge) { // so that no survey mends the table first
+                    NetworkTools.run("nftables", "flush ruleset\n" + saved, "nft", "-f", "-");
+                    assertThat(bridge.receivedBytes().values()).allMatch(bytes -> bytes < savedBytes);
+                }
+                await("counts again", () -> bridge.receivedBytes().getOrDefault(TIER, savedBytes) < savedBytes);
             }
         }
 

@@ -50,11 +50,15 @@ class LinuxBridgeIT {
             if (TestBridge.isInside(Inside.class, args)) {
                 namesWhatIsWrong();
                 TestBridge.build(2);
+                List<Entry> entries = List.of(new Entry("p0", ANY_SOURCE), new Entry("p1", ONE_SOURCE));
+                try (LinuxBridge earlier = new LinuxBridge("br0", "up0")) {
+                    earlier.change(entries, List.of());
+                }
                 Inside checks = new Inside();
                 try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
                     bridge.listen(checks);
                     Thread.sleep(200); // the new querier's response interval
-                    keepsEntriesBeyondItsOwnLife(bridge);
+                    keepsEntriesBeyondItsOwnLife(bridge, entries);
                     checks.findsKeyFramesAndCounts(bridge);
                     countsWhatIsLostUpstream(bridge);
                     carriesNoViewersMulticast(bridge);
@@ -75,11 +79,7 @@ class LinuxBridgeIT {
                             "plain is down", "mcast_igmp_version 3", "mcast_hash_max", "up0 is not a port");
         }
 
-        private static void keepsEntriesBeyondItsOwnLife(LinuxBridge bridge) throws Exception {
-            List<Entry> entries = List.of(new Entry("p0", ANY_SOURCE), new Entry("p1", ONE_SOURCE));
-            try (LinuxBridge earlier = new LinuxBridge("br0", "up0")) {
-                earlier.change(entries, List.of());
-            }
+        private static void keepsEntriesBeyondItsOwnLife(LinuxBridge bridge, List<Entry> entries) throws Exception {
             assertThat(run("bridge", "mdb", "show"))
                     .contains("port p0 grp 239.1.1.1 permanent", "port p1 grp 232.1.1.1 src 192.0.2.1 permanent");
             assertThat(bridge.entries()).containsExactlyInAnyOrderElementsOf(entries);
