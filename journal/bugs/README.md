@@ -16,6 +16,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [audit-forgets-budgets-of-removed-site](audit-forgets-budgets-of-removed-site.md): Removing a site took its budgets out of the audit trail.
 - [backup-lacks-confirmed-budgets](backup-lacks-confirmed-budgets.md): A backup without a quorum lacked confirmed budgets.
 - [bad-last-batch-passes-for-torn](bad-last-batch-passes-for-torn.md): A bad byte in a log's last batch passed for a torn write.
+- [basic-viewers-marks-go-stale](basic-viewers-marks-go-stale.md): The report misjudged `basic` viewers.
 - [bridge-forgets-a-draining-groups-bursts](bridge-forgets-a-draining-groups-bursts.md): A bursty group's gap is forgotten while it drains.
 - [bridge-handoff-takes-the-new-tier-back](bridge-handoff-takes-the-new-tier-back.md): A handoff took the new tier back.
 - [bridge-hidden-entry-after-adding-source](bridge-hidden-entry-after-adding-source.md): A line kept two groups after a group was given a source.

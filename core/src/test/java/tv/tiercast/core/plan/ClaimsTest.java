@@ -192,6 +192,20 @@ class ClaimsTest {
         assertThat(site.join(3, 4, BASIC, 400).getRefusalsList()).isEmpty();
     }
 
+    /** The history tells by the mark whom the budget keeps low. */
+    @Test
+    void theLowestPrioritysMarkFollowsItsLinkToo() {
+        TestSite site = new TestSite(LINEUP, 500);
+        site.join(1, 1, BASIC, 400);
+        site.report(1, TestSite.FAST);
+        site.run(1_000);
+        assertThat(site.ledger.rationed()).isEqualTo(1);
+
+        site.report(1, LinkState.of(400, 0));
+        site.run(1_000);
+        assertThat(site.ledger.rationed()).isZero();
+    }
+
     @Test
     void aLoneReportDoesNotEndAClaim() {
         TestSite site = loweredPremium();

@@ -17,7 +17,7 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 /**
  * A viewer that was below its goal for budget when last measured keeps its claim if it falls silent, until its agent says
  * that it has {@link LinkState#LAPSED lapsed}. The ledger's {@code rationed} mark says who was, so that a successor knows it
- * too, and this class keeps that mark true.
+ * too, and this class keeps that mark true. It does so for the lowest priority as well, whose mark gives no claim, since the history goes by it.
  */
 public final class SilentViewerClaims {
     /** It has nobody to keep room from. */
@@ -59,7 +59,7 @@ public final class SilentViewerClaims {
         }
         for (int i = 0; i < (changed == null ? ledger.size() : changed.size()); i++) {
             int slot = changed == null ? i : ledger.slotOf(changed.getLong(i));
-            if (slot != Ledger.NONE && draft.lineup.rankAt(ledger, slot) < LOWEST_RANK) {
+            if (slot != Ledger.NONE) {
                 follow(draft, ledger.viewer(slot), slot, scarce);
             }
         }
@@ -69,7 +69,7 @@ public final class SilentViewerClaims {
         boolean marked = draft.ledger.isRationed(slot);
         boolean rationed = LinkState.showsGoal(draft.linkAt(slot))
                 ? scarce && isBelowGoal(draft, draft.standInAt(slot))
-                : marked && !draft.hasLapsedAt(slot);
+                : marked && (draft.lineup.rankAt(draft.ledger, slot) == LOWEST_RANK || !draft.hasLapsedAt(slot));
         if (rationed != marked) {
             corrections.put(viewer, rationed);
         } else if (!corrections.isEmpty()) {
@@ -110,8 +110,11 @@ public final class SilentViewerClaims {
         }
         // The ledger counts every move for budget as rationing, even one that gives no claim.
         boolean forBudget = change.getReason() == Reason.BUDGET || change.getReason() == Reason.PRIORITY;
-        if (forBudget && !change.getRationed() && draft.seatOf(change.getViewer()).rank < LOWEST_RANK) {
-            corrections.put(change.getViewer(), false);
+        if (forBudget && !change.getRationed()) {
+            Seat seat = draft.seatOf(change.getViewer());
+            if (seat.rank < LOWEST_RANK || seat.knowsGoal()) {
+                corrections.put(change.getViewer(), false);
+            }
         }
     }
 }
