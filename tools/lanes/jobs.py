@@ -16,13 +16,15 @@ WAITING_CORES = 3
 # The first pattern that is found in a test's name gives its cores. journal/quick-ci.md has the measurements.
 TEST_CORES = {
     # On more than four cores, nodes start as they ship, with the optimising compiler and their rehearsals. These tests
-    # keep four of five cores busy, and the outside check judges no times if it had to wait for one.
-    r"^cli/(outside\.|lab\.|install\.\w+Guide)\w*IT": 8,
+    # keep four or five cores busy. The outside check keeps seven busy, and judges no times if it had to wait for one.
+    r"^cli/outside\.": 14,
+    r"^cli/(lab\.|install\.\w+Guide)\w*IT": 8,
     r"^cli/node\.(Boxes|Phones|AudienceJobs|OtherSwitches)IT": WAITING_CORES,
     r"^cli/.*IT\b": 4,
     r"": 2,
 }
 SCRIPT_CORES = 4
+UPGRADE_CORES = 6
 MODEL_CORES = 4
 COMPILER_CORES = 3
 
@@ -95,7 +97,7 @@ def upgrades() -> Iterator[Job]:
              for release in ("0.5.0", "0.6.0")]
     for name, preparation, part in *parts, ("restarts", "", "restarts"):
         yield Job(f"outside-check/{name}", ["sh", "-c", f"{preparation}{check} --part {part} --out {SCRATCH}/run", sys.executable],
-                  ROOT, SCRIPT_CORES, judge_outside_check)
+                  ROOT, UPGRADE_CORES, judge_outside_check)
 
 
 def installations() -> Iterator[Job]:
