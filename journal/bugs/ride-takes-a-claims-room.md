@@ -27,6 +27,7 @@ The rule against lowering is the brief's own, so it wins. A viewer may rise if i
 | Bars with no exemption | "Lowered and passed over", about 5 times in 1,000 seeds. That is how we found the conflict. |
 | Exempt whoever falls under a bar | A viewer that followed its link down freed its whole group. And with loss, a higher tier can be the worse one. So it is now "worse off, and kept from an option". |
 | Put an exempt viewer back as the last step, if its group fits after all | The reopened group passed others over. The planner's page had warned that nothing may edit a plan after its fit, so a fit now follows. |
+| Put it back only when the draft is judged | Nothing, in two million records. But `ComparisonTest` hung in CI. A request waited for a regrouping, which was then taken back, so no record came and it waited for ever. A request now waits only for moves that stay, and `aRequestIsSettledThoughItsRoomComesFromAMoveThatAClaimBars` shows it. |
 
 **Tests.** `TakenRoomTest.nobodyMovesUpIntoAnOpenGroupThatAHigherPrioritysClaimWouldClose` and `aBarredMoveHoldsUpNoneThatCostsTheClaimNothing`, which both fail without the fix, and `PriorityFuzzTest` with the new rule.
 

@@ -72,6 +72,23 @@ class TakenRoomTest {
         assertThat(site.kbps(4)).isEqualTo(1500);
     }
 
+    /** Alone, the phone's move into the dearer group would be taken back, so it must come in the request's own record. */
+    @Test
+    void aRequestIsSettledThoughItsRoomComesFromAMoveThatAClaimBars() {
+        TestSite site = new TestSite(LINEUP, 6000);
+        site.join(1, 1, CRITICAL, 1500);
+        site.submit(List.of(site.request(3, 2, "phone", STANDARD, LinkState.of(1500, 0))));
+        site.join(2, 2, PREMIUM, 2500);
+        site.tune(5, 4, "tv", BASIC);
+        fallSilentWanting(site, 1, 4500);
+        site.report(3, TestSite.FAST);
+
+        site.join(6, 5, BASIC, 400);
+
+        assertThat(site.kbps(6)).isEqualTo(400);
+        assertThat(site.kbps(3)).isEqualTo(2500);
+    }
+
     private static void fallSilentWanting(TestSite site, long viewer, int kbps) {
         site.report(viewer, LinkState.of(kbps, 0));
         site.takeSurvey();

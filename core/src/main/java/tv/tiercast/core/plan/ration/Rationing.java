@@ -193,7 +193,7 @@ public final class Rationing {
             fit();
             return true;
         }
-        if (admission.regroupsFor(request, present)) {
+        if (admission.regroupsFor(request, present) && keepsAnyMove()) {
             return false;
         }
         WaitingClaims.Above[] above = claims.aboveEach(seat.rank);
@@ -209,13 +209,25 @@ public final class Rationing {
         if (obstacle.takenKbps() > 0) {
             raiseClaimants(seat.rank, obstacle.takenKbps());
             raiseClaimants(seat.rank, 0);
-            if (draft.movesAnyone()) {
+            if (keepsAnyMove()) {
                 return false;
             }
         }
         denied = true;
         draft.refusals.add(obstacle.refusal());
         return true;
+    }
+
+    /** A request waits only for a record that does something, or it would wait for ever. */
+    private boolean keepsAnyMove() {
+        returnTheExempt();
+        return draft.movesAnyone();
+    }
+
+    private void returnTheExempt() {
+        if (!draft.barred.channels().isEmpty() && new Risers(site, claims).returnTheExempt(budgetKbps)) {
+            fit();
+        }
     }
 
     /**
@@ -245,9 +257,7 @@ public final class Rationing {
         if (fits > judgedFits) {
             LoneRiders.regroup(site);
         }
-        if (!draft.barred.channels().isEmpty() && new Risers(site, claims).returnTheExempt(budgetKbps)) {
-            fit();
-        }
+        returnTheExempt();
         if (bar.hasRejected() || draft.overfillsLine()) {
             return false;
         }
