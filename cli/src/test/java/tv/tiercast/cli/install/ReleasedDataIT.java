@@ -110,7 +110,11 @@ class ReleasedDataIT {
             for (JsonNode before : told) {
                 String call = "history/viewers/" + before.path("viewer") + "?at_ms=" + before.path("at_ms");
                 assertThat(before.has("place")).isTrue();
-                assertHolds(eventually(() -> get(call)), before, WORDING_AND_GAPS, call);
+                eventually(
+                        () -> { // its files are converted first
+                            assertHolds(get(call), before, WORDING_AND_GAPS, call);
+                            return before;
+                        });
             }
         });
     }
