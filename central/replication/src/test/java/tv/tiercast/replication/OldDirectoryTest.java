@@ -1,6 +1,7 @@
 package tv.tiercast.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -56,7 +57,8 @@ class OldDirectoryTest {
         assertThat(founder.failure().orElseThrow()).hasMessageContaining("has served alone");
 
         cluster.loaded = true;
-        founder.restart();
+        founder.kill();
+        cluster.start(0);
         cluster.awaitSettled(1);
         assertThat(cluster.node(0).directory.settings()).isEqualTo(ReplicationCluster.FIRST_SETTINGS);
         assertThat(cluster.node(1).directory.settings()).isEqualTo(ReplicationCluster.FIRST_SETTINGS);
@@ -83,6 +85,17 @@ class OldDirectoryTest {
         cluster.awaitSettled(0);
         assertThat(cluster.node(0).directory.placement(0).replicas()).hasSize(3);
         assertThat(cluster.node(0).cluster.needsPeerToGrow()).isFalse();
+    }
+
+    @Test
+    void andItDoesNotStartWithoutOneAfterwards() {
+        ReplicationCluster cluster = ReplicationCluster.started(1, 1, 1);
+        cluster.grow(0);
+        cluster.grow(0);
+        cluster.awaitSettled(0);
+        cluster.machine(0).kill();
+
+        assertThatThrownBy(() -> cluster.start(0, List.of())).hasMessageContaining("--peer");
     }
 
     @Test

@@ -11,6 +11,7 @@ import tv.tiercast.replication.directory.Directories;
 import tv.tiercast.replication.store.DataFolder;
 import tv.tiercast.replication.store.NodeStore;
 import tv.tiercast.replication.wire.DirectoryFile;
+import tv.tiercast.replication.wire.DirectoryState;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;
@@ -57,7 +58,19 @@ record NodeFolder(NodeStore store, Optional<DirectoryFile> file) {
             throw new BadInputException(
                     settings.folder() + " belongs to controller " + file.get().getMember() + ", not " + settings.id());
         }
+        file.ifPresent(own -> requirePeerIfOnceAlone(own.getDirectory(), settings));
         return file;
+    }
+
+    /** Its disk from those days names no other controller, so only a given peer would keep it from serving alone on that. */
+    private static void requirePeerIfOnceAlone(DirectoryState directory, ClusterSettings settings) {
+        if (directory.hasOnceAlone()
+                && directory.getOnceAlone() == settings.id()
+                && directory.getKeepers().getIdsCount() > 1
+                && settings.peers().isEmpty()) {
+            throw new BadInputException(
+                    "this controller was once the whole cluster, so it needs another one in --peer to notice an old disk");
+        }
     }
 
     private static boolean hasOtherCopies(Directory directory, int shard) {
