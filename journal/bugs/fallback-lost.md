@@ -56,3 +56,5 @@ What could be closed is [the reuse of a lost fallback's number](lost-fallback-nu
 A controller that has heard the site's `FallbackNotice`, but has no quorum to commit it, knows the lost fallback's budget. It could answer the next mend under that budget. We had no time for it, and it would not help the script.
 
 **How it ended.** What is left is [a limit](../limits.md), with a test of what does hold.
+
+**The standby's window** has an expected failure again, `FallbackSafeguardsTest.aCutThatItsViewersHaveHeardOutlastsTheOwnerAndTheDiskThoughTheStandbysCopyIsLate`. Waiting for the standby's word was weighed once more, and not built. A standby whose copy is held up looks like one that has died, and the viewers' old groups are closed meanwhile. So the wait must end within a moment, and a copy that is later than that is lost as before.

@@ -15,3 +15,8 @@ Another message does not close the gap. An install and the controllers' knowledg
 We tried trusting a reloaded table that is no older than the log's base, and of the same epoch, since an old disk must then be from the last 200 ms of activity. The ended cut and the join that parks both passed.
 But at a quiet site such a disk can be hours old, and it then lost an admission that its viewer had heard (`anOldTableLosesNoAdmission`, and the fuzzer's mix `lone`). Carrying out a stored record gives what would have happened had it come a moment sooner, so that stays the lesser harm.
 The last raises have the mirror fault: keeping them would deliver unmeasured a raise that was only stored (`aRaiseInTheLogIsNotDeliveredUnmeasured`).
+
+**With a living owner** there was no need to guess, and [that is fixed](opening-carries-out-what-nobody-was-told.md). For a dead one, the `chain` fixer, a model, weighed two more ideas and built neither.
+
+- **Tell viewers only once the controllers know of the delivery.** No viewer could then have heard of the log's tail. But the forwarder has already moved the viewer, often without a handoff, so each such move would be dark for a round trip, and for as long as a cut-off lasts.
+- **Ask the joiner.** One that still repeats its request has heard no answer, so its join could be dropped where it would park someone. The opening would have to wait for it, for seconds if it has heard `pending`, while the site is above its link. A silent joiner would leave the guess as it is.

@@ -11,7 +11,7 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.KeptSite;
 import tv.tiercast.protocol.ledger.Priority;
-import tv.tiercast.testing.KnownBug;
+import tv.tiercast.testing.OpenBug;
 
 /** Takeovers and restarts, with every kind of disk. */
 class OpeningTest extends ScriptedChain {
@@ -166,7 +166,6 @@ class OpeningTest extends ScriptedChain {
     }
 
     @Test
-    @KnownBug("a restarted forwarder's disk may be an old one, so the join may have been delivered and is carried out")
     void norDoesItIfTheForwarderHasRestartedToo() {
         storeUnheard(site.addViewer("tv", Priority.CRITICAL), 2);
         owner.kill();
@@ -174,7 +173,9 @@ class OpeningTest extends ScriptedChain {
 
         await(startAllAgain(forwarder.ownDisk())::owns);
 
-        assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS);
+        OpenBug.breaks(
+                "A restarted forwarder's disk may be an old one, so the join may have been answered, and is carried out.",
+                () -> assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS));
     }
 
     @Test
@@ -188,13 +189,15 @@ class OpeningTest extends ScriptedChain {
     }
 
     @Test
-    @KnownBug("a site whose table is in doubt cannot show that it never delivered a stored cut, so it carries that out")
     void norDoesThatIfTheForwarderHasRestartedToo() {
         storeACutThatEnds();
 
         await(startAllAgain(forwarder.ownDisk())::owns);
 
-        assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
+        OpenBug.breaks(
+                "A site whose table is in doubt cannot show that it never delivered a stored cut, so it carries that out.",
+                () -> assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS));
+        await(() -> tv.kbps == GOAL_KBPS && deliveredKbps(tv) == GOAL_KBPS);
     }
 
     private void storeACutThatEnds() {
@@ -210,12 +213,18 @@ class OpeningTest extends ScriptedChain {
     @Test
     void aRaiseOutlastsTheTableAndAllAgents() {
         loseAllAfterARaise(Appender.REPORT_MS + 2 * site.tripMs);
+
+        assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
     }
 
     @Test
-    @KnownBug("a raise whose report was lost with the table and the agents is taken back by the opening")
     void soDoesOneOfTheirLastMoment() {
         loseAllAfterARaise(0);
+
+        OpenBug.breaks(
+                "A raise whose report was lost with the table and the agents is taken back by the opening.",
+                () -> assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS));
+        await(() -> tv.kbps == GOAL_KBPS && deliveredKbps(tv) == GOAL_KBPS);
     }
 
     private void loseAllAfterARaise(long afterMs) {
@@ -225,8 +234,6 @@ class OpeningTest extends ScriptedChain {
         run(afterMs);
 
         await(startAllAgain(0)::owns);
-
-        assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
     }
 
     @Test

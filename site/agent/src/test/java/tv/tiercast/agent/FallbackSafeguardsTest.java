@@ -14,7 +14,7 @@ import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
-import tv.tiercast.testing.KnownBug;
+import tv.tiercast.testing.OpenBug;
 
 /** What keeps a fallback from reusing a number, or from being undone by a plan that knows nothing of it. */
 class FallbackSafeguardsTest {
@@ -105,6 +105,29 @@ class FallbackSafeguardsTest {
         assertThat(told).containsExactly(standby, rig.agent);
     }
 
+    @Test
+    void aCutThatItsViewersHaveHeardOutlastsTheOwnerAndTheDiskThoughTheStandbysCopyIsLate() {
+        Machine standby = rig.startStandby("standby", Address.loopback(7501));
+        rig.run(5_000);
+        controllers.settlesRequests = false;
+        var lag = rig.world.network().blockOneWay(List.of(rig.forwarder), List.of(standby));
+        rig.setCapacity(1_000);
+        rig.run(20);
+        viewer.reporting = false;
+        int heardKbps = viewer.assignment.getKbps();
+
+        loseTheForwardersDiskAnd(rig.agent);
+        lag.heal();
+        controllers.settlesRequests = true;
+        rig.run(10_000);
+
+        int deliveredKbps = rig.holdings.get(1L).getKbps();
+        assertThat(viewer.assignment.getKbps()).isEqualTo(deliveredKbps);
+        OpenBug.breaks(
+                "Viewers hear of a fallback without waiting for the standby to have it.",
+                () -> assertThat(deliveredKbps).isEqualTo(heardKbps));
+    }
+
     @ParameterizedTest
     @CsvSource({"false", "true"})
     void aRecordDoesNotReuseTheNumberOfAStandbysFallbackThatTheOwnerNeverHeardOf(boolean restartedBefore) {
@@ -159,7 +182,6 @@ class FallbackSafeguardsTest {
     }
 
     @Test
-    @KnownBug("an owner cannot tell that its standby stayed away while the forwarder was out of reach")
     void anOwnerWhoseStandbyHasLeftMakesOneAfterTheForwardersRestart() {
         Machine standby = rig.startStandby("standby", Address.loopback(7501));
         rig.run(5_000);
@@ -173,7 +195,9 @@ class FallbackSafeguardsTest {
         rig.setCapacity(1_000);
         rig.run(500);
 
-        assertThat(viewer.assignment.getKbps()).isEqualTo(800);
+        OpenBug.breaks(
+                "An owner cannot tell that its standby stayed away while the forwarder was out of reach.",
+                () -> assertThat(viewer.assignment.getKbps()).isEqualTo(800));
     }
 
     @Test
@@ -218,8 +242,8 @@ class FallbackSafeguardsTest {
         return rig.world.network().partition(List.of(rig.agent), List.of(rig.forwarder, rig.homes));
     }
 
-    private void loseTheForwardersDiskAnd(Machine standby) {
-        standby.kill();
+    private void loseTheForwardersDiskAnd(Machine agent) {
+        agent.kill();
         rig.forwarder.powerLoss();
         rig.forwarder.disk().erase();
         rig.forwarder.restart();

@@ -11,6 +11,7 @@ import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.OpenBug;
 
 /** What a new owner knows of a viewer must be what the last one knew, or else change nothing. */
 class InheritedFactsTest {
@@ -177,7 +178,9 @@ class InheritedFactsTest {
         rig.controllers.declare(800);
         rig.await("the delivery", 2_000, () -> rig.holdings.get(1L).getKbps() == 800);
         rig.run(60_000);
-        assertThat(viewer.assignment.getKbps()).isNotEqualTo(800);
+        OpenBug.breaks(
+                "A viewer behind a NAT does not hear an owner to which it has never written.",
+                () -> assertThat(viewer.assignment.getKbps()).isEqualTo(800));
         assertThat(rig.holdings).containsKey(1L);
 
         rig.agent.restart();

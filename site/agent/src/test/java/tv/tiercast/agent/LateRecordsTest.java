@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.OpenBug;
 
 /** A stored record is delivered only while its measurements are fresh and its load fits. */
 class LateRecordsTest extends SiteThatPlans {
@@ -79,8 +80,12 @@ class LateRecordsTest extends SiteThatPlans {
         rig.narrowLine(viewer, 800);
         viewer.bandwidthKbps = 1_000;
         rig.agent.kill();
+        rig.run(200);
 
-        awaitTold(800, 4_000);
+        OpenBug.breaks(
+                "A move down for a viewer's line that is stored but not delivered dies with its owner.",
+                () -> assertThat(viewer.assignment.getKbps()).isEqualTo(800));
+        awaitTold(800, 3_800);
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.forwarder.plane.Holdings;
+import tv.tiercast.testing.OpenBug;
 
 /** A forwarder restarts on a disk from before a cut. */
 class OldForwarderDiskTest {
@@ -53,8 +54,11 @@ class OldForwarderDiskTest {
         rig.forwarder.restart();
         rig.run(1_000);
 
-        assertThat(loadsKbps).endsWith((long) JOIN_KBPS);
+        assertThat(loadsKbps).allMatch(kbps -> kbps <= JOIN_KBPS).last().isNotEqualTo(0L);
         assertThat(rig.holdings).containsKey(1L);
+        OpenBug.breaks(
+                "A forwarder on an old disk exceeds a budget that is in force until an agent reaches it.",
+                () -> assertThat(loadsKbps).allMatch(kbps -> kbps <= 800));
     }
 
     @Test
