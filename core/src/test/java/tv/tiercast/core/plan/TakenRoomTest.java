@@ -83,7 +83,7 @@ class TakenRoomTest {
         fallSilentWanting(site, 1, 4500);
         site.report(3, TestSite.FAST);
 
-        site.join(6, 5, BASIC, 400);
+        site.join(6, 2, STANDARD, 400);
 
         assertThat(site.kbps(6)).isEqualTo(400);
         assertThat(site.kbps(3)).isEqualTo(2500);
