@@ -87,6 +87,7 @@ Read these first. They shaped the product most.
 - [an-agent-at-each-site](an-agent-at-each-site.md): Why controllers collapsed under 3,000 links, and what carries them now.
 - [limits-that-grow](limits-that-grow.md): Epochs and versions are bounded by the clock, so that nobody can use them up.
 - [newest-catalog-whole](newest-catalog-whole.md): After a loss the controllers wait for the sites, in place of merging catalogs.
+- [one-ticket-governs](one-ticket-governs.md): One ticket gives a session its priority and port, and it alone outlasts its end.
 - [token-lease](token-lease.md): A controller holds the tokens on a lease, so a revocation can wait it out.
 - [abandoned-calls](abandoned-calls.md): A call that nobody waits for is not carried out.
 - [older-releases](older-releases.md): What was deleted that served only older nodes, and how those are refused.

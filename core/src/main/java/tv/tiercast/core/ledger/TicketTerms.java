@@ -8,7 +8,7 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.ledger.TicketTerm;
 
 /**
- * For each slot, the term of the ticket that gave its viewer its priority. No planner reads it and no cut changes it, so it lies
+ * For each slot, the term of the ticket that governs its viewer's session. No planner reads it and no cut changes it, so it lies
  * apart from {@link Members}' rows, and copies share it until one of them writes.
  */
 final class TicketTerms {
@@ -90,11 +90,11 @@ final class TicketTerms {
     /** Fills its columns, for the snapshot's viewers. Those that would say nothing stay empty. */
     void addTo(SiteSnapshot.Builder snapshot) {
         addPortsTo(snapshot);
-        boolean anyDated = false;
+        boolean anyTerm = false;
         for (int slot = 0; slot < snapshot.getViewerCount(); slot++) {
-            anyDated |= at(slot, ISSUED_US) != 0;
+            anyTerm |= at(slot, ISSUED_US) != 0 || at(slot, KEY_ID) != 0;
         }
-        for (int slot = 0; anyDated && slot < snapshot.getViewerCount(); slot++) {
+        for (int slot = 0; anyTerm && slot < snapshot.getViewerCount(); slot++) {
             snapshot.addTicketIssuedUs(at(slot, ISSUED_US))
                     .addTicketExpiresS(at(slot, EXPIRES_S))
                     .addTicketKeyId((int) at(slot, KEY_ID));

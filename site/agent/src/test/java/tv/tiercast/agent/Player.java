@@ -50,6 +50,7 @@ final class Player implements SessionHost {
     long reportDelayMs;
     boolean reporting = true;
     boolean deaf;
+    boolean mute;
     InetSocketAddress agent = AgentRig.AGENT.resolve();
     List<InetSocketAddress> others = List.of();
     /** False for a client of the first release. */
@@ -138,6 +139,9 @@ final class Player implements SessionHost {
 
     @Override
     public void send(int length) {
+        if (mute) {
+            return;
+        }
         sent.add(Arrays.copyOf(buffer, length));
         writtenUs.put(agent, nowUs());
         port.send(agent, buffer, length);
@@ -187,7 +191,7 @@ final class Player implements SessionHost {
 
     @Override
     public boolean hasStandby() {
-        return checksIn && !others.isEmpty();
+        return checksIn && !mute && !others.isEmpty();
     }
 
     @Override

@@ -265,7 +265,11 @@ class WebPlayersTest extends WebPlayerRig {
     @Test
     void aLapsedTicketHearsTheOutcomeOfItsLeaveAgain() {
         settled("/v1/tune", TUNE);
-        ticket = site.expiredTicket(1);
+        site.retireKey();
+        ticket = site.ticketUnderNextKey(2);
+        call("/v1/assignment", null); // which has the agent ask for the keys
+        ticket = site.ticket(1);
+        site.await(cluster -> cluster.keysVersionHeard == 2);
         String again = "{'id': " + settled("/v1/leave", "{}").body().get("id") + "}";
 
         assertThat(call("/v1/leave", again).status()).isEqualTo(200);

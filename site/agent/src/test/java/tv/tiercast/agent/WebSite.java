@@ -116,6 +116,10 @@ final class WebSite implements AutoCloseable {
                 .toText();
     }
 
+    void retireKey() {
+        script(cluster -> cluster.masters = List.of(MasterKeys.generate(2, () -> 2), MasterKeys.generate(3, () -> 3)));
+    }
+
     String expiredTicket(long viewer) {
         return SiteKey.derive(master, SITE).issue(viewer, Priority.STANDARD, 1).toText();
     }

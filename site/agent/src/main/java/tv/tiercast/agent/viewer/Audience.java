@@ -38,7 +38,7 @@ public final class Audience {
 
     public Audience(int id, Keyring keyring, ViewerLane lane, Standing site) {
         announcer = new AssignmentAnnouncer(site::wake, lane.repeats());
-        sessions = new Sessions(announcer);
+        sessions = new Sessions(announcer, keyring);
         fallback = new FallbackTelling(sessions, announcer, lane.bursts());
         ladders = lane.ladders().viewForSite();
         addresses = new AddressGuard(lane.ladders(), ladders);

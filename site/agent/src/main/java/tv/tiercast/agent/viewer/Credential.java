@@ -12,4 +12,9 @@ public record Credential(
         long issuedUs,
         long expiresS,
         String port,
-        List<String> packages) {}
+        List<String> packages) {
+    /** Whether the ledger, which keeps no secret, would take the two for one ticket. They end at the same moment. */
+    boolean hasTermOf(Credential other) {
+        return issuedUs == other.issuedUs && expiresS == other.expiresS && keyId == other.keyId;
+    }
+}

@@ -2,6 +2,7 @@ package tv.tiercast.agent.viewer;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.StepLimits;
 import tv.tiercast.core.ledger.Priorities;
@@ -9,63 +10,114 @@ import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.TicketTerm;
 
 /**
- * What a viewer's tickets give it, before any override. Of the valid ones that it has shown in its session, the one that
- * was issued last counts. The ledger keeps that one's term, so an older ticket cannot win by reaching a new agent first.
- *
- * @param term has only the port of a ticket without an issue time
+ * What the ticket that governs a session gives its viewer, before any override. Of the valid tickets that the viewer has shown
+ * in that session, the one that was issued last governs. It gives the priority and the port, and it alone is honoured after it
+ * has ended. The ledger keeps its term, so that a new agent knows it.
  */
 record Entitlement(Priority priority, TicketTerm term) {
+    /** For tickets with one issue time, or with none. It is a fixed order, so that two players cannot make a session swing. */
+    private static final Comparator<Credential> TIE_BREAK = Comparator.<Credential>comparingInt(
+                    ticket -> -ticket.priority().getNumber())
+            .thenComparingInt(Credential::keyId)
+            .thenComparingLong(ticket -> endS(ticket.expiresS()));
+
     static Entitlement of(Credential ticket) {
         String port = ticket.port().length() <= StepLimits.MAX_PORT_CHARS ? ticket.port() : "";
-        return new Entitlement(
-                ticket.priority(),
-                ticket.issuedUs() == 0
-                        ? term(0, 0, 0, port)
-                        : term(ticket.issuedUs(), ticket.expiresS(), ticket.keyId(), port));
+        return new Entitlement(ticket.priority(), term(ticket.issuedUs(), ticket.expiresS(), ticket.keyId(), port));
     }
 
-    /** A member keeps what it has once all its tickets have expired. Null for a viewer that has nothing to keep. */
+    /** Null for a viewer that is no member, and has shown no valid ticket. */
     static @Nullable Entitlement of(Session session, Keyring keyring) {
-        Credential shown = session.newestTicket;
-        if (!session.isMember()) {
+        Credential shown = governing(session, keyring);
+        if (shown != null || !session.isMember()) {
             return shown == null ? null : of(shown);
         }
-        Priority held = Priorities.ofRank(session.rank());
-        Priority noted = keyring.members.ticketPriorityOf(session.viewer);
-        // An inherited ticket counts only if neither the note nor the ledger says what the viewer's own priority is.
-        boolean hidden = noted == null && held == keyring.overrideOf(session.viewer);
-        shown = hidden && shown == null ? session.credential() : shown;
-        boolean outdated = shown != null
-                && !hidden
-                && shown.issuedUs() < session.ticketIssuedUs
-                && !keyring.hasEnded(session.ticketKeyId, session.ticketExpiresS);
-        return shown == null || outdated || keyring.expired(shown)
-                ? new Entitlement(
-                        requireNonNullElse(noted, held),
-                        term(session.ticketIssuedUs, session.ticketExpiresS, session.ticketKeyId, session.ticketPort))
-                : of(shown);
+        return new Entitlement(
+                requireNonNullElse(keyring.members.ticketPriorityOf(session.viewer), Priorities.ofRank(session.rank())),
+                term(session.ticketIssuedUs, session.ticketExpiresS, session.ticketKeyId, session.ticketPort));
+    }
+
+    /** What a new request is made with. A join starts from its own ticket, whatever was shown before it. */
+    static Entitlement forRequest(Session session, Credential ticket, Keyring keyring) {
+        PendingRequest earlier = session.requests.underWay;
+        boolean joins = earlier != null ? earlier.isLeave() : !session.isMember();
+        if (joins && !keyring.expired(ticket)) {
+            session.newestTicket = null;
+        }
+        weigh(session, ticket, true, keyring);
+        Entitlement own = joins ? null : of(session, keyring);
+        return own != null ? own : of(ticket);
     }
 
     /**
-     * Notes a ticket that a message has proved. Of two with one issue time, or with none, the higher priority counts, so
-     * that two players cannot make it swing.
+     * Whether a genuine ticket may speak for this viewer, and hear of it, over any transport. While there is no session, an
+     * ended ticket can learn only that, and how its last request went.
+     */
+    static boolean honours(Session session, Credential ticket, Keyring keyring) {
+        if (!keyring.expired(ticket) || (!session.isMember() && !session.requests.asksForChannel())) {
+            return true;
+        }
+        Credential shown = governing(session, keyring);
+        if (shown != null) {
+            return ticket.hasTermOf(shown);
+        }
+        if (!session.isMember() || session.hasRecordedTicket()) {
+            return session.isRecorded(ticket);
+        }
+        // An earlier release kept no term for this member, so the first ticket that it shows is taken for its own.
+        Credential inUse = session.provenTicket();
+        return inUse == null || inUse.equals(ticket);
+    }
+
+    /** The port of the ticket that governs; empty if it names none. */
+    static String portOf(Session session, Keyring keyring) {
+        Credential shown = governing(session, keyring);
+        return shown != null ? shown.port() : session.ticketPort;
+    }
+
+    /**
+     * Notes a ticket that a message has proved.
      *
-     * @param chosen the viewer means to use it in place of any other, which decides such a tie
+     * @param chosen the viewer means to use it in place of any other, which decides a tie
      */
     static void weigh(Session session, Credential ticket, boolean chosen, Keyring keyring) {
         Credential newest = session.newestTicket;
-        if (newest == null
-                || (!newest.equals(ticket)
-                        && !keyring.expired(ticket)
-                        && (keyring.expired(newest) || outranks(ticket, newest, chosen)))) {
+        if (!keyring.expired(ticket)
+                && (newest == null || keyring.expired(newest) || outranks(ticket, newest, chosen))) {
             session.newestTicket = ticket;
         }
+        session.reviewTickets();
+    }
+
+    /** Null unless it has been shown to this agent. For a member it is then the one in the ledger. */
+    private static @Nullable Credential governing(Session session, Keyring keyring) {
+        Credential shown = session.newestTicket;
+        if (!session.isMember()) {
+            return shown;
+        }
+        // An inherited or older ticket counts if neither the note nor the ledger says what the viewer's own priority
+        // is.
+        Credential known = shown != null ? shown : session.credential();
+        if (known != null
+                && Priorities.ofRank(session.rank()) == keyring.overrideOf(session.viewer)
+                && keyring.members.ticketPriorityOf(session.viewer) == null
+                && !keyring.expired(known)) {
+            return known;
+        }
+        boolean outdated = shown != null
+                && shown.issuedUs() < session.ticketIssuedUs
+                && (keyring.expired(shown) || !keyring.hasEnded(session.ticketKeyId, session.ticketExpiresS));
+        return outdated ? null : shown;
     }
 
     private static boolean outranks(Credential ticket, Credential other, boolean chosen) {
         return ticket.issuedUs() != other.issuedUs()
                 ? ticket.issuedUs() > other.issuedUs()
-                : chosen || ticket.priority().getNumber() < other.priority().getNumber();
+                : chosen || TIE_BREAK.compare(ticket, other) > 0;
+    }
+
+    private static long endS(long expiresS) {
+        return expiresS > 0 ? expiresS : Long.MAX_VALUE;
     }
 
     private static TicketTerm term(long issuedUs, long expiresS, int keyId, String port) {

@@ -141,9 +141,9 @@ public final class Keyring {
         return credential(viewer, claimBytes, false);
     }
 
-    /** @param unheardMember it has shown this agent no ticket yet, and may watch on under a key that has been retired */
+    /** @param member it may watch on under a key that has been retired */
     @Nullable
-    Credential credential(long viewer, ByteString claimBytes, boolean unheardMember) {
+    Credential credential(long viewer, ByteString claimBytes, boolean member) {
         TicketClaims claims;
         try {
             claims = TicketClaims.parseFrom(claimBytes);
@@ -154,7 +154,7 @@ public final class Keyring {
             return null;
         }
         SiteKey key = find(claims.getKeyId());
-        key = key == null && unheardMember ? retired.find(viewer, claims.getKeyId()) : key;
+        key = key == null && member ? retired.find(viewer, claims.getKeyId()) : key;
         if (key == null) {
             doubted = true;
             return null;
@@ -204,8 +204,12 @@ public final class Keyring {
         return hasEnded(credential.keyId(), credential.expiresS());
     }
 
+    boolean isRetired(int keyId) {
+        return find(keyId) == null;
+    }
+
     boolean hasEnded(int keyId, long expiresS) {
-        return find(keyId) == null || (expiresS > 0 && nowS() >= expiresS);
+        return isRetired(keyId) || (expiresS > 0 && nowS() >= expiresS);
     }
 
     private void set(SiteKeys sent, List<SiteKey> found) {

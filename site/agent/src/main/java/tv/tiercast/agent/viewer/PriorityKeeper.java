@@ -9,6 +9,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 
 /**
@@ -127,10 +128,11 @@ final class PriorityKeeper {
         Priority wanted = requireNonNullElse(override, own.priority());
         keyring.members.noteTicketPriority(
                 session.viewer, override != null || own.priority() != held ? own.priority() : null);
+        TicketTerm term = own.term();
         // A table from a forwarder that keeps no terms must not make every viewer ask at once.
-        boolean renewed = session.ticketIssuedUs != 0
-                && session.ticketIssuedUs != own.term().getIssuedUs();
-        if (wanted == held && !renewed && session.ticketPort.equals(own.term().getPort())) {
+        boolean renewed = session.hasRecordedTicket()
+                && !session.isRecorded(term.getIssuedUs(), term.getExpiresS(), term.getKeyId());
+        if (wanted == held && !renewed && session.ticketPort.equals(term.getPort())) {
             // An older ticket that is still in use will count once the newest has expired.
             Credential inUse = session.provenTicket();
             return inUse == null || keyring.expired(inUse) || own.equals(Entitlement.of(inUse));
@@ -138,7 +140,7 @@ final class PriorityKeeper {
         if (ladders.rulesOut(ledger.channel(slot), ledger.device(slot))) {
             return false;
         }
-        ask(PendingRequest.newPriority(session, ledger, wanted, own.term(), nowMs), doubt);
+        ask(PendingRequest.newPriority(session, ledger, wanted, term, nowMs), doubt);
         return false;
     }
 

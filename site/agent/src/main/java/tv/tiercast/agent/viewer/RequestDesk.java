@@ -1,6 +1,5 @@
 package tv.tiercast.agent.viewer;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import tv.tiercast.core.ledger.Ledger;
@@ -68,8 +67,7 @@ final class RequestDesk {
     }
 
     void onNew(Session session, Credential ticket, Request request, long nowMs) {
-        Entitlement.weigh(session, ticket, true, keyring);
-        Entitlement own = requireNonNull(Entitlement.of(session, keyring));
+        Entitlement own = Entitlement.forRequest(session, ticket, keyring);
         Priority priority = requireNonNullElse(keyring.overrideOf(session.viewer), own.priority());
         PendingRequest ask = new PendingRequest(session, request, priority, own.term(), nowMs);
         ask.packages = ticket.packages();

@@ -47,6 +47,11 @@ final class RequestHistory {
         return underWay == null && waiting == null && inherited == null;
     }
 
+    /** Whether a join or a channel change that was made here has no final answer yet. */
+    boolean asksForChannel() {
+        return (underWay != null && !underWay.isLeave()) || (waiting != null && !waiting.isLeave());
+    }
+
     @Nullable
     PendingRequest unsettled(long id) {
         if (underWay != null && underWay.id == id) {

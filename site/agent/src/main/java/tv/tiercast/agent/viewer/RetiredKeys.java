@@ -47,7 +47,7 @@ final class RetiredKeys {
         return mayHoldOne(viewer) ? SiteKey.find(keys, keyId) : null;
     }
 
-    /** As the owner: strikes off those that have left or have shown another ticket. */
+    /** As the owner: strikes off those that have left or have renewed under another key. */
     void count(List<Session> sessions) {
         if (keys.isEmpty()) {
             return;
@@ -55,9 +55,8 @@ final class RetiredKeys {
         Set<Long> found = new LinkedHashSet<>();
         Set<Integer> inUse = new HashSet<>();
         for (Session session : sessions) {
-            Credential ticket = session.credential();
             for (SiteKey key : keys) {
-                if (session.isMember() && (ticket == null ? mayHoldOne(session.viewer) : ticket.keyId() == key.id())) {
+                if (session.isMember() && mayWatchUnder(session, key.id())) {
                     found.add(session.viewer);
                     inUse.add(key.id());
                 }
@@ -99,6 +98,14 @@ final class RetiredKeys {
                 .build()
                 .toByteString();
         return list.size() <= mostBytes ? list : ByteString.EMPTY;
+    }
+
+    private boolean mayWatchUnder(Session member, int keyId) {
+        Credential shown = member.newestTicket != null ? member.newestTicket : member.provenTicket();
+        return keyId == member.ticketKeyId
+                || (shown == null
+                        ? !member.hasRecordedTicket() && mayHoldOne(member.viewer)
+                        : keyId == shown.keyId() && member.honours(shown));
     }
 
     private boolean mayHoldOne(long viewer) {

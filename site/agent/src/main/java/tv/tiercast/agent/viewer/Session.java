@@ -22,13 +22,18 @@ public final class Session extends SessionRow {
     // Who it is, and where.
     private @Nullable Credential credential;
     private @Nullable Credential offered;
-    /** The one that counts among those that it has shown to this owner; see {@link Entitlement}. */
+    /** The first in rank of those that were valid when it showed them to this owner; see {@link Entitlement}. */
     @Nullable
     Credential newestTicket;
+
+    /** The last expired ticket that said Hello and was not honoured. It is kept only so that its requests can be refused. */
+    @Nullable
+    Credential turnedDown;
 
     /** As its last Hello said. */
     boolean relayed;
 
+    private final Keyring keyring;
     private final Consumer<Session> onNewTicket;
     private @Nullable ViewerEndpoint endpoint;
     private @Nullable ReportPace undatedPace;
@@ -74,7 +79,7 @@ public final class Session extends SessionRow {
     int tellings;
     long reminderOrder;
 
-    // For the division of a shared line. The port is its ticket's, if that names one.
+    // For the division of a shared line. The port is its governing ticket's, if that names one.
     @Nullable
     String port;
 
@@ -82,19 +87,31 @@ public final class Session extends SessionRow {
     int askedChannel;
     int askedKbps;
 
-    Session(long viewer, long runningMs, Consumer<Session> onNewTicket) {
+    Session(long viewer, long runningMs, Keyring keyring, Consumer<Session> onNewTicket) {
         super(viewer);
+        this.keyring = keyring;
         this.onNewTicket = onNewTicket;
         this.viewer = viewer;
         setHeardAtRunningMs(runningMs);
     }
 
-    /** The ticket under which this datagram was sealed, or null if it was none that the viewer has shown. */
+    /** The ticket under which this datagram was sealed; null unless the viewer has shown it, and it is still honoured. */
     public @Nullable Credential sealerOf(byte[] datagram, int length) {
         if (credential != null && hasSealed(datagram, length)) {
-            return credential;
+            return isShutOut() ? null : credential;
         }
-        return offered != null && Datagrams.verify(offered.key(), datagram, length) ? offered : null;
+        return offered != null && Datagrams.verify(offered.key(), datagram, length) && honours(offered)
+                ? offered
+                : null;
+    }
+
+    boolean honours(Credential ticket) {
+        return Entitlement.honours(this, ticket, keyring);
+    }
+
+    /** Whether the ticket in use is no longer honoured. */
+    private boolean isShutOut() {
+        return usesSpareTicket() && credential != null && !honours(credential);
     }
 
     /** Only web players have one. */
@@ -131,19 +148,48 @@ public final class Session extends SessionRow {
         return proven() ? credential : null;
     }
 
+    /** False for a viewer that is no member, and for one whose last agent kept no term for it. */
+    boolean hasRecordedTicket() {
+        return ticketKeyId != 0;
+    }
+
+    boolean isRecorded(Credential ticket) {
+        return isRecorded(ticket.issuedUs(), ticket.expiresS(), ticket.keyId());
+    }
+
+    boolean isRecorded(long issuedUs, long expiresS, int keyId) {
+        return issuedUs == ticketIssuedUs && expiresS == ticketExpiresS && keyId == ticketKeyId;
+    }
+
     void noteTicket(TicketTerm recorded) {
+        if (requests.underWay == null
+                && !isRecorded(recorded.getIssuedUs(), recorded.getExpiresS(), recorded.getKeyId())) {
+            newestTicket = null; // another agent has chosen since, perhaps in a later session
+        }
         ticketIssuedUs = recorded.getIssuedUs();
         ticketExpiresS = recorded.getExpiresS();
         ticketKeyId = recorded.getKeyId();
         ticketPort = recorded.getPort();
-        if (credential == null) {
-            moveTo(ticketPort);
-        }
+        reviewTickets();
     }
 
-    private void moveTo(String line) {
+    /** No ticket of a session that has ended has a say in the next. */
+    void forgetTickets() {
+        PendingRequest next = requests.waiting;
+        if (next == null || next.isLeave()) {
+            newestTicket = null; // otherwise that join has already put its own here
+        }
+        noteTicket(TicketTerm.getDefaultInstance());
+    }
+
+    /** Follows a change of the ticket in use, or of the one that governs. */
+    void reviewTickets() {
+        String line = Entitlement.portOf(this, keyring);
         port = line.isEmpty() ? null : line;
         setHasPort(port != null);
+        setUsesSpareTicket(credential != null
+                && ((hasRecordedTicket() && !isRecorded(credential))
+                        || (newestTicket != null && !credential.hasTermOf(newestTicket))));
     }
 
     /** Whether a slot keeps it in the group that it has. */
@@ -160,9 +206,10 @@ public final class Session extends SessionRow {
         return ownChannel != 0 ? ownChannel : channel();
     }
 
+    /** Null if nobody that may hear of the viewer is known to listen. A connection's ticket is checked where it is told. */
     @Nullable
     ViewerEndpoint endpoint() {
-        return endpoint;
+        return isShutOut() && endpoint != null && !endpoint.isLossless() ? null : endpoint;
     }
 
     /** A Hello can be replayed, so it only offers its ticket. The first new message under it makes the change. */
@@ -186,8 +233,8 @@ public final class Session extends SessionRow {
         if (newTicket) {
             offered = credential;
             credential = ticket;
-            moveTo(ticket.port());
             setKey(ticket.key());
+            reviewTickets();
         }
         if (newTicket || from.fingerprint() != fingerprint()) {
             toldMs = 0; // what was sent to the last address may never arrive

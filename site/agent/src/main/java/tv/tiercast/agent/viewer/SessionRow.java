@@ -20,6 +20,7 @@ class SessionRow extends PackedRow {
     private static final Column HAS_PORT = LAYOUT.add(1);
     private static final Column MAY_HOLD_UNDATED = LAYOUT.add(1);
     private static final Column PROVEN = LAYOUT.add(1);
+    private static final Column SPARE_TICKET = LAYOUT.add(1);
     private static final Column CONTACT_CHANGED = LAYOUT.add(1);
     private static final int VIEWER = LAYOUT.addCells(1);
     private static final int KEY = LAYOUT.addCells(2);
@@ -103,6 +104,15 @@ class SessionRow extends PackedRow {
     final void setKey(DatagramKey key) {
         setCell(KEY, key.k0());
         setCell(KEY + 1, key.k1());
+    }
+
+    /** Whether the ticket in use may not be the one that governs, and so may stop being honoured at any moment. */
+    final boolean usesSpareTicket() {
+        return is(SPARE_TICKET);
+    }
+
+    final void setUsesSpareTicket(boolean spare) {
+        set(SPARE_TICKET, spare);
     }
 
     final void setHasPort(boolean hasPort) {

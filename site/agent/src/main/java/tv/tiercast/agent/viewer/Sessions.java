@@ -41,6 +41,7 @@ final class Sessions {
     private final Long2ObjectLinkedOpenHashMap<Session> turnedAway = new Long2ObjectLinkedOpenHashMap<>(0);
     private final LongSet ended = new LongOpenHashSet(0);
     private final AssignmentAnnouncer announcer;
+    private final Keyring keyring;
     private final Consumer<Session> onNewTicket = this::doubtPriority;
 
     /** Those whose priority may be out of date, each with when {@link PriorityKeeper} should next look. */
@@ -60,7 +61,8 @@ final class Sessions {
     private long forgottenRequestId;
     private long sweepAtMs = SILENCE_MS;
 
-    Sessions(AssignmentAnnouncer announcer) {
+    Sessions(AssignmentAnnouncer announcer, Keyring keyring) {
+        this.keyring = keyring;
         this.announcer = announcer;
     }
 
@@ -125,7 +127,7 @@ final class Sessions {
             doubted.remove(oldest);
             forgottenRequestId = Math.max(forgottenRequestId, oldest.requests.newestId);
         }
-        return turnedAway.computeIfAbsent(viewer, unused -> new Session(viewer, runningMs, onNewTicket));
+        return turnedAway.computeIfAbsent(viewer, unused -> new Session(viewer, runningMs, keyring, onNewTicket));
     }
 
     /** Whether a request with this id may have been refused in a session that is no longer kept. */
@@ -138,7 +140,7 @@ final class Sessions {
         if (session == null) {
             session = turnedAway.containsKey(viewer)
                     ? turnedAway.remove(viewer)
-                    : new Session(viewer, runningMs, onNewTicket);
+                    : new Session(viewer, runningMs, keyring, onNewTicket);
             restartSilence(session);
             table.add(session);
         }
@@ -340,7 +342,7 @@ final class Sessions {
         int channel = session.chosenChannel();
         ended.add(session.viewer);
         session.setTier(0, 0);
-        session.newestTicket = null;
+        session.forgetTickets();
         session.address = 0;
         session.source = 0;
         session.ownChannel = 0;

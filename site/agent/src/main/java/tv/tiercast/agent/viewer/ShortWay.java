@@ -80,7 +80,7 @@ final class ShortWay {
             return Outcome.UNUSUAL;
         }
         reception.table.point(row, slots[index]);
-        if (!row.isAt(batch.fingerprint(index) ^ recipient) || !row.hasSealed(data, length)) {
+        if (!row.isAt(batch.fingerprint(index) ^ recipient) || row.usesSpareTicket() || !row.hasSealed(data, length)) {
             return Outcome.UNUSUAL;
         }
         if (message.body == FlatMessage.Body.CHECK_IN) {

@@ -125,7 +125,7 @@ final class StandbyAnnouncer {
         }
     }
 
-    private Welcome.Builder welcome(Session session, Credential ticket, long nowMs) {
+    Welcome.Builder welcome(Session session, Credential ticket, long nowMs) {
         Redirect toUs = agents.toUs();
         return Welcome.newBuilder()
                 .setLapsed(keyring.lapsed(session.viewer, ticket))

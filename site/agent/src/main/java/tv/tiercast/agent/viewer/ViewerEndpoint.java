@@ -33,6 +33,11 @@ public interface ViewerEndpoint {
         return false;
     }
 
+    /** Whether the sender has only a pass for reports, which chooses neither the viewer's ticket nor where it is told. */
+    default boolean onlyReports() {
+        return false;
+    }
+
     /** Null unless the viewer speaks in datagrams. */
     default @Nullable InetSocketAddress datagramAddress() {
         return null;

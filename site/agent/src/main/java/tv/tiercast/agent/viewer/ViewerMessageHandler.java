@@ -5,6 +5,7 @@ import static tv.tiercast.agent.viewer.ClockSync.MAX_LEAD_MS;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.link.LinkFilter;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.CheckIn;
 import tv.tiercast.protocol.viewer.FromViewer;
@@ -66,16 +67,21 @@ public final class ViewerMessageHandler {
     /** What a genuine ticket with these claims would give this viewer; null if none could be genuine. */
     public @Nullable Credential credential(long viewer, ByteString claimBytes) {
         Session session = sessions.find(viewer);
-        return keyring.credential(
-                viewer, claimBytes, session != null && session.isMember() && session.credential() == null);
+        return keyring.credential(viewer, claimBytes, session != null && session.isMember());
     }
 
-    /** Whether a ticket may still be of use. A lapsed one is only for a member, and only the owner knows who is none. */
+    /** See {@link Entitlement#honours}. */
     public boolean honours(long viewer, Credential ticket) {
         Session session = sessions.find(viewer);
-        return !keyring.lapsed(viewer, ticket)
-                || !site.caughtUp()
-                || (session != null && (session.isMember() || !session.requests.idle()));
+        return session == null || session.honours(ticket);
+    }
+
+    /** Whether a ticket can ask for nothing, and has no session to keep. Only the owner knows who has none. */
+    public boolean isSpent(long viewer, Credential ticket) {
+        Session session = sessions.find(viewer);
+        return keyring.lapsed(viewer, ticket)
+                && site.caughtUp()
+                && (session == null || (!session.isMember() && session.requests.idle()));
     }
 
     /** Whether it can say what a viewer holds, or whom to ask. Until it has read the site's table, it cannot. */
@@ -117,7 +123,9 @@ public final class ViewerMessageHandler {
     /** Opens or resumes a session, and answers with the clock. */
     public void onHello(long viewer, Credential ticket, long nonce, ViewerEndpoint from, long nowMs) {
         Session session = sessions.open(viewer);
-        session.offer(ticket, from);
+        if (!from.onlyReports()) {
+            session.offer(ticket, from);
+        }
         if (redirected(session, from, nowMs)) {
             session.away = true;
             return;
@@ -128,6 +136,28 @@ public final class ViewerMessageHandler {
             session.clock().onHello(nowMs);
         }
         announcer.send(session, from, standbyAnnouncer.onHello(session, ticket, nonce, nowMs), nowMs);
+    }
+
+    /** Answers a Hello under a ticket that is not honoured. It gets the clock alone, so that it can ask and be refused. */
+    void turnDown(Session session, Credential ticket, long nonce, ViewerEndpoint from, long nowMs) {
+        session.turnedDown = ticket;
+        if (!redirected(session, from, nowMs)) {
+            from.send(ToViewer.newBuilder()
+                    .setWelcome(standbyAnnouncer.welcome(session, ticket, nowMs).setNonce(nonce))
+                    .build());
+        }
+    }
+
+    /** Refuses such a ticket's request, unless it is not new, and so may have had another answer. Returns whether it did. */
+    boolean refuseAsExpired(Session session, Request request, ViewerEndpoint from, long nowMs) {
+        boolean isNew = desk.isNew(session, request, nowMs);
+        if (isNew) {
+            PendingRequest ask = new PendingRequest(session, request, Priority.PRIORITY_UNSPECIFIED, nowMs);
+            from.send(ToViewer.newBuilder()
+                    .setAnswer(ask.refused(Reason.TICKET_EXPIRED))
+                    .build());
+        }
+        return isNew;
     }
 
     /**
@@ -386,6 +416,10 @@ public final class ViewerMessageHandler {
     }
 
     private void settle(Session session, Credential ticket, ViewerEndpoint from) {
+        if (from.onlyReports()) {
+            session.setContactChanged(session.contactChanged() || session.lastAgent != null);
+            return;
+        }
         boolean moved = session.proven() && session.fingerprint() != from.fingerprint();
         session.formerFingerprint = moved ? session.fingerprint() : session.formerFingerprint;
         boolean replacesOwn = session.proven() && !moved && !from.isLossless() && !ticket.equals(session.credential());

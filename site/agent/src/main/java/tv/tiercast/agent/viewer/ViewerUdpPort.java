@@ -188,6 +188,16 @@ public final class ViewerUdpPort implements ViewerLane.Door {
                         : null;
             }
         }
+        Credential expired = session != null && ticket == null ? session.turnedDown : null;
+        if (session != null
+                && expired != null
+                && !session.honours(expired)
+                && Datagrams.verify(expired.key(), data, length)) {
+            boolean refused = message.hasRequest()
+                    && reception.refuseAsExpired(
+                            session, message.getRequest(), sender(from, site, viewer, expired), nowMs);
+            return refused ? null : Cause.BAD_TICKET;
+        }
         boolean recall = !isReport || missedAMove || (reception.hasLastingClock(nowMs) && shedder.mayRecall(nowMs));
         return !recall ? null : ticket == null ? Cause.UNKNOWN_VIEWER : Cause.WRONG_CLOCK;
     }
@@ -214,6 +224,14 @@ public final class ViewerUdpPort implements ViewerLane.Door {
         if (ticket == null || !Datagrams.verify(ticket.key(), data, length)) {
             shedder.onBadTicket(from, nowMs);
             return Cause.BAD_TICKET;
+        }
+        if (session != null && !session.honours(ticket)) {
+            if (message.hasCheckIn() || reception.keyring().isRetired(ticket.keyId())) {
+                return Cause.BAD_TICKET;
+            }
+            reception.turnDown(
+                    session, ticket, hello.getNonce(), sender(from, Datagrams.site(data), viewer, ticket), nowMs);
+            return null;
         }
         if (message.hasCheckIn()) {
             return checkIn(reception, message, from, data, ticket, nowMs);

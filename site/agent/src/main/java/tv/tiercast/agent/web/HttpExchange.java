@@ -19,7 +19,7 @@ import tv.tiercast.protocol.viewer.Standby;
 import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.protocol.viewer.Welcome;
 
-/** One HTTP request, from its call to its response. Every response shows the clock and the present assignment. */
+/** One HTTP request, from its call to its response. A response shows the clock and, except to a pass for reports, the present assignment. */
 final class HttpExchange implements WebProtocolAdapter.Visitor {
     /** For a call that waits for no assignment. */
     static final long NO_WAIT = -1;
@@ -35,6 +35,7 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
     private final WebProtocolAdapter door;
     private final WebProtocolAdapter.Visit visit;
     private final Call call;
+    private final boolean showsAssignment;
     private long afterNumber;
     private final Onwards onwards;
     private final Consumer<FullHttpResponse> respond;
@@ -67,6 +68,7 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
         this.door = door;
         this.visit = new WebProtocolAdapter.Visit(proof, this, channel, proxied);
         this.call = call;
+        this.showsAssignment = !proof.onlyReports();
         this.unmeasured = call.unmeasured() == null ? null : call.unmeasured().why();
         this.afterNumber = afterNumber;
         this.onwards = onwards;
@@ -185,7 +187,9 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
             return;
         }
         ObjectNode body = answer == null ? PlayerJson.object() : PlayerJson.of(answer);
-        body.set("assignment", assignment == null ? body.nullNode() : PlayerJson.of(assignment));
+        if (showsAssignment) {
+            body.set("assignment", assignment == null ? body.nullNode() : PlayerJson.of(assignment));
+        }
         long waitedMs = NANOSECONDS.toMillis(System.nanoTime() - welcomedNanos);
         body.setAll(PlayerJson.of(
                 welcome.toBuilder().setNowMs(welcome.getNowMs() + waitedMs).build()));

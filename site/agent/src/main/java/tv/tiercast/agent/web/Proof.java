@@ -63,6 +63,10 @@ record Proof(Ticket ticket, long passUntilS, String path) {
         return passUntilS != 0;
     }
 
+    boolean onlyReports() {
+        return isPass() && path.isEmpty();
+    }
+
     /** Whether only the holder of that credential's secret can have made it. */
     boolean proves(Credential credential) {
         return ticket.key()

@@ -5,11 +5,15 @@ import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static io.netty.handler.codec.http.HttpResponseStatus.TOO_MANY_REQUESTS;
 import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.netty.channel.Channel;
+import java.util.Iterator;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.viewer.Credential;
 import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.viewer.ReportPace;
@@ -34,6 +38,7 @@ final class WebProtocolAdapter {
     private static final String HOW_TO_DATE =
             " date it with 'clock' and 'measured_ms', or in CMCD with 'clock' and 'sent_ms'";
 
+    private static final String ENDED = "the ticket has expired, or its key has been retired";
     static final int MAX_VISITS_PER_VIEWER = 8;
     /** Set by a proxy that follows each site's owner. Its players have one address, and must hear of no other. */
     static final String PROXY_HEADER = "Tiercast-Proxy";
@@ -74,8 +79,9 @@ final class WebProtocolAdapter {
         private final boolean proxied;
         private final int site;
         private final long viewer;
-        /** It belongs to the lane's loop. */
+        // These belong to the lane's loop.
         private Proof proof;
+        private @Nullable Credential proven;
 
         Visit(Proof proof, Visitor visitor, Channel channel, boolean proxied) {
             this.proof = proof;
@@ -132,7 +138,7 @@ final class WebProtocolAdapter {
     void renew(Visit visit, Ticket ticket) {
         onLane(visit, () -> {
             try {
-                authenticate(receptionOf(visit), Proof.of(ticket), false);
+                visit.proven = authenticate(receptionOf(visit), Proof.of(ticket), false);
                 visit.proof = Proof.of(ticket);
             } catch (Rejection rejection) {
                 visit.channel.eventLoop().execute(() -> visit.visitor.onNotRenewed(rejection));
@@ -189,14 +195,9 @@ final class WebProtocolAdapter {
         if (!call.checksIn() && !reception.canAnswer()) {
             throw new Rejection(SERVICE_UNAVAILABLE, "the agent has not read the table of site " + visit.site + " yet");
         }
-        Mailbox mailbox = mailboxOf(visit);
-        if (!visits.containsEntry(mailbox, visit)) {
-            if (visits.get(mailbox).size() >= MAX_VISITS_PER_VIEWER) {
-                throw new Rejection(TOO_MANY_REQUESTS, "a viewer may have " + MAX_VISITS_PER_VIEWER + " calls open");
-            }
-            visits.put(mailbox, visit);
-            connections.onTicket(visit.channel, ticket.viewer());
-        }
+        visit.proven = credential;
+        ViewerEndpoint mailbox = visit.proof.onlyReports() ? new Receipt(this, visit) : enter(visit, reception);
+        connections.onTicket(visit.channel, ticket.viewer());
         long nowUs = lane.siteTimeUs();
         Call.Wait wait = call.checkIn();
         if (wait != null) {
@@ -221,6 +222,34 @@ final class WebProtocolAdapter {
         }
         if (session.isOutOfStep()) {
             visit.channel.eventLoop().execute(visit.visitor::onOutOfStep);
+        }
+    }
+
+    /** From now on the visit hears what is sent to its viewer. Those whose tickets are of no more use make room for it. */
+    private Mailbox enter(Visit visit, ViewerMessageHandler reception) {
+        Mailbox mailbox = mailboxOf(visit);
+        if (!visits.containsEntry(mailbox, visit)) {
+            if (visits.get(mailbox).size() >= MAX_VISITS_PER_VIEWER) {
+                dismiss(
+                        mailbox,
+                        ticket -> !reception.honours(visit.viewer, ticket) || reception.isSpent(visit.viewer, ticket));
+            }
+            if (visits.get(mailbox).size() >= MAX_VISITS_PER_VIEWER) {
+                throw new Rejection(TOO_MANY_REQUESTS, "a viewer may have " + MAX_VISITS_PER_VIEWER + " calls open");
+            }
+            visits.put(mailbox, visit);
+        }
+        return mailbox;
+    }
+
+    /** Ends the visits under such tickets. A socket stays open, so that its player can renew. */
+    private void dismiss(Mailbox mailbox, Predicate<Credential> ended) {
+        for (Iterator<Visit> open = visits.get(mailbox).iterator(); open.hasNext(); ) {
+            Visit visit = open.next();
+            if (ended.test(requireNonNull(visit.proven))) {
+                open.remove();
+                visit.channel.eventLoop().execute(() -> visit.visitor.onRejected(new Rejection(UNAUTHORIZED, ENDED)));
+            }
         }
     }
 
@@ -270,7 +299,7 @@ final class WebProtocolAdapter {
         return reception;
     }
 
-    /** @param leaving a lapsed ticket may leave, and hear the outcome again */
+    /** @param leaving a spent ticket may hear the outcome of its leave again */
     private static Credential authenticate(ViewerMessageHandler reception, Proof proof, boolean leaving) {
         Ticket ticket = proof.ticket();
         if (proof.isPass() && proof.passUntilS() < reception.keyring().nowS()) {
@@ -287,12 +316,11 @@ final class WebProtocolAdapter {
         if (credential == null || !proof.proves(credential)) {
             throw new Rejection(UNAUTHORIZED, "the ticket is not genuine, or its key has been retired");
         }
-        if (!leaving && !reception.honours(ticket.viewer(), credential)) {
+        if (!reception.honours(ticket.viewer(), credential)
+                || (!leaving && reception.isSpent(ticket.viewer(), credential))) {
             throw new Rejection(
                     UNAUTHORIZED,
-                    reception.keyring().isStopped(ticket.viewer())
-                            ? "an operator has stopped this viewer"
-                            : "the ticket has expired");
+                    reception.keyring().isStopped(ticket.viewer()) ? "an operator has stopped this viewer" : ENDED);
         }
         return credential;
     }
@@ -337,10 +365,35 @@ final class WebProtocolAdapter {
         return new Mailbox(this, visit.site, visit.viewer);
     }
 
+    /** The way back to one call with a pass for reports. Such a pass ends up in logs, so it is not told what is watched. */
+    private record Receipt(WebProtocolAdapter door, Visit visit) implements ViewerEndpoint {
+        @Override
+        public void send(ToViewer message) {
+            door.tell(visit, message.toBuilder().clearAssignment().build());
+        }
+
+        @Override
+        public long fingerprint() {
+            return Long.MIN_VALUE;
+        }
+
+        @Override
+        public boolean isLossless() {
+            return true;
+        }
+
+        @Override
+        public boolean onlyReports() {
+            return true;
+        }
+    }
+
     /** A web viewer's address: whichever of its connections are open at the time. */
     private record Mailbox(WebProtocolAdapter door, int site, long viewer) implements ViewerEndpoint {
         @Override
         public void send(ToViewer message) {
+            ViewerMessageHandler reception = door.lane.reception(site);
+            door.dismiss(this, ticket -> reception != null && !reception.honours(viewer, ticket));
             for (Visit visit : door.visits.get(this)) {
                 door.tell(visit, message);
             }

@@ -41,7 +41,8 @@ class AgentRequestQueueTest implements Standing {
 
     private PendingRequest ask(long viewer, long nowMs) {
         Request request = Request.newBuilder().setId(1).setChannel(5).build();
-        PendingRequest ask = new PendingRequest(new Session(viewer, 0, unused -> {}), request, Priority.BASIC, nowMs);
+        PendingRequest ask = new PendingRequest(
+                new Session(viewer, 0, new Keyring(0, () -> 0), unused -> {}), request, Priority.BASIC, nowMs);
         queue.add(ask);
         queue.advance(nowMs);
         return ask;

@@ -144,7 +144,7 @@ class AssignmentAnnouncerTest {
     }
 
     private Session watching(long viewer) {
-        Session session = new Session(viewer, 0, ticketed -> {});
+        Session session = new Session(viewer, 0, new Keyring(0, () -> 0), ticketed -> {});
         session.setTier(1, 0);
         session.offer(
                 new Credential(new DatagramKey(1, 2), Priority.STANDARD, 1, 0, 0, "", List.of()), new ViewerEndpoint() {

@@ -20,7 +20,8 @@ import tv.tiercast.runtime.Allowance;
 import tv.tiercast.runtime.BurstSender.Datagram;
 
 class SealedMovesTest {
-    private final Sessions sessions = new Sessions(new AssignmentAnnouncer(() -> {}, new Allowance(1, 0)));
+    private final Sessions sessions =
+            new Sessions(new AssignmentAnnouncer(() -> {}, new Allowance(1, 0)), new Keyring(0, () -> 0));
     private int sealed;
 
     @ParameterizedTest

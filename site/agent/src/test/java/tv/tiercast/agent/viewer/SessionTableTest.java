@@ -39,7 +39,7 @@ class SessionTableTest {
     }
 
     private Session add(int viewer) {
-        Session session = new Session(viewer, 0, ticketed -> {});
+        Session session = new Session(viewer, 0, new Keyring(0, () -> 0), ticketed -> {});
         session.setTier(viewer, Integer.MAX_VALUE - viewer);
         table.add(session);
         session.setRank(viewer % 4);

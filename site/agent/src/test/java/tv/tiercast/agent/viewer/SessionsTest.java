@@ -10,7 +10,8 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.runtime.Allowance;
 
 class SessionsTest {
-    private final Sessions sessions = new Sessions(new AssignmentAnnouncer(() -> {}, new Allowance(1, 0)));
+    private final Sessions sessions =
+            new Sessions(new AssignmentAnnouncer(() -> {}, new Allowance(1, 0)), new Keyring(0, () -> 0));
 
     @Test
     void viewersThatHaveLeftDoNotFillTheSite() {

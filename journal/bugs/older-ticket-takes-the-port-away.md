@@ -1,0 +1,11 @@
+# A call under an older ticket takes the viewer off its line
+
+**Found by** the `clients` tester, a model.
+
+**How it showed.** A player's CMCD calls bore the pass of a ticket without a port. It was raised beside its neighbour, to 15.6 Mbit/s on a line of 12.
+
+**Cause.** The priority came from the newest ticket, but the port from whichever spoke last.
+
+**Fix.** Both come from the governing ticket. See [one ticket governs](../one-ticket-governs.md), which also has the failed attempts and the costs.
+
+**Test.** `EndedTicketsTest.callsUnderAnOlderTicketLeaveTheViewerOnItsLine`.
