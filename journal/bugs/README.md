@@ -87,6 +87,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [findings-of-fresh-seeds](findings-of-fresh-seeds.md): Rare findings of the simulation that were traced and left.
 - [first-move-after-a-restart-is-abrupt](first-move-after-a-restart-is-abrupt.md): The first move after a forwarder's restart does not wait for a key frame.
 - [first-swap-guesses-the-skew](first-swap-guesses-the-skew.md): A site's first swap misses a tier that comes very early.
+- [flapping-cut-off-site-alerts-nobody](flapping-cut-off-site-alerts-nobody.md): A cut-off site whose reading flapped alerted nobody.
 - [flipped-bit-changes-history](flipped-bit-changes-history.md): A flipped bit silently changed the history's answers.
 - [flipped-bit-ends-controller](flipped-bit-ends-controller.md): A flipped bit in a history file ended the controller.
 - [flood-locks-out-api-callers](flood-locks-out-api-callers.md): A flood from many addresses locks callers out of the API.
@@ -320,6 +321,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [stopped-viewers-join-is-refused-afterwards](stopped-viewers-join-is-refused-afterwards.md): A new agent refused a join that a stopped viewer had been admitted by.
 - [stranded-viewer-expires](stranded-viewer-expires.md): Stranded viewers expired once the new owner had restarted.
 - [stray-marks-between-a-rows-numbers](stray-marks-between-a-rows-numbers.md): Stray quotation marks between a row's numbers still swallowed it.
+- [stream-repeats-an-alarm](stream-repeats-an-alarm.md): The stream can repeat or miss an alarm when another copy takes over.
 - [superseded-cut-falls-back](superseded-cut-falls-back.md): A site fell back for a cut that was answered `superseded`.
 - [surfing-reversals](surfing-reversals.md): Surfing in a deep shortage reversed viewers too often.
 - [swinging-link-keeps-viewers-low](swinging-link-keeps-viewers-low.md): A link that swung well above the load kept viewers low for ever.

@@ -151,3 +151,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, alarm: no_standby}
             exp_annotations: {summary: tiercast status shows the alarm no_standby, runbook: "docs/on-call.md#no_standby", runbook_url: "https://c1/runbook#no_standby", sites: 7 (east), cause: b}
+
+  - name: a site stays cut off while its budget comes and goes
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tiercast",instance="c0"}', values: 1x4}
+      - {series: 'tiercast_shards_unserved{instance="c0"}', values: 0x4}
+      - {series: 'tiercast_region_sites{region="north",condition="cut_off"}', values: 2 stale 2 stale 2}
+      - {series: 'tiercast_region_sites{region="north",condition="budget_pending"}', values: stale 2 stale 2 stale}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TiercastSiteCutOff, exp_alerts: *cut_off}

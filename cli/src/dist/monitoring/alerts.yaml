@@ -66,14 +66,14 @@ groups:
           cause: '{{ with "tiercast_alarm_detail{alarm=`forwarder_down`}" | query }}{{ first . | label "detail" }}{{ end }}'
 
       - alert: TiercastSiteCutOff
-        expr: max by (region) (tiercast:region_sites:held{condition="cut_off"}) > 0
+        expr: sum by (region) (tiercast:region_sites:held{condition=~"cut_off|budget_pending"}) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} sites are cut off from the controllers"
           runbook: docs/on-call.md#site_cut_off
           runbook_url: '{{ with query "tiercast:runbook_host" }}https://{{ first . | label "instance" }}/runbook#site_cut_off{{ end }}'
-          sites: '{{ range $i, $site := printf "tiercast:site_alarm:held{alarm=`site_cut_off`,region=%q}" $labels.region | query | sortByLabel "site" }}{{ if $i }}, {{ end }}{{ $site.Labels.site }} ({{ $site.Labels.name }}){{ end }}'
+          sites: '{{ range $i, $site := printf "tiercast:site_alarm:held{alarm=~`site_cut_off|budget_pending`,region=%q}" $labels.region | query | sortByLabel "site" }}{{ if $i }}, {{ end }}{{ $site.Labels.site }} ({{ $site.Labels.name }}){{ end }}'
           cause: '{{ with "tiercast_alarm_detail{alarm=`site_cut_off`}" | query }}{{ first . | label "detail" }}{{ end }}'
 
       - alert: TiercastViewersParked

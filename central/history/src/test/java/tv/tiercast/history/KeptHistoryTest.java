@@ -37,6 +37,7 @@ import tv.tiercast.history.store.HistoryFolder;
 import tv.tiercast.history.store.Housekeeper;
 import tv.tiercast.history.store.RowWriter;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.testing.OpenBug;
 
 /** The history under faults and limits: each event is there once, or a gap says that it may not be. */
 class KeptHistoryTest {
@@ -356,6 +357,27 @@ class KeptHistoryTest {
                 }
             }
             assertThat(paged).hasSize(28 + 21).isEqualTo(all);
+        }
+    }
+
+    @Test
+    void aCursorGivesAnAlarmOnceThoughControllersSawItAtDifferentTimes() {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            three.pass(10);
+            three.cutOff.add(0);
+            three.paused.addAll(List.of(1, 2));
+            three.pass(1);
+            three.paused.clear();
+            three.pass(10);
+            EventCursor.Page first = new EventCursor(START_MS, 0).read(three.ask(), START_MS + 10_500, 9);
+            assertThat(first.events()).extracting(PastEvent::getDetail).containsExactly("site_cut_off");
+
+            three.stop(0);
+            List<PastEvent> rest =
+                    first.next().read(three.ask(), three.wallMs, 9).events();
+            OpenBug.breaks(
+                    "The stream can repeat or miss an alarm when another controller's copy takes over.",
+                    () -> assertThat(rest).isEmpty());
         }
     }
 

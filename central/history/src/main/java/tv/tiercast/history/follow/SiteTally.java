@@ -9,7 +9,6 @@ import tv.tiercast.controller.query.Darkness;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
-import tv.tiercast.history.follow.MinuteTally.Key;
 import tv.tiercast.history.row.HarmMinute.Harm;
 import tv.tiercast.history.row.PastEventOrBuilder;
 import tv.tiercast.history.row.SiteMinute;
@@ -21,7 +20,7 @@ final class SiteTally {
     /** Players ask again every few seconds. One that has not for this long has given up. */
     private static final long WAITS_MS = 10_000;
 
-    private record Wait(Key key, long sinceMs) {}
+    private record Wait(MinuteTally.Key key, long sinceMs) {}
 
     /** By their starts, those that are not yet written. */
     final Map<Long, MinuteTally> minutes = new TreeMap<>();
@@ -55,12 +54,12 @@ final class SiteTally {
                 String cause = LedgerEvents.isForBudget(event.getReason())
                         ? shortage
                         : event.getReason().name().toLowerCase(Locale.ROOT);
-                minute.add(new Key(Harm.REFUSED, cause, event.getPriority()), 1);
+                minute.add(new MinuteTally.Key(Harm.REFUSED, cause, event.getPriority()), 1);
                 endWait(minute, event.getViewer(), event.getAtMs());
                 if (event.getFromChannel() == 0 && shutOut.size() < Ledger.MAX_VIEWERS) {
                     shutOut.put(
                             event.getViewer(),
-                            new Wait(new Key(Harm.SHUT_OUT, cause, event.getPriority()), event.getAtMs()));
+                            new Wait(new MinuteTally.Key(Harm.SHUT_OUT, cause, event.getPriority()), event.getAtMs()));
                 }
             }
             default -> {}
@@ -93,8 +92,12 @@ final class SiteTally {
         }
         if (second.state().hasFallback() && !second.isBlackedOut()) {
             // No ledger tells who they are.
-            minute.add(new Key(Harm.PARKED, need.cause(), Priority.PRIORITY_UNSPECIFIED), seconds * second.parked());
-            minute.add(new Key(Harm.LOWERED, need.cause(), Priority.PRIORITY_UNSPECIFIED), seconds * second.lowered());
+            minute.add(
+                    new MinuteTally.Key(Harm.PARKED, need.cause(), Priority.PRIORITY_UNSPECIFIED),
+                    seconds * second.parked());
+            minute.add(
+                    new MinuteTally.Key(Harm.LOWERED, need.cause(), Priority.PRIORITY_UNSPECIFIED),
+                    seconds * second.lowered());
             return;
         }
         Darkness darkness = new Darkness(second.state().getVitalsList());
@@ -123,19 +126,20 @@ final class SiteTally {
             Darkness.Cause dark = darkness.ofViewer(ledger, slot);
             if (second.isBlackedOut() || dark != null) {
                 minute.add(
-                        new Key(Harm.DARK, dark == null ? "forwarder_down" : dark.alarm(), ledger.priority(slot)),
+                        new MinuteTally.Key(
+                                Harm.DARK, dark == null ? "forwarder_down" : dark.alarm(), ledger.priority(slot)),
                         seconds);
             } else if (ledger.kbps(slot) > 0) {
                 lowered[ledger.rank(slot)] += ledger.isRationed(slot) ? 1 : 0;
             } else if (own.unshared().hasTierFor(ledger.channel(slot), ledger.device(slot))) {
                 parked[ledger.rank(slot)]++;
             } else {
-                minute.add(new Key(Harm.PARKED, "catalog", ledger.priority(slot)), seconds);
+                minute.add(new MinuteTally.Key(Harm.PARKED, "catalog", ledger.priority(slot)), seconds);
             }
         }
         for (int rank = 0; rank < Priorities.COUNT; rank++) {
-            minute.add(new Key(Harm.PARKED, shortage, Priorities.ofRank(rank)), seconds * parked[rank]);
-            minute.add(new Key(Harm.LOWERED, shortage, Priorities.ofRank(rank)), seconds * lowered[rank]);
+            minute.add(new MinuteTally.Key(Harm.PARKED, shortage, Priorities.ofRank(rank)), seconds * parked[rank]);
+            minute.add(new MinuteTally.Key(Harm.LOWERED, shortage, Priorities.ofRank(rank)), seconds * lowered[rank]);
         }
     }
 
