@@ -8,4 +8,4 @@
 
 **Fix.** Both come from the governing ticket. See [one ticket governs](../one-ticket-governs.md), which also has the failed attempts and the costs.
 
-**Test.** `EndedTicketsTest.callsUnderAnOlderTicketLeaveTheViewerOnItsLine`.
+**Test.** The tester's script fails before the fix and passes after it. `EndedTicketsTest.callsUnderAnOlderTicketLeaveTheViewerOnItsLine` also passes without the fix, for a reason that we have not found, so it does not guard it yet.
