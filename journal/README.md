@@ -67,6 +67,7 @@ Read these first. They shaped the product most.
 - [joins-that-park](joins-that-park.md): An operator may let high priorities side with promise 4 against promise 3.
 - [emergency-broadcast](emergency-broadcast.md): One record changes everyone's channel, and a cut-off site can end it.
 - [planned-work](planned-work.md): A planned budget is a source of its own, and is fitted before it starts.
+- [taking-out-links-and-broadcasts](taking-out-links-and-broadcasts.md): Why shared links and emergency broadcasts were removed before their release, and what a sound design needs.
 - [shared-links](shared-links.md): Sites behind one link are granted groups and room, in place of shares.
 
 ## Controllers and replication

@@ -52,14 +52,14 @@ token=$(sed -n 's/.*"token": "\(.*\)".*/\1/p' "$TIERCAST_CLUSTER")
 get() { curl -fsS --cacert "$out/keys/ca/ca.pem" -H "Authorization: Bearer $token" "https://127.0.0.1:$((port + 2))$1"; }
 
 for path in /readyz /metrics /v1/{status,sites,sites/13,sites/13/ledger,"viewers/$viewer",leaders,config,audit,backup} \
-  /v1/{budgets,channels,channels/1,channel-rules,disabled-tiers,emergencies,enrolment,links,ports,events} \
+  /v1/{budgets,channels,channels/1,channel-rules,disabled-tiers,enrolment,ports,events} \
   /v1/{whoami,tokens,ticket-keys,revocations,config/versions,sites/13/priorities} /healthz /openapi.json \
   /v1/{history/report,history/timeline,safe-to-restart/controller/0,safe-to-restart/agent/0-5999}; do
   timed get "$path"
 done
 
 (cd "$out" && "$root/tools/time_pages.py" "http://127.0.0.1:$((port + 2))" "$token" \
-  /{,site/13,"viewer/$viewer",budgets,channels,channel/1,timeline,report,controllers,emergency,audit}) || echo "A page FAILED"
+  /{,site/13,"viewer/$viewer",budgets,channels,channel/1,timeline,report,controllers,audit}) || echo "A page FAILED"
 
 measure status
 measure sites --json
@@ -82,7 +82,6 @@ measure report
 measure timeline
 measure why "$viewer" --at "$(date -u -d '20 seconds ago' +%FT%TZ)"
 measure events --since 1m --csv
-measure links
 measure ports
 measure console
 measure config history
@@ -93,6 +92,5 @@ measure enrolment tokens 0-5999 --standby
 measure cluster safe-to-restart controller 0
 measure channel 3 --priority premium --for 1m
 measure budget all 90%
-measure emergency 1 --everywhere --for 1m
 measure audit
 measure backup "$out/backup.json"

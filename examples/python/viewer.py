@@ -22,8 +22,7 @@ REASONS = dict(enumerate(
 REASONS.update(enumerate(
     "cut_off overload unknown_channel unplayable superseded too_old agent_changed site_full forwarder_down "
     "ticket_expired".split(), 20))
-REASONS.update({40: "no_address", 41: "id_in_use", 42: "line_full", 45: "no_port", 46: "not_entitled"})
-REASONS.update({13: "stopped", 14: "emergency", 15: "emergency_over"})
+REASONS.update({13: "stopped", 40: "no_address", 41: "id_in_use", 42: "line_full", 45: "no_port", 46: "not_entitled"})
 MOST_STANDBYS = 4
 RESYNC_S, LOOK_UP_EVERY_S, LOST_S = 120, 20, 2
 HELLO_EVERY_S, POLL_S = 0.1, 0.02

@@ -1,15 +1,11 @@
 #!/usr/bin/env python3
-"""An operator's jobs, seen on every way in: a box, a phone, a web player and the example's datagram client.
-
-  packages   tickets in bulk, refusals by ticket and by line, and ended sessions
-  emergency  a broadcast to parked viewers, through a takeover, that ends while the site is cut off
+"""Tickets in bulk, packages and stops, seen on every way in: a box, a phone, a web player and the example's datagram client.
 
 It fails if a viewer does not get what it should, and judges no times. It needs no root.
 """
 import argparse
 import csv
 import json
-import signal
 import subprocess
 import sys
 import tempfile
@@ -25,8 +21,7 @@ from players import SLATE, Player, box_player, phone_player
 from video import broadcast, encode
 
 TIERS_KBPS = (500, 1500)
-LOW, HIGH, ALERT = 0, 1, 2
-ALERT_CHANNEL = 3
+HIGH = 1
 BOX, OTHER_BOX, CLIENT, WEB, PHONE = 1, 2, 3, 4, 5
 
 
@@ -47,11 +42,8 @@ class Audience:
         with ThreadPoolExecutor() as pool:
             encoding = [pool.submit(encode, self.site.folder / f"{rung}.ts", rung, kbps, "320x180", 120, "aac")
                         for rung, kbps in enumerate(TIERS_KBPS)]
-            alert = pool.submit(encode, self.site.folder / "alert.ts", ALERT, TIERS_KBPS[LOW], "256x144", 120,
-                                "aac -output_ts_offset 5000 -mpegts_service_id 9 -mpegts_start_pid 900")
             self.site.start(3, TIERS_KBPS, relays=1)
         broadcast([(each.result(), kbps) for each, kbps in zip(encoding, TIERS_KBPS)], 2)
-        broadcast([(alert.result(), TIERS_KBPS[LOW])], ALERT_CHANNEL, first=ALERT_CHANNEL)
 
     def write_ports(self, packages: str) -> None:
         (self.site.folder / "ports.csv").write_text("viewer,port,igmp_device,line_mbps,line_packages\n"
@@ -129,64 +121,15 @@ def packages(audience: Audience) -> None:
     print(f"The box is back after {time.monotonic() - box.started_s:.0f} s.")
 
 
-def emergency(audience: Audience) -> None:
-    site = audience.site
-    site.run("keys enrol keys agent standby --sites 0")
-    site.spawn("standby", "agent --keys keys/standby --controller 127.0.0.1:7101 --forwarder 127.0.0.1:7600 --listen 127.0.0.1:7510 --http")
-    audience.issue("--priority premium")
-    box, phone = audience.box(BOX, 1), phone_player("ffmpeg-ts", audience.phone_url(2), site.folder)
-    audience.start_client(2)
-    audience.web("tune", {"channel": 2, "device": "tv"})
-    await_that("the box and the phone play", lambda: box.shows(HIGH) and phone.shows(HIGH))
-    site.run("budget 0 0.6")
-    await_that("the box is parked", lambda: box.shows(SLATE))
-
-    begun = site.ask(f"emergency {ALERT_CHANNEL} --everywhere --for 1h")["broadcasts"][0]
-    begun_s = time.monotonic() - (time.time() - begun["until_wall_ms"] / 1000 + 3600)
-    expect("the number of viewers reached", begun["viewers_reached"], 4)
-    await_that("the box and the phone show the broadcast", lambda: box.shows(ALERT) and phone.shows(ALERT))
-    print("Seconds to its first picture:", seconds_to(ALERT, begun_s, [box, phone]))
-    audience.client_says(f"channel {ALERT_CHANNEL} at 500")
-    place = audience.web("tune", {"channel": 1, "device": "tv"})["assignment"]
-    expect("the web player's channels", (place["channel"], place["own_channel"]), (ALERT_CHANNEL, 1))
-    late_box = audience.box(OTHER_BOX, 2)
-    await_that("a box that is switched on shows the broadcast", lambda: late_box.shows(ALERT))
-    print(site.run(f"why {BOX} --site 0").stdout, site.run("whatif 0 1.1").stdout)
-
-    site.nodes["agent"].kill()
-    audience.agent = "127.0.0.1:7510"
-    await_that("the standby has the site", lambda: site.ask("site 0")["agent"] == audience.agent)
-    site.run("budget 0 1.1")
-    players = [box, phone, late_box]
-    expect("who still shows the broadcast", [each.shows(ALERT) for each in players], [True] * 3)
-    until_ms = site.ask(f"emergency {ALERT_CHANNEL} --everywhere --for 8s")["broadcasts"][0]["until_wall_ms"]
-    ends_s = time.monotonic() + until_ms / 1000 - time.time()
-    site.nodes["controller"].send_signal(signal.SIGSTOP)
-    await_that("all show their own channels", lambda: all(each.shows(LOW, ends_s) for each in players))
-    print("Seconds to their own channels:", seconds_to(LOW, ends_s, players))
-    audience.client_says("channel 2 at 500")
-    expect("the web player's channel", audience.web("assignment")["assignment"]["channel"], 1)
-
-    site.nodes["controller"].send_signal(signal.SIGCONT)
-    await_that("the controller knows", lambda: sorted(site.ask("site 0 --ledger")["channel"]) == [1, 1, 2, 2, 2])
-    print(site.run("emergency").stdout, site.run("audit").stdout)
-
-
-def seconds_to(rung: int, since_s: float, players: list[Player]) -> list[float]:
-    return [round(next(each.at_s for each in player.shown if each.rung == rung and each.at_s > since_s) - since_s, 1) for player in players]
-
-
 def main() -> None:
-    jobs = {"packages": packages, "emergency": emergency}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("job", choices=jobs)
     parser.add_argument("--folder", type=Path, help="an empty one, in which the logs are kept")
     parser.add_argument("--client", type=Path, default=Path(__file__).resolve().parents[2] / "examples/python/viewer.py")
     options = parser.parse_args()
     enter_own_network()
     with tempfile.TemporaryDirectory() as temporary:
         options.folder = options.folder or Path(temporary)
-        jobs[options.job](Audience(options))
+        packages(Audience(options))
 
 
 if __name__ == "__main__":

@@ -37,7 +37,7 @@ def clean_checksums(clip: Path) -> list[str]:
         ["ffmpeg", "-nostdin", "-v", "error", "-i", str(clip), "-an", "-f", "framecrc", "-"], text=True))
 
 
-def broadcast(clips: Sequence[tuple[Path, int]], channels: int, first: int = 1) -> None:
+def broadcast(clips: Sequence[tuple[Path, int]], channels: int) -> None:
     """Sends each clip at its rate in kbit/s on every channel, until the clips end. Channels' key frames are out of step."""
     sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     sender.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, socket.inet_aton(HEAD_END))
@@ -45,7 +45,7 @@ def broadcast(clips: Sequence[tuple[Path, int]], channels: int, first: int = 1) 
     sender.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, DATAGRAM_BYTES)
     streams = [(memoryview(file.read_bytes()), kbps * 0.97 * 125 / DATAGRAM_BYTES) for file, kbps in clips]
     feeds = [((tier_group(channel, rung), 5004), stream, per_s, 2 * (channel - 1) / channels)
-             for rung, (stream, per_s) in enumerate(streams) for channel in range(first, channels + 1)]
+             for rung, (stream, per_s) in enumerate(streams) for channel in range(1, channels + 1)]
 
     def send() -> None:
         start, before = time.monotonic(), 0.0

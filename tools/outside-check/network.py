@@ -17,10 +17,9 @@ PRIORITIES = {1: "critical", 2: "premium", 3: "standard", 4: "basic"}
 AMPLE_KBPS = 50_000
 
 # These are only in the part `orders`.
-LINK, LINKED_SITES = "ring", range(2, 6)
 PACKAGE, PACKAGE_CHANNELS = "some", range(1, 21)
 REGION, RESERVING_SITES = "north", range(2)
-PLANNER = "works"  # the source of planned cuts, and of the link's budgets
+PLANNER = "works"  # the source of planned cuts
 
 ADMITTED, REFUSED, PENDING = 1, 2, 3
 OWN_LINK, LOSS, BUDGET, PRIORITY, RECOVERY, EXPIRED = 2, 3, 4, 5, 8, 12
@@ -50,6 +49,5 @@ def as_yaml(for_orders: bool) -> str:
             scores = ", ".join(f"{device}: {s[i]}" for device, s in SCORES.items())
             lines.append(f"      - {{kbps: {kbps}, height: {height}, codec: hevc, scores: {{{scores}}}}}")
     if for_orders:
-        lines.append(f"links: [{{name: {LINK}, mbps: 1000, tv_share: 1, sites: {list(LINKED_SITES)}}}]")
         lines.append(f"packages: {{{PACKAGE}: {list(PACKAGE_CHANNELS)}}}")
     return "\n".join(lines) + "\n"

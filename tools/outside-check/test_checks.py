@@ -3,7 +3,7 @@
 import unittest
 
 from judge import budget, cut_off, durable, failover, fallback, fresh, handoff, never_dropped, overrides, priority
-from judge import broadcast, chain, orders, recovery, standby
+from judge import chain, orders, recovery, standby
 from judge.evidence import Evidence
 from judge.verdict import PROMISES, tally, verdict
 from network import ADMITTED, AGENT_CHANGED, AMPLE_KBPS, BUDGET, OWN_LINK, PENDING, RECOVERY, REFUSED
@@ -150,7 +150,7 @@ OTHER_STORIES = {
     priority.silent_viewers_keep_their_claims: (*robbed(10_000, 18), change("person 1", habit="silent")),
     recovery.the_parked_resume_at_once: [change("low parked", budget=800, t=29, at=29)],
 }
-OTHER_STORIES |= {check: true for check, (true, *_) in STORIES.items() if check in {**orders.CHECKS, **broadcast.CHECKS}}
+OTHER_STORIES |= {check: true for check, (true, *_) in STORIES.items() if check in orders.CHECKS}
 
 
 def problems(*doctors):

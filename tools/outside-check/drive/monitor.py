@@ -114,7 +114,6 @@ class Monitor:
             fields = {"version": delivery[2], "budget": delivery[3], "whole": bool(delivery[4]), "rows": rows}
             fields["fallback"] = self.fallbacks[site] = delivery[9]
             tiers = delivery.child(35) or Message(b"")
-            fields["alert"] = Message(tiers[130] or b"")[1]
             fields["reserved"] = [(tier[1], tier[2]) for tier in map(Message, tiers.all(111))]
             fields["decisions"] = [_decision(Message(decision)) for decision in delivery.all(7)]
             self._recorder.add(
@@ -140,7 +139,6 @@ def _decision(decision: Message) -> dict:
         "fallback": not decision[2],
         "parent": record[90],
         "early": bool(record[91]),
-        "unheard": bool(record[130]),
         "changes": [(c[1], 0 if c[6] else c[2], c[3], c[5], c[7], c[8]) for c in changes],
         "refusals": [(r[1], r[3], r[2], r[7]) for r in refusals if r[4] in (network.BUDGET, network.PRIORITY)],
     }

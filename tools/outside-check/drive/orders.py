@@ -1,4 +1,4 @@
-"""The operator's orders of docs/events.md, docs/shared-links.md and docs/security.md, given while nodes fail."""
+"""The operator's orders of docs/events.md and docs/security.md, given while nodes fail."""
 
 from __future__ import annotations
 
@@ -11,25 +11,15 @@ from collections.abc import Sequence
 import network
 from drive.api import Api
 from drive.cluster import CONTROLLERS, wait_until
-from drive.faults import Faults
 from drive.operator_desk import Desk
-from drive.takeovers import READY_S, Takeovers
 from record import Recorder, now
 
-# The link's sites need about 400,000 kbit/s for every goal, and 24,000 for the lowest tiers.
-LINK_BUDGETS_KBPS = (15_000, 30_000, 70_000, 150_000, 900_000)
 PLANNED_KBPS = (14_000, 25_000, 60_000)
 
 
 class Orders:
-    def __init__(self, api: Api, desks: Sequence[Desk], faults: Faults, recorder: Recorder, seed: int) -> None:
-        self._api, self._desks, self._faults, self._recorder, self._seed = api, desks, faults, recorder, seed
-
-    def vary_link_until(self, stop: threading.Event) -> None:
-        draw, sequences = random.Random(f"{self._seed} link"), itertools.count(1)
-        while not stop.wait(draw.uniform(2, 8)):
-            self._declare_for_link(next(sequences), draw.choice(LINK_BUDGETS_KBPS))
-        self._declare_for_link(next(sequences), LINK_BUDGETS_KBPS[-1])
+    def __init__(self, api: Api, desks: Sequence[Desk], recorder: Recorder, seed: int) -> None:
+        self._api, self._desks, self._recorder, self._seed = api, desks, recorder, seed
 
     def plan_cuts_until(self, stop: threading.Event, site: int) -> None:
         draw = random.Random(f"{self._seed} plans {site}")
@@ -57,63 +47,6 @@ class Orders:
         rule = {"reserve_kbps": network.TIERS[-1], "region": network.REGION}
         self._insist("PUT", f"/v1/channel-rules/{network.CHANNELS[-1]}", rule)
         self._recorder.add("reserve", channel=network.CHANNELS[-1])
-
-    def broadcast(self, halves: dict[str, Takeovers]) -> None:
-        """Owners and a controller fail as one begins. Sites are cut off as one ends. All restart in one that is ended early."""
-        draw, faults = random.Random(f"{self._seed} broadcasts"), self._faults
-        one, other = draw.sample(list(halves), 2)
-
-        def owner(half: str) -> list[str]:
-            return [wait_until("an owner", lambda: halves[half].owner(network.SITES_OF[half][0]))]
-
-        end = self._begin(draw, 14)
-        with faults.killed(owner(one), "kept", f"owner-{one}"), faults.killed([draw.choice(CONTROLLERS)], "kept"):
-            time.sleep(1)
-        time.sleep(max(0, end - now() - draw.uniform(0, 0.3)))
-        with faults.killed(owner(other), "kept", f"owner-{other}"):
-            time.sleep(3)
-        self._recover()
-
-        end = self._begin(draw, 14)
-        time.sleep(6)
-        with faults.cut_off(one), faults.cut_off(other):
-            time.sleep(3)
-            with faults.killed(owner(one), "kept", f"owner-{one}"):
-                time.sleep(max(0, end - now()) + 7)
-        self._recover()
-
-        self._begin(draw, 600)
-        time.sleep(6)
-        with faults.killed([f"forwarder-{one}"], "empty"), faults.killed([f"forwarder-{other}"], "kept"):
-            time.sleep(0.5)
-        with faults.killed(CONTROLLERS, "kept"):
-            time.sleep(0.5)
-        self._recover()
-        sent = now()
-        self._insist("DELETE", "/v1/emergencies?everywhere=true", None)
-        self._recorder.add("broadcast ended", sent=sent)
-        time.sleep(6)
-
-    def _begin(self, draw: random.Random, seconds: int) -> float:
-        channel, sent = draw.choice(network.CHANNELS), now()
-        self._insist("PUT", "/v1/emergencies", {"channel": str(channel), "everywhere": True, "expires_in_s": seconds})
-        self._recorder.add("broadcast", channel=channel, sent=sent, seconds=seconds)
-        return now() + seconds
-
-    def _recover(self) -> None:
-        wait_until("every controller to be ready", self._api.controllers_ready)
-        time.sleep(READY_S)
-
-    def _declare_for_link(self, sequence: int, kbps: int) -> None:
-        body = {"link": network.LINK, "source": network.PLANNER, "sequence": sequence, "budgets": [{"kbps": kbps}]}
-        sent = now()
-
-        def taken() -> set[str]:
-            states = self._states(body)
-            return states if states <= {"in_force", "pending"} else set()
-
-        states = wait_until("the link's budget to be taken", taken)
-        self._recorder.add("link budget", kbps=kbps, sent=sent, in_force="in_force" in states)
 
     def _states(self, body: dict) -> set[str]:
         answer = self._api.call(random.choice(CONTROLLERS), "/v1/budgets", body)

@@ -122,17 +122,15 @@ class _Run:
         Restores(halves, self.monitors, self.desks, self.faults, self.cluster, self.recorder).play()
 
     def orders(self) -> None:
-        halves, orders = self._start_standbys(), Orders(self.api, self.desks, self.faults, self.recorder, self.seed)
+        halves, orders = self._start_standbys(), Orders(self.api, self.desks, self.recorder, self.seed)
         orders.reserve()
         with self._budgets_varying(network.SITES[::2]):
             giving = [self._spawn(orders.plan_cuts_until, self.calm, site) for site in network.SITES]
-            giving += [self._spawn(job, self.calm) for job in (orders.vary_link_until, orders.stop_viewers_until)]
+            giving.append(self._spawn(orders.stop_viewers_until, self.calm))
             controllers = partial(self.faults.play_controllers, now(), True)
             self.side_by_side(controllers, *(partial(half.play, self.seed) for half in halves))
         for thread in giving:
             thread.join()
-        with self._budgets_varying(network.SITES[::2]):
-            orders.broadcast(dict(zip(network.SITES_OF, halves)))
 
     def upgrade(self) -> None:
         upgrades = self._prepare_upgrades()

@@ -57,7 +57,7 @@ def what_was_delivered_is_stored(e: Evidence) -> Iterator[str | None]:
         times, versions = [t for t, _ in records], [record["version"] for _, record in records]
         for ledger in ledgers:
             later = records[bisect.bisect(versions, ledger["version"]) : bisect.bisect(times, ledger["sent"])]
-            stored = (record for _, record in later if not (record["early"] or record.get("unheard")))
+            stored = (record for _, record in later if not record["early"])
             places = {viewer: (channel, kbps) for record in stored for viewer, channel, kbps, *_ in record["changes"]}
             rows = {viewer: (channel, kbps) for viewer, _, channel, kbps, *_ in ledger["rows"]}
             lost = {v for v, place in places.items() if place != rows.get(v, (0, 0))} - set(ledger["unconfirmed"])

@@ -20,13 +20,12 @@ def _cuts(e):
 
 
 def assignments_are_kept(e):
-    """`broadcast` judges the end of one."""
     for site, _, noticed, end in _cuts(e):
         states = e.during(site, noticed, end)
         if states:
-            kept = [(s, {viewer: h[:3] for viewer, h in s.table.items()}) for s in states if s.current]
+            kept = [{viewer: h[:3] for viewer, h in s.table.items()} for s in states if s.current]
             yield unless(
-                states[-1].current and all(old == new or s.ends_unheard for (_, old), (s, new) in zip(kept, kept[1:])),
+                states[-1].current and all(old == new for old, new in zip(kept, kept[1:])),
                 lambda: f"{states[0]} became {states[-1]} while cut off",
             )
 

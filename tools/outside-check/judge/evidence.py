@@ -37,7 +37,6 @@ class State:
     changes: list  # (viewer, old, new) since `before`; None is no holding
     groups: set  # (channel, kbps), handoffs included
     decisions: list  # the snapshot and records that this is the net effect of
-    alert: int  # the channel of the emergency broadcast that it shows, or 0
     reserved: set  # (channel, kbps)
 
     @property
@@ -53,11 +52,6 @@ class State:
     def early(self) -> bool:
         """Whether it brings a cut that its owner did not wait to have stored."""
         return any(decision.get("early") for decision in self.decisions)
-
-    @property
-    def ends_unheard(self) -> bool:
-        """Whether it brings a record with which a cut-off site claims to end a broadcast."""
-        return any(decision.get("unheard") for decision in self.decisions)
 
     @property
     def rank(self) -> tuple[int, int]:
@@ -159,13 +153,9 @@ class Evidence:
                     if not self.asking(viewer, state.t - 0.01, state.t):
                         yield state, viewer, old, new
 
-    def is_linked(self, site: int) -> bool:
-        return site in network.LINKED_SITES and bool(self.all("link budget"))
-
     def is_plain(self, state: State) -> bool:
         """Whether priorities and the site's own budget alone decide who gets what, as `priority` assumes."""
-        reserves = self.all("reserve") and state.site in network.RESERVING_SITES
-        return not (reserves or self.is_linked(state.site) or any(b["sent"] < state.t for b in self.all("broadcast")))
+        return not (self.all("reserve") and state.site in network.RESERVING_SITES)
 
     def was_stopped(self, viewer: int, moment: float) -> bool:
         return any(stop["viewer"] == viewer and stop["sent"] < moment for stop in self.all("stop"))
@@ -284,7 +274,6 @@ class Evidence:
                 changes,
                 groups,
                 delivery["decisions"],
-                delivery.get("alert", 0),
                 reserved,
             )
             last = previous if current else last

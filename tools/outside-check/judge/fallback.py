@@ -152,9 +152,6 @@ def _cause(e: Evidence, state: State) -> Cause | None:
     applied = max((d["sequence"] for d in calls if d["state"] == "in_force" and d["t"] < made), default=0)
     sent = [d["sent"] for d in calls if d["kbps"] == state.budget and d["sequence"] >= applied]
     sent += [plan["t"] for plan in e.all("plan") if (plan["site"], plan["kbps"]) == (site, state.budget)]
-    for call, later in zip(e.all("link budget"), [*e.all("link budget")[1:], None]) if e.is_linked(site) else ():
-        replaced = later and later["in_force"] and later["t"] < made
-        sent += [call["sent"]] if call["kbps"] == state.budget and call["sent"] <= state.t and not replaced else []
     return Cause(min(sent), False) if sent else None
 
 

@@ -18,14 +18,9 @@ EXPIRY_S = 260
 def changes_follow_requests(e):
     """The channels delivered to a viewer, none included, are a subsequence of its unrefused requests."""
     unused = {viewer: iter(requests) for viewer, requests in e.requests_of.items()}
-    own: dict[int, int] = {}  # a broadcast hides them
     for state in e.every_state():
-        changes = state.changes
-        if state.before and state.before.alert and not state.alert:
-            changes = [(v, state.before.table.get(v), state.table.get(v)) for v in {*state.before.table, *state.table}]
-        for viewer, old, new in (change for change in changes if not (state.alert and change[2])):
-            had, channel = own.get(viewer, old.channel if old and not state.before.alert else 0), new.channel if new else 0
-            own[viewer] = channel
+        for viewer, old, new in state.changes:
+            had, channel = old.channel if old else 0, new.channel if new else 0
             if (channel != had or not new) and not (old and not new and _ended(e, viewer, state.t)):
                 fits = (r for r in unused.get(viewer, ()) if r.channel == channel and r.outcome != REFUSED)
                 cause = next(fits, None)
@@ -70,8 +65,7 @@ def admissions_are_delivered(e):
                     states = [s for s in e.during(request.site, request.settled, end) if s.current]
                     if e.down("forwarder", request.site, request.sent, request.settled + 0.1):
                         states = [s for s in states if s.t > request.settled]  # it may have died before telling us
-                    due = [(s, request.channel and (s.alert or request.channel)) for s in states]
-                    wrong = [s for s, channel in due if (s.table[viewer].channel if viewer in s.table else 0) != channel]
+                    wrong = [s for s in states if (s.table[viewer].channel if viewer in s.table else 0) != request.channel]
                     yield unless(
                         not wrong or (viewer not in wrong[0].table and _ended(e, viewer, wrong[0].t)),
                         lambda: f"{request} and was admitted, but {wrong[0]} has {wrong[0].table.get(viewer)}",

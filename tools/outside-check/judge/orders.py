@@ -1,34 +1,16 @@
-"""orders: a shared link's budget, planned cuts, reserves, packages and stops do what the manual says, and no more."""
+"""orders: planned cuts, reserves, packages and stops do what the manual says, and no more."""
 
 from __future__ import annotations
 
-import math
 from collections.abc import Iterator
 
 import network
-from judge.budget import unwatched
 from judge.evidence import Evidence, State, unless
 from network import ADMITTED, LOWEST
 
 APPLY_S = 5
 FITTED_S = 15  # before a planned cut's start
 CLOCKS_S = 0.05
-LINK_ROUND_S = 5
-
-
-def the_union_fits_the_link(e: Evidence) -> Iterator[str | None]:
-    """From `in_force`, or after a round and 5 s in which all its sites were served, until the next budget is sent."""
-    calls = e.all("link budget")
-    outages = [outage for site in network.LINKED_SITES for outage in e.outages(site)]
-    for call, end in zip(calls, [later["sent"] for later in calls[1:]] + [math.inf]):
-        changes = (s.t for site in network.LINKED_SITES for s in e.during(site, call["t"], end))
-        for moment in sorted({max(t, call["t"]) for t in changes}):
-            limit_s = LINK_ROUND_S + APPLY_S
-            if call["in_force"] or not any(e.within(s, limit_s, call["t"], moment, outages) for s in network.LINKED_SITES):
-                states = [s for site in network.LINKED_SITES for s in e.during(site, moment, moment)]
-                states = [s for s in states if s.current and not unwatched(e, s, moment)]
-                load = sum(kbps for _, kbps in set().union(*(s.groups for s in states)))
-                yield unless(load <= call["kbps"], lambda: f"{moment:.3f} the link carries {load} kbit/s after {call}")
 
 
 def planned_cuts_keep_their_times(e: Evidence) -> Iterator[str | None]:
@@ -51,7 +33,7 @@ def a_reserve_is_kept_while_it_fits(e: Evidence) -> Iterator[str | None]:
     """Its lowest tier, which waits for no hold."""
     for order in e.all("reserve"):
         for state in e.every_state():
-            if state.current and state.site in network.RESERVING_SITES and not state.alert:
+            if state.current and state.site in network.RESERVING_SITES:
                 if not e.within(state.site, APPLY_S, order["t"], max(order["t"], state.t), e.outages(state.site)):
                     kept = (order["channel"], LOWEST) in state.reserved
                     fits = _lowest_tiers_kbps(state, order["channel"]) <= state.budget
@@ -63,7 +45,7 @@ def nobody_is_parked_while_the_lowest_tiers_fit(e: Evidence) -> Iterator[str | N
         parked = [viewer for viewer, old, new in state.changes if old and old.kbps and new and not new.kbps]
         # An install of several records may hold a cut and its end.
         budget = min([state.budget, *(d["budget"] for d in state.decisions if d.get("parent"))])
-        if parked and state.follows and not e.is_linked(state.site):
+        if parked and state.follows:
             yield unless(_lowest_tiers_kbps(state) > budget, lambda: f"{state} parked {parked[:3]} under {budget}")
 
 
@@ -101,7 +83,6 @@ def _lowest_tiers_kbps(state: State, *more: int) -> int:
 
 
 CHECKS = {
-    the_union_fits_the_link: 0,
     planned_cuts_keep_their_times: 0,
     a_reserve_is_kept_while_it_fits: 0,
     nobody_is_parked_while_the_lowest_tiers_fit: 0,

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 from types import ModuleType
 
 from judge import budget, cut_off, durable, failover, fallback, fresh, handoff, never_dropped, overrides, priority
-from judge import broadcast, chain, orders, recovery, standby, starved
+from judge import chain, orders, recovery, standby, starved
 from judge.evidence import Evidence
 
 PROMISES: tuple[ModuleType, ...] = (
@@ -22,7 +22,7 @@ PROMISES: tuple[ModuleType, ...] = (
     fresh,
     cut_off,
 )
-PROMISES += fallback, failover, standby, chain, orders, broadcast
+PROMISES += fallback, failover, standby, chain, orders
 EXAMPLES = 3
 
 

@@ -4,7 +4,6 @@ import {call, Refusal} from './api.js';
 import {described, failed, foreseen, harm, isDue, isOver, standing} from './budget-words.js';
 import {badge, el, muted, show} from './dom.js';
 import {moment, rate} from './format.js';
-import {linkTo} from './links.js';
 
 const SHARES_OF_LOAD = [0.75, 0.5, 0.3];
 const PREVIEW_LASTS_MS = 30_000;
@@ -140,7 +139,6 @@ export function budgetForm(site, mayChange, changed) {
     show(declarations,
       now.budget.declarations.filter(declared => !isOver(declared)).map(declared => declarationRow(declared, now.overdue, mayChange)),
       'link_kbps' in now.budget && muted(`${rate(now.budget.link_kbps)} from the site's link reading`),
-      Boolean(now.budget.tiers?.link) && el('div', {}, muted('Behind the shared link '), linkTo(now.budget.tiers.link.link)),
       now.summary.condition === 'budget_pending'
         && muted('The budget is pending: it is saved, and the site applies it as soon as it is in touch.'));
   }
@@ -181,6 +179,6 @@ function declarationRow(declared, overdue, mayChange) {
   return el('div', {class: 'row'},
     described(declared),
     overdue.includes(declared.source) && badge('warning', `Overdue since ${moment(declared.overdue_wall_ms)}`),
-    mayChange && declared.source !== UPLINK && !declared.source.startsWith('link ')
+    mayChange && declared.source !== UPLINK
       && el('button', {type: 'button', 'data-source': declared.source.replace(READING_PREFIX, '')}, isDue(declared) ? 'Cancel' : 'Withdraw'));
 }

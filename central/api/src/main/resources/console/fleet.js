@@ -1,11 +1,9 @@
 // Every site at a glance, and the worst of them in a table.
 
 import {call} from './api.js';
-import {broadcastLines} from './emergency.js';
 import {alarmList} from './cluster.js';
 import {badge, card, el, link, meter, muted, show, table, tile} from './dom.js';
 import {applied, condition, CONDITIONS, count, percent, rate, siteName, unserved} from './format.js';
-import {linkTable} from './links.js';
 import {siteMap} from './site-map.js';
 import {visit} from './visit.js';
 
@@ -17,7 +15,6 @@ export function fleetPage(caller, chosen = '') {
   const notes = visit();
   const alarms = el('div', {class: 'alarms'});
   const tiles = el('div', {class: 'tiles'});
-  const shared = el('div', {id: 'links', hidden: ''});
   const map = siteMap();
   const legend = el('div', {class: 'row'});
   const list = el('div', {id: 'sites'});
@@ -45,21 +42,17 @@ export function fleetPage(caller, chosen = '') {
   }
 
   async function refresh(status) {
-    const broadcasts = await call('/v1/emergencies');
-    show(alarms, broadcastLines(broadcasts), alarmList(status));
+    show(alarms, alarmList(status));
     show(tiles, totals(status.totals));
     sites = (await call('/v1/sites')).sites;
     map.draw(sites);
     show(legend, legendOf(sites));
     showList();
-    const {links} = await call('/v1/links');
-    shared.hidden = links.length === 0;
-    show(shared, card('Shared links', linkTable(links)));
   }
 
   return {
     title: 'Sites',
-    nodes: chosen ? [alarms, worst] : [tiles, alarms, card('All sites, by number', map.node, legend), shared, worst],
+    nodes: chosen ? [alarms, worst] : [tiles, alarms, card('All sites, by number', map.node, legend), worst],
     refresh,
     everyMs: 2000,
   };

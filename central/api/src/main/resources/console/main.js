@@ -4,10 +4,8 @@ import {call, Refusal, signIn, signOut, token} from './api.js';
 import {budgetsPage} from './budgets.js';
 import {channelPage, channelsPage} from './channels.js';
 import {auditPage, controllersPage} from './cluster.js';
-import {emergencyPage} from './emergency.js';
 import {badge, card, el, link, show} from './dom.js';
 import {fleetPage} from './fleet.js';
-import {linkPage} from './links.js';
 import {moment, words} from './format.js';
 import {pastViewerPage} from './past-viewer.js';
 import {reportPage} from './report.js';
@@ -26,10 +24,8 @@ const PAGES = [
   [/^#\/timeline(\?.*)?$/, timelinePage],
   [/^#\/report(\?.*)?$/, reportPage],
   [/^#\/budgets$/, budgetsPage],
-  [/^#\/link\/([\w.%-]+)$/, linkPage],
   [/^#\/controllers$/, controllersPage],
   [/^#\/audit$/, auditPage],
-  [/^#\/emergency$/, emergencyPage],
   [/^/, fleetPage],
 ];
 

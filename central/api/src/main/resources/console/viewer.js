@@ -62,7 +62,6 @@ function story(events) {
 }
 
 function hindrance(tier) {
-  if (tier.option) return 'closed by its shared link';
   if (tier.unavailable) return 'out of service';
   return 'score' in tier ? 'above its ceiling' : 'cannot play';
 }
@@ -75,7 +74,7 @@ function ladder(place) {
       rate(tier.kbps),
       tier.picture,
       tier.score?.toFixed(2) ?? '',
-      tier.option && !tier.closed ? meter(tier.score - 1, 4) : muted(hindrance(tier)),
+      tier.option ? meter(tier.score - 1, 4) : muted(hindrance(tier)),
     ],
     tier => tier.kbps === place.kbps && !place.unconfirmed ? 'current' : '');
 }

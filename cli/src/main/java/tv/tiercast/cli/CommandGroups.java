@@ -32,12 +32,10 @@ import tv.tiercast.cli.operate.ChannelsCommand;
 import tv.tiercast.cli.operate.ClusterCommand;
 import tv.tiercast.cli.operate.ConfigCommand;
 import tv.tiercast.cli.operate.ConsoleCommand;
-import tv.tiercast.cli.operate.EmergencyCommand;
 import tv.tiercast.cli.operate.EnrolmentCommand;
 import tv.tiercast.cli.operate.EventsCommand;
 import tv.tiercast.cli.operate.InitCommand;
 import tv.tiercast.cli.operate.KeysCommand;
-import tv.tiercast.cli.operate.LinksCommand;
 import tv.tiercast.cli.operate.PortsCommand;
 import tv.tiercast.cli.operate.PriorityCommand;
 import tv.tiercast.cli.operate.ReportCommand;
@@ -90,11 +88,9 @@ final class CommandGroups {
                             StatusCommand.class,
                             SitesCommand.class,
                             SiteCommand.class,
-                            LinksCommand.class,
                             WhyCommand.class,
                             WhatIfCommand.class,
                             BudgetCommand.class,
-                            EmergencyCommand.class,
                             BudgetsCommand.class,
                             AuditCommand.class,
                             ConsoleCommand.class)),

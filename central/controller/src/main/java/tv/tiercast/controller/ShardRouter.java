@@ -4,13 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +22,6 @@ import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.restore.LostSettings;
 import tv.tiercast.controller.shard.ShardStateMachine;
-import tv.tiercast.controller.sharing.LinkStewards;
 import tv.tiercast.controller.wire.PeerMessage;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.ClusterHandler;
@@ -46,7 +43,6 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
     private final NodeContext node;
     private final LostSettings lostSettings;
     private final SitePort port;
-    private final Supplier<LinkStewards> stewards;
     private final LinkGuard guard;
     private final Map<Integer, ShardStateMachine> shards = new ConcurrentSkipListMap<>();
     private final CompletableFuture<Member> listing = new CompletableFuture<>();
@@ -70,7 +66,6 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
                 platform::wallMs,
                 new Counters(),
                 chronicler);
-        this.stewards = Suppliers.memoize(() -> new LinkStewards(platform, node, operator));
         this.guard = platform.network().guard();
         this.lostSettings = new LostSettings(
                 platform, operator, operator::isRecovering, settings.foundingKey(), platform.newLoop("hand-back"));
@@ -122,7 +117,7 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
 
     @Override
     public ShardMachine openShard(Replica replica) {
-        ShardStateMachine shard = new ShardStateMachine(replica, node, settings.queries(), stewards, this);
+        ShardStateMachine shard = new ShardStateMachine(replica, node, settings.queries(), this);
         shards.put(replica.shard(), shard);
         return shard;
     }

@@ -21,7 +21,7 @@ import tv.tiercast.runtime.SiteSet;
 @Command(
         name = "budget",
         description = {
-            "Declares or withdraws the uplink budget of sites, a region or a shared link.",
+            "Declares or withdraws the uplink budget of sites or a region.",
             "",
             "Each source has one declaration per site, and the lowest of all sources holds. 'in force' means that the"
                     + " site has applied it. 'pending' means that it is committed, and that the site, which is cut"
@@ -94,14 +94,9 @@ public final class BudgetCommand extends ClientCommand {
                 .setNote(note)
                 .setMaintenance(maintenance)
                 .addBudgets(figure.entry())
-                .setLink(figure.link())
                 .build()));
         show(answer, (shown, screen) -> {
-            if (figure.link().isEmpty()) {
-                print(shown, screen);
-            } else {
-                screen.line("link " + figure.link() + ": " + linkOutcome(shown));
-            }
+            print(shown, screen);
             printReplaced(shown, screen);
             if (shown.getSitesList().stream().anyMatch(site -> site.getState() == State.DUE)) {
                 screen.line("It starts at " + BudgetsCommand.time(startMs)
@@ -144,20 +139,6 @@ public final class BudgetCommand extends ClientCommand {
                                 ? ""
                                 : " (site " + sites.get(0).getSite() + ": "
                                         + sites.get(0).getError() + ")")));
-    }
-
-    private static String linkOutcome(BudgetAnswer answer) {
-        for (BudgetOutcome site : answer.getSitesList()) {
-            if (site.getState() != State.IN_FORCE && site.getState() != State.PENDING) {
-                return "at site " + site.getSite() + ", " + outcome(answer.getSource(), site);
-            }
-        }
-        if (answer.getSitesList().stream().allMatch(BudgetOutcome::getNothingToWithdraw)) {
-            return "nothing to withdraw: source '" + answer.getSource() + "' has no declaration there";
-        }
-        return answer.getSitesList().stream().anyMatch(site -> site.getState() == State.IN_FORCE)
-                ? "in force"
-                : "pending until all its sites have confirmed; 'links NAME' says which have not";
     }
 
     /** One line for each earlier call, with the figure of its first site. */

@@ -26,9 +26,6 @@ final class BudgetFigure {
     @Option(names = "--region", description = "ID names a region.")
     private boolean region;
 
-    @Option(names = "--link", description = "ID names a link that several sites share, and MBPS is its budget.")
-    private boolean link;
-
     @Option(
             names = "--total",
             description = "MBPS is for all these sites together, split in proportion to their normal budgets.")
@@ -38,21 +35,11 @@ final class BudgetFigure {
         return figure != null;
     }
 
-    /** Empty unless it is for a shared link. */
-    String link() {
-        return link ? target : "";
-    }
-
     /** Without a figure, a withdrawal. */
     BudgetEntry entry() {
-        if (link && (region || total)) {
-            throw new BadInputException("--link goes with neither --region nor --total");
-        }
-        BudgetEntry.Builder entry = link
-                ? BudgetEntry.newBuilder()
-                : region
-                        ? BudgetEntry.newBuilder().setRegion(target)
-                        : BudgetEntry.newBuilder().setSites(target);
+        BudgetEntry.Builder entry = region
+                ? BudgetEntry.newBuilder().setRegion(target)
+                : BudgetEntry.newBuilder().setSites(target);
         if (figure == null) {
             return entry.setWithdraw(true).build();
         }

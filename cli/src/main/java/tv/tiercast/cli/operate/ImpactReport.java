@@ -2,7 +2,6 @@ package tv.tiercast.cli.operate;
 
 import java.util.List;
 import tv.tiercast.api.model.Impact;
-import tv.tiercast.api.model.SharedLink;
 import tv.tiercast.api.model.SiteImpact;
 import tv.tiercast.cli.Screen;
 
@@ -18,10 +17,6 @@ final class ImpactReport {
             screen.line("The budget would " + (total.getBudgetKbps() > total.getBudgetNowKbps() ? "rise" : "fall")
                     + " from " + Screen.mbps(total.getBudgetNowKbps()) + " to " + Screen.mbps(total.getBudgetKbps())
                     + " Mbit/s.");
-        }
-        if (!impact.getInEmergency().isEmpty()) {
-            screen.line("Sites " + impact.getInEmergency()
-                    + " show an emergency broadcast, and are judged as they will be after it.");
         }
         if (!impact.getAboveNormal().isEmpty()) {
             screen.line(aboveNormal("would be", impact.getAboveNormal()));
@@ -50,14 +45,6 @@ final class ImpactReport {
                     + " are of another release, and may plan otherwise.");
         }
         if (total.getMoved() > 0) {
-            printDetail(impact, screen);
-        }
-    }
-
-    /** A shared link carries each group once, so the sums of its sites' figures say nothing of it. */
-    static void print(Impact impact, SharedLink link, Screen screen) {
-        screen.line(LinksCommand.load(link)).line(moves(impact));
-        if (impact.getTotal().getMoved() > 0) {
             printDetail(impact, screen);
         }
     }

@@ -5,7 +5,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tv.tiercast.api.client.OperatorClient;
-import tv.tiercast.api.model.Impact;
 import tv.tiercast.api.model.WhatIfRequest;
 import tv.tiercast.api.wire.Endpoints;
 
@@ -44,14 +43,8 @@ public final class WhatIfCommand extends ClientCommand {
         WhatIfRequest request = WhatIfRequest.newBuilder()
                 .addBudgets(figure.entry())
                 .setAtWallMs(ClusterTime.comingWallMs(at, client))
-                .setLink(figure.link())
                 .setSource(source == null ? "" : source)
                 .build();
-        Impact impact = client.call(Endpoints.WHAT_IF, request);
-        return figure.link().isEmpty()
-                ? show(impact, ImpactReport::print)
-                : show(
-                        impact,
-                        (shown, screen) -> ImpactReport.print(shown, LinksCommand.read(client, figure.link()), screen));
+        return show(client.call(Endpoints.WHAT_IF, request), ImpactReport::print);
     }
 }

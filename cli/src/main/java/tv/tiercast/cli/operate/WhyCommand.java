@@ -123,9 +123,6 @@ public final class WhyCommand extends HistoryCommand {
         if (tier.getUnavailable()) {
             return "out of service";
         }
-        if (tier.getOption() && tier.getClosed()) {
-            return "closed by its shared link";
-        }
         return !tier.hasScore() ? "its device cannot play this" : tier.getOption() ? "" : "above its ceiling";
     }
 }

@@ -12,17 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 class AudienceJobsIT {
     @Test
     void packagesAndAStopHoldOnEveryWayIn(@TempDir Path home) throws Exception {
-        assertThat(BoxesIT.run(home, "jobs.py", "packages"))
+        assertThat(BoxesIT.run(home, "jobs.py"))
                 .contains("in none of the packages", "at site 0: stopped", "The box is back");
-    }
-
-    @Test
-    void anEmergencyBroadcastReachesEveryoneAndEndsAtACutOffSite(@TempDir Path home) throws Exception {
-        assertThat(BoxesIT.run(home, "jobs.py", "emergency"))
-                .contains(
-                        "It returns to ch1",
-                        "as they will be after it",
-                        "No emergency broadcast is running",
-                        "emergency begin");
     }
 }

@@ -14,15 +14,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tv.tiercast.api.client.ClientProfile;
 import tv.tiercast.api.client.OperatorClient;
-import tv.tiercast.api.model.ConfigChange;
-import tv.tiercast.api.model.ConfigRequest;
 import tv.tiercast.api.model.ReadingsRequest;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.cli.Browser;
 import tv.tiercast.config.network.NetworkExport;
 import tv.tiercast.config.network.NetworkFile;
-import tv.tiercast.protocol.config.LinkConfig;
-import tv.tiercast.protocol.config.NetworkConfig;
 
 /** The console in a real browser, against real processes. */
 @Tag("browser")
@@ -49,12 +45,10 @@ class ConsoleIT {
                 aFigureAboveNormalIsNoCut(browser, cluster);
                 aChannelsRuleShowsAtItsSitesAndOnItsPage(browser, cluster);
                 workIsPlannedListedAndCancelled(browser);
-                aSharedLinkHasAPage(browser, cluster);
                 withdrawalsOnAPhone(browser, cluster);
                 aReadOnlyUserOnAPhone(browser, cluster);
                 crowd.assertPromisesKept();
                 aSessionIsEndedOnlyOnceThatIsConfirmed(browser, cluster);
-                anEmergencyBroadcastBeginsAndEnds(browser);
                 declareWithoutTheAgent(browser, cluster);
                 signingOutAtAnotherControllerLeavesNoTokenBehind(browser, cluster);
                 loseControllers(browser, cluster);
@@ -71,30 +65,6 @@ class ConsoleIT {
         browser.click("#favoured a");
         browser.shows("main", "north\\s+at once\\s+it is cleared");
         cluster.tiercast.run("channel", 3, "--clear");
-        browser.script("location.hash = arguments[0]", page);
-    }
-
-    private static void aSharedLinkHasAPage(Browser browser, LocalCluster cluster) throws Exception {
-        Object page = browser.script("return location.hash");
-        NetworkConfig network = cluster.call(Endpoints.CONFIG, ConfigRequest.getDefaultInstance());
-        LinkConfig.Builder ring = LinkConfig.newBuilder()
-                .setName("ring:ø")
-                .setKbps(500_000)
-                .setTvShare(1)
-                .addSites(0)
-                .addSites(1);
-        cluster.call(
-                Endpoints.CONFIG_APPLY,
-                ConfigChange.newBuilder()
-                        .setConfig(network.toBuilder().addLinks(ring))
-                        .build());
-        browser.script("location.hash = '#/'");
-        browser.shows("#links", "ring:ø");
-        browser.click("#links a");
-        browser.shows("main", "500 Mbit/s\\s+in force");
-        cluster.call(
-                Endpoints.CONFIG_APPLY,
-                ConfigChange.newBuilder().setConfig(network).build());
         browser.script("location.hash = arguments[0]", page);
     }
 
@@ -147,18 +117,6 @@ class ConsoleIT {
         browser.shows("#stop", "Let it watch again");
         browser.click("#stop button");
         browser.shows("#stop", "End its session");
-        browser.click("nav a");
-    }
-
-    private static void anEmergencyBroadcastBeginsAndEnds(Browser browser) throws Exception {
-        browser.click("a[href='#/emergency']");
-        browser.find("#region option");
-        browser.find("#channel").sendKeys("1\n");
-        browser.click(".danger");
-        browser.shows("#broadcasts", "is broadcast in .* It reaches [1-9]");
-        browser.click("#end");
-        browser.click(".danger");
-        browser.shows("#broadcasts", "None is running");
         browser.click("nav a");
     }
 

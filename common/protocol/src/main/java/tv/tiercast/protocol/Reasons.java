@@ -26,8 +26,6 @@ public final class Reasons {
             case CATALOG -> "the configuration changed";
             case LEFT -> "it left";
             case EXPIRED -> "it was silent for 260 s";
-            case EMERGENCY -> "an emergency broadcast began";
-            case EMERGENCY_OVER -> "the emergency broadcast ended";
             case STOPPED -> "an operator has stopped it";
             case NOT_ENTITLED -> "the channel is in none of the packages of its ticket, or of its line";
             case CUT_OFF -> "the site is cut off from the controllers";

@@ -64,10 +64,6 @@ final class ChainWriter implements Tenure {
         return chain;
     }
 
-    long leastSurveyedVersion() {
-        return planner.leastSurveyedVersion();
-    }
-
     long sentVersion() {
         return installer.sentVersion();
     }
@@ -82,8 +78,7 @@ final class ChainWriter implements Tenure {
         if (installer.outcome() != Outcome.GOES_ON) {
             return installer.outcome();
         }
-        if (parts.calls().isSaved()
-                && parts.limits().hasNewestGrant(chain.base().budget())) {
+        if (parts.calls().isSaved()) {
             appender.onSaved(chain.base().budget().getRevision());
         }
         installer.installStored();
@@ -114,8 +109,7 @@ final class ChainWriter implements Tenure {
         if (owesRecord || newBudget() != null) {
             return 0;
         }
-        if (world.measurements().predate(leastSurveyedVersion())
-                || !appender.hasRoom(chain.end().size())) {
+        if (!appender.hasRoom(chain.end().size())) {
             return Long.MAX_VALUE;
         }
         if (requests >= FULL_BATCH) {

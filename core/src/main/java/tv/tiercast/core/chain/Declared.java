@@ -1,12 +1,10 @@
 package tv.tiercast.core.chain;
 
-import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.protocol.chain.DeclaredBudget;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
-import tv.tiercast.protocol.ledger.LinkGrant;
 
 /**
  * The declarations and pushed readings of a site. The controllers own them, and each change makes a higher revision. A method
@@ -82,27 +80,8 @@ public record Declared(DeclaredBudget message) {
         return numbered(next, revision()).equals(this) ? this : numbered(next, revision() + 1);
     }
 
-    /** With another grant of a shared link. Without any, the site keeps the one that it has. */
-    public Declared granting(@Nullable LinkGrant grant) {
-        DeclaredBudget.Builder next = grant == null
-                ? message.toBuilder().clearLink()
-                : message.toBuilder().setLink(grant);
-        return next.build().equals(message)
-                ? this
-                : new Declared(next.setRevision(revision() + 1).build());
-    }
-
-    /** The grant that a site with this budget should have. It has no name if the site is behind no shared link. */
-    public LinkGrant grantFor(Budget ledgers) {
-        return message.hasLink() && ledgers.getRevision() <= revision()
-                ? message.getLink()
-                : ledgers.getTiers().getLink();
-    }
-
     private Declared numbered(Budget budget, long revision) {
-        return new Declared(message.toBuilder()
-                .clearDeclarations()
-                .clearRefused()
+        return new Declared(DeclaredBudget.newBuilder()
                 .setRevision(revision)
                 .addAllDeclarations(budget.getDeclarationsList())
                 .addAllRefused(budget.getRefusedList())

@@ -46,7 +46,7 @@ final class Opening {
     Opening(Ledger table, Ledger delivered, @Nullable Chain stored, boolean alone) {
         Chain log = alone ? null : stored;
         logged = stored == null ? null : stored.end();
-        newest = log != null && isLater(log.end(), table) ? log.end() : WayBack.withOwnChannels(delivered, stored);
+        newest = log != null && isLater(log.end(), table) ? log.end() : delivered;
         // Release 0.5.0 named no revision, and its log does not say what was delivered.
         boolean logIsSurer =
                 log != null && isLater(log.base(), table) && log.base().budget().getRevision() > 0;

@@ -5,9 +5,7 @@ import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.lineup.Emergencies;
 import tv.tiercast.core.lineup.FavouredChannels;
-import tv.tiercast.core.lineup.GrantedTiers;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.lineup.TierFacts;
@@ -74,9 +72,7 @@ final class SiteLimits {
             known = new KnownTerms(ledger, ledger.planVersion(), settings, SiteTerms.of(ledger, settings));
         }
         Budget budget = world.withOwnFacts(declared.under(known.terms, ledger.budget()));
-        budget = Emergencies.applyTo(budget, settings, world.wallMs());
         budget = favouredUnder(settings).applyTo(budget);
-        budget = GrantedTiers.applyTo(budget, declared.grantFor(ledger.budget()));
         return withReading(TierFacts.applyTo(budget, world.foundTiers(), settings.catalog(), world.wallMs()), false);
     }
 
@@ -89,11 +85,6 @@ final class SiteLimits {
                     settings, FavouredChannels.of(settings.catalog().config(), region, wallMs));
         }
         return favoured.channels;
-    }
-
-    /** A cut takes the newest revision's number, but leaves its grant to the next record. */
-    boolean hasNewestGrant(Budget ledgers) {
-        return declared.grantFor(ledgers).equals(ledgers.getTiers().getLink());
     }
 
     /** A budget under the newest revision and reading. These bind at once, whereas settings wait their turn in the tail. */

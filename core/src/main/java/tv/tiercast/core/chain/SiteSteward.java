@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.Tenure.Outcome;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.FallbackPlanner;
 import tv.tiercast.protocol.chain.DeclaredBudget;
 import tv.tiercast.protocol.chain.SiteClaim;
@@ -33,7 +32,6 @@ public final class SiteSteward {
     }
 
     private static final int GRANT_BYTES_PER_VIEWER = 40;
-    private static final long WAY_BACK_EVERY_MS = 500;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     private final SiteParts parts;
@@ -53,7 +51,6 @@ public final class SiteSteward {
 
     private long plannedSeq;
 
-    private long wayBackTriedMs = LONG_AGO;
     /** The version beneath cuts that an earlier tenure could not store, while this agent opens the site again. */
     private OptionalLong beforeEarlierCut = OptionalLong.empty();
 
@@ -171,11 +168,6 @@ public final class SiteSteward {
     }
 
     /** Only budgets are planned until a ledger of this version has been surveyed. */
-    public long leastSurveyedVersion() {
-        return tenure instanceof ChainWriter writer ? writer.leastSurveyedVersion() : 0;
-    }
-
-    /** A request up to this one has been in a record, which a successor may carry out. The agent must not refuse it. */
     public long plannedSeq() {
         return tenure instanceof ChainWriter writer ? Math.max(plannedSeq, writer.plannedSeq()) : plannedSeq;
     }
@@ -288,7 +280,6 @@ public final class SiteSteward {
     /** Does all that is due. */
     public void advance() {
         parts.limits().forgetDropsIfUnheard();
-        endEmergencyIfCutOff();
         if (!(tenure instanceof ChainWriter)) {
             fallBackIfDue();
         }
@@ -379,24 +370,6 @@ public final class SiteSteward {
             FallbackOverlay fallback = new FallbackOverlay(copy.table(), next.build());
             copy.fallBack(fallback);
             world.onCutSent(fallback.delivered());
-        }
-    }
-
-    /** The broadcast's end was stored with its start. An owner gives up its chain to carry that out, and opens the site again later. */
-    private void endEmergencyIfCutOff() {
-        if (!WayBack.isDue(delivered(), world.wallMs())
-                || !world.surroundings().cutOff()
-                || !parts.calls().isIdle()) {
-            return;
-        }
-        if (tenure instanceof ChainWriter) {
-            end(Outcome.OPEN_AGAIN);
-        } else if (mayActUnheard() && world.nowMs() - wayBackTriedMs >= WAY_BACK_EVERY_MS) {
-            wayBackTriedMs = world.nowMs();
-            Lineup catalog = world.lastCatalog();
-            if (catalog != null && catalog.version() >= delivered().configVersion()) {
-                copy.installUnheard(WayBack.unheard(copy.table(), copy.delivered(), catalog, parts));
-            }
         }
     }
 

@@ -1,7 +1,6 @@
 package tv.tiercast.core.chain;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
@@ -12,7 +11,6 @@ import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Open;
 import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.ledger.Fallback;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.FallbackObstacle;
 import tv.tiercast.protocol.standby.Applied;
 
@@ -228,17 +226,6 @@ final class TableCopy {
                         read();
                     }
                 });
-    }
-
-    /** Asks the forwarder to deliver records that follow this table, and that end any fallback. */
-    void installUnheard(List<SiteRecord> records) {
-        boolean own = isOwn();
-        calls.install(install().addAllRecords(records).setChained(fallback == null), answer -> {
-            if (own && answer.hasInstalled()) {
-                ownVersion = answer.getInstalled().getVersion();
-            }
-        });
-        read();
     }
 
     /** Another agent's install. */

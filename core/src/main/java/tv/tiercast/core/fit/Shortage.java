@@ -41,7 +41,7 @@ public record Shortage(int lowered, boolean binding, int withoutTier) {
             if (ledger.kbps(slot) > 0) {
                 ViewerFit.Obstacle obstacle = ViewerFit.of(lineup, ledger, slot, measurements.link(ledger.viewer(slot)))
                         .obstacle();
-                if (obstacle == ViewerFit.Obstacle.BUDGET || obstacle == ViewerFit.Obstacle.SHARED_LINK) {
+                if (obstacle == ViewerFit.Obstacle.BUDGET) {
                     blocked++;
                 } else if (obstacle == ViewerFit.Obstacle.DELAY) {
                     delayed++;
@@ -59,7 +59,6 @@ public record Shortage(int lowered, boolean binding, int withoutTier) {
     public static boolean isPossible(Lineup lineup, Ledger ledger) {
         return ledger.rationed() > 0
                 || ledger.parked() > 0
-                || ledger.budget().getTiers().hasLink()
                 || ViewerFit.roomKbps(ledger)
                         < lineup.cache(HighestTier.class, HighestTier::of).kbps();
     }

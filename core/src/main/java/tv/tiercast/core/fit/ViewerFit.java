@@ -1,7 +1,5 @@
 package tv.tiercast.core.fit;
 
-import static java.util.Objects.requireNonNull;
-
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
@@ -26,8 +24,6 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
         UNMEASURED,
         /** The budget has no room for a group that would put it at its goal. */
         BUDGET,
-        /** The link that its site shares has no room for such a group. */
-        SHARED_LINK,
         /** Its channel already has {@code max_groups} groups. */
         GROUP_LIMIT,
         /** There is room, and the move is yet to come. */
@@ -35,8 +31,7 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
     }
 
     public static ViewerFit of(Lineup catalog, Ledger ledger, int slot, int link) {
-        Lineup granted = catalog.under(ledger.budget());
-        Lineup lineup = granted.unshared();
+        Lineup lineup = catalog.under(ledger.budget());
         Ladder ladder = lineup.ladder(ledger.channel(slot));
         int device = lineup.device(ledger.device(slot));
         double minScore = lineup.minScore(lineup.rankAt(ledger, slot));
@@ -53,23 +48,15 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
         }
         int goalKbps = 0;
         boolean carried = false;
-        int openTiers = requireNonNull(granted.ladder(ladder.number())).playable(device);
-        boolean open = false;
         for (int tier = ladder.size() - 1; tier >= 0; tier--) {
             if ((options & 1 << tier) != 0 && reaches(ladder.score(device, tier, loss), goal)) {
                 goalKbps = ladder.kbps(tier);
-                open |= (openTiers & 1 << tier) != 0;
                 carried |= ledger.groups().find(ladder.number(), goalKbps) != Ledger.NONE;
             }
         }
         Obstacle obstacle;
         int goalCostKbps = lineup.charges().costKbps(ladder.number(), goalKbps);
-        int nextKbps = openTiers == 0 ? ladder.costKbps(Integer.numberOfTrailingZeros(options)) : goalCostKbps;
-        if (!open
-                && !isOverOwnBudget(ledger, nextKbps - ledger.kbps(slot))
-                && (LinkState.isFresh(link) || openTiers == 0)) {
-            obstacle = Obstacle.SHARED_LINK;
-        } else if (!LinkState.isFresh(link) && !ledger.isRationed(slot)) {
+        if (!LinkState.isFresh(link) && !ledger.isRationed(slot)) {
             obstacle = Obstacle.UNMEASURED;
         } else if (carried) {
             obstacle = Obstacle.DELAY;
@@ -82,14 +69,8 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
         return new ViewerFit(score, goal, obstacle, goalKbps);
     }
 
-    /** A link does not open what the site could not carry. A budget that is only the link's own is not the site's fault. */
-    private static boolean isOverOwnBudget(Ledger ledger, int extraKbps) {
-        return extraKbps > roomKbps(ledger)
-                && ledger.budgetKbps() < ledger.budget().getTiers().getLink().getBudgetKbps();
-    }
-
     static boolean hasTier(Lineup lineup, Ledger ledger, int slot) {
-        Ladder ladder = lineup.under(ledger.budget()).unshared().ladder(ledger.channel(slot));
+        Ladder ladder = lineup.under(ledger.budget()).ladder(ledger.channel(slot));
         int device = lineup.device(ledger.device(slot));
         return ladder != null && device >= 0 && ladder.playable(device) != 0;
     }

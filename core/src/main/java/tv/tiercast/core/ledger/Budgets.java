@@ -86,7 +86,6 @@ public final class Budgets {
 
     static boolean isOtherTokensReading(Declaration next, Declaration known) {
         return next.getLinkReading()
-                && !LinkBudgets.isForLink(next)
                 && (next.getToken() != known.getToken() || !next.getWho().equals(known.getWho()));
     }
 

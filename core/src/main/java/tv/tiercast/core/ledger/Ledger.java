@@ -45,7 +45,6 @@ public final class Ledger {
     private SavedHolds holds = new SavedHolds();
     private Departures departures = new Departures(List.of());
     private RecentRefusals refusals = new RecentRefusals(List.of());
-    private OwnChannels ownChannels = new OwnChannels();
     private int unusedSum;
 
     /** An empty ledger at version 0, with a budget of nothing. */
@@ -75,7 +74,6 @@ public final class Ledger {
         holds = new SavedHolds(original.holds.toMessage());
         departures = new Departures(original.departures);
         refusals = new RecentRefusals(original.refusals);
-        ownChannels = new OwnChannels(original.ownChannels);
     }
 
     /** Throws {@link RejectedRecordException} if the snapshot is malformed or over its own budget. */
@@ -113,9 +111,6 @@ public final class Ledger {
                     snapshot.getNumber(i),
                     snapshot.getRequestKey(i));
             ledger.members.tickets.read(snapshot, i);
-            if (i < snapshot.getOwnChannelCount()) {
-                ledger.ownChannels.set(snapshot.getViewer(i), snapshot.getOwnChannel(i));
-            }
         }
         RecordCheck.checkLoad(ledger.site, ledger.version, ledger.loadKbps(), ledger.budgetKbps);
         return ledger;
@@ -187,7 +182,7 @@ public final class Ledger {
         if (holds.saved().hasUplink()) {
             header.setHolds(holds.toMessage());
         }
-        return new LedgerImage(header.build(), members, groups, new OwnChannels(ownChannels));
+        return new LedgerImage(header.build(), members, groups);
     }
 
     /** Whether {@link #prefetch} costs less than the cache misses of work on so many viewers. */
@@ -336,16 +331,6 @@ public final class Ledger {
         return groups.channel(group(slot));
     }
 
-    /** The channel that the viewer returns to after an emergency broadcast; 0 if it is shown none. */
-    public int ownChannel(int slot) {
-        return ownChannels.of(viewer(slot));
-    }
-
-    /** Whether anyone has an {@link #ownChannel} to return to. */
-    public boolean hasDiverted() {
-        return !ownChannels.isEmpty();
-    }
-
     /** 0 for a parked viewer. */
     public int kbps(int slot) {
         return groups.kbps(group(slot));
@@ -489,9 +474,6 @@ public final class Ledger {
 
     private void applyChange(Change change, long wallMs) {
         int slot = slotOf(change.getViewer());
-        if (change.getGone() || change.hasOwnChannel()) {
-            ownChannels.set(change.getViewer(), change.getGone() ? 0 : change.getOwnChannel());
-        }
         if (change.getGone()) {
             departures.onGone(change, wallMs);
             if (slot != NONE) {

@@ -9,13 +9,11 @@ public final class LedgerImage {
     private final long[] longs;
     private final int[] ints;
     private final TicketTerms tickets;
-    private final OwnChannels ownChannels;
     private final int[] groupRates;
     private final long[] groupAddresses;
     private final int[] groupSources;
 
-    LedgerImage(SiteSnapshot header, Members members, Groups groups, OwnChannels ownChannels) {
-        this.ownChannels = ownChannels;
+    LedgerImage(SiteSnapshot header, Members members, Groups groups) {
         this.header = header;
         this.longs = members.copyLongs();
         this.ints = members.copyInts();
@@ -48,7 +46,6 @@ public final class LedgerImage {
             }
         }
         tickets.addTo(snapshot);
-        ownChannels.addTo(snapshot);
         return snapshot.build();
     }
 }

@@ -2,7 +2,6 @@ package tv.tiercast.core.ledger;
 
 import java.util.List;
 import tv.tiercast.protocol.ledger.Refusal;
-import tv.tiercast.protocol.ledger.SiteTiers;
 
 /** What viewers have lately asked of a site in vain, for lack of uplink. */
 public final class RefusedDemand {
@@ -13,15 +12,8 @@ public final class RefusedDemand {
         long freeKbps = ledger.budgetKbps() - ledger.loadKbps();
         return ledger.refusals()
                 .forLackOfRoom(wallMs)
-                .filter(refusal -> lacksRoom(ledger, refusal, freeKbps) && !hasGot(ledger, refusal))
+                .filter(refusal -> refusal.getNeededKbps() > freeKbps && !hasGot(ledger, refusal))
                 .toList();
-    }
-
-    private static boolean lacksRoom(Ledger ledger, Refusal refusal, long freeKbps) {
-        SiteTiers tiers = ledger.budget().getTiers();
-        return (refusal.getOnSharedLink() && tiers.hasLink())
-                ? !GroupSet.of(tiers.getLink().getShared()).hasChannel(refusal.getChannel())
-                : refusal.getNeededKbps() > freeKbps;
     }
 
     private static boolean hasGot(Ledger ledger, Refusal refusal) {

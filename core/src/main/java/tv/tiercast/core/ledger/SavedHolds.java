@@ -42,10 +42,7 @@ public final class SavedHolds {
     /** The lowest priority has nobody to keep room from. */
     public static Optional<Reservation> reservationFor(Refusal refusal, long atMs) {
         boolean forBudget = refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY;
-        if (!forBudget
-                || refusal.getOnSharedLink()
-                || !Priorities.isValid(refusal.getPriority())
-                || refusal.getPriority() == Priority.BASIC) {
+        if (!forBudget || !Priorities.isValid(refusal.getPriority()) || refusal.getPriority() == Priority.BASIC) {
             return Optional.empty();
         }
         return Optional.of(Reservation.newBuilder()

@@ -39,7 +39,6 @@ public final class Ladder {
     private final double[] scores;
     private final int lowestTiers;
     private final int unavailable;
-    private final int closed;
     private final int reserved;
     private final int leastRank;
 
@@ -80,7 +79,6 @@ public final class Ladder {
             }
         }
         this.unavailable = 0;
-        this.closed = 0;
         int lowestTiers = 0;
         for (int playable : playableByDevice) {
             lowestTiers |= Integer.lowestOneBit(playable);
@@ -110,17 +108,14 @@ public final class Ladder {
         this.reserved = own.reserved;
         this.leastRank = own.leastRank;
         this.unavailable = own.unavailable;
-        this.closed = own.closed;
     }
 
     /**
      * The catalog's ladder, as one site has it. No device plays a tier that is unavailable there, except as its lowest, which
      * then has the worst score. So a viewer leaves that one as it would for any raise, on a fresh report and within the budget,
-     * and no tier's loss can park anyone. The same goes for sound alone below a broadcast's picture.
-     * A tier that a shared link has closed is played by none, and a device whose lowest
-     * tier is closed plays nothing.
+     * and no tier's loss can park anyone.
      */
-    Ladder(Ladder whole, SiteTiers site, Charges charges, GrantedTiers granted) {
+    Ladder(Ladder whole, SiteTiers site, Charges charges) {
         this.config = whole.config;
         this.number = whole.number;
         this.addresses = whole.addresses;
@@ -140,30 +135,13 @@ public final class Ladder {
                 .sum();
         this.leastRank = Priorities.leastRankOn(number, site);
         this.unavailable = whole.deadIn(site) | whole.disabledIn(site);
-        this.closed = granted.closed(whole);
         for (int device = 0; device < playableByDevice.length; device++) {
             int lowest = Integer.lowestOneBit(playableByDevice[device]);
             playableByDevice[device] &= ~unavailable | lowest;
-            int showing = playableByDevice[device] & ~unavailable;
-            if (site.getEmergency().getChannel() == number) {
-                showing = leastShowing(showing);
-                playableByDevice[device] = lowest | showing;
-            }
-            playableByDevice[device] &= (closed & lowest) != 0 ? 0 : ~closed;
-            if ((lowest & ~showing) != 0) {
+            if ((lowest & unavailable) != 0) {
                 scores[device * kbps.length + Integer.numberOfTrailingZeros(lowest)] = Quality.WORST;
             }
         }
-    }
-
-    /** The lowest of these tiers that has a picture, or else the lowest. An emergency broadcast needs no other. */
-    public int leastShowing(int tiers) {
-        for (int rest = tiers; rest != 0; rest &= rest - 1) {
-            if (config.getTiers(Integer.numberOfTrailingZeros(rest)).getHeight() > 0) {
-                return Integer.lowestOneBit(rest);
-            }
-        }
-        return Integer.lowestOneBit(tiers);
     }
 
     /** Throws the {@link BadInputException} that a lineup of this network would for this channel. */
@@ -244,11 +222,6 @@ public final class Ladder {
     /** The tiers that are dead or disabled at the site, as bits. */
     public int unavailable() {
         return unavailable;
-    }
-
-    /** The tiers for which the site's shared link has no room, as bits. */
-    public int closed() {
-        return closed;
     }
 
     public int deadIn(SiteTiers site) {

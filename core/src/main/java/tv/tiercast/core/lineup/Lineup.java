@@ -54,15 +54,6 @@ public final class Lineup {
     private final SiteTiers tiers;
     private final Charges charges;
     private final LoadingCache<SiteTiers, Lineup> byTiers;
-
-    /** A short link's grants change every few seconds, so these last only while they are used. */
-    private final LoadingCache<SiteTiers, Lineup> byGrantedTiers;
-
-    private record LastGranted(SiteTiers tiers, Lineup lineup) {}
-
-    private volatile @Nullable LastGranted lastGranted;
-    private final GrantedTiers granted;
-    private final Lineup unshared;
     private final boolean hasInventedAddresses;
 
     private Lineup(NetworkConfig config, @Nullable Lineup whole, boolean realOnly, Holdover holdover) {
@@ -90,14 +81,6 @@ public final class Lineup {
         byTiers = CacheBuilder.newBuilder()
                 .maximumSize(KNOWN_SITE_TIERS)
                 .build(CacheLoader.from(own -> new Lineup(config, catalog, realOnly, holdover, this, own)));
-        byGrantedTiers = CacheBuilder.newBuilder()
-                .weakValues()
-                .build(CacheLoader.from(own -> new Lineup(config, catalog, realOnly, holdover, this, own)));
-        granted = tiers.hasLink() ? new GrantedTiers(tiers.getLink()) : GrantedTiers.ALL;
-        unshared = tiers.hasLink()
-                ? catalog.variant(
-                        realOnly, holdover, tiers.toBuilder().clearLink().build())
-                : this;
         // Items of two versions were never checked together. They may share a name, or lack a score for each other.
         boolean mixed = !holdover.equals(Holdover.getDefaultInstance());
         hasInventedAddresses = !InventedAddresses.of(config).namesByChannel().isEmpty();
@@ -123,7 +106,7 @@ public final class Lineup {
             FavouredChannels.check(channel.getPriority());
             Ladder scored = plain == null ? null : plain.ladder(channel.getNumber());
             Ladder ladder = scored != null
-                    ? new Ladder(scored, tiers, charges, granted)
+                    ? new Ladder(scored, tiers, charges)
                     : new Ladder(
                             channel, config.getDevicesList(), config.getPolicy().getLossEventsConstant(), mixed);
             compiled.add(new Ladder(ladder, byContents.computeIfAbsent(ladder.contents(), contents -> ladder)));
@@ -160,43 +143,14 @@ public final class Lineup {
         return with(Holdover.getDefaultInstance());
     }
 
-    /** What goals and needs are judged by: this lineup, as if the site's shared link had closed nothing. */
-    public Lineup unshared() {
-        return unshared;
-    }
-
-    /** The same as {@code under(budget).unshared()}, without compiling the grant. */
-    public Lineup unsharedUnder(Budget budget) {
-        return variant(
-                budget.getRealAddressesOnly(),
-                budget.getHoldover(),
-                budget.getTiers().toBuilder().clearLink().build());
-    }
-
-    public GrantedTiers granted() {
-        return granted;
-    }
-
     Lineup with(Holdover held) {
         return variant(realOnly, held, tiers);
-    }
-
-    @SuppressWarnings("ReferenceEquality") // it is asked for each of a site's viewers, and a grant is slow to compare
-    private Lineup withGrant(SiteTiers own) {
-        LastGranted last = lastGranted;
-        if (last == null || last.tiers != own) {
-            last = new LastGranted(own, byGrantedTiers.getUnchecked(own));
-            lastGranted = last;
-        }
-        return last.lineup;
     }
 
     private Lineup variant(boolean real, Holdover held, SiteTiers own) {
         Lineup whole = held.equals(Holdover.getDefaultInstance()) ? catalog : catalog.byHoldover.getUnchecked(held);
         Lineup plain = real ? whole.realPart.get() : whole;
-        return own.equals(SiteTiers.getDefaultInstance())
-                ? plain
-                : own.hasLink() ? plain.withGrant(own) : plain.byTiers.getUnchecked(own);
+        return own.equals(SiteTiers.getDefaultInstance()) ? plain : plain.byTiers.getUnchecked(own);
     }
 
     /** Whether the ledger was last planned with this lineup. A leader of 0.4.0 keeps the budget's mark and ignores it. */

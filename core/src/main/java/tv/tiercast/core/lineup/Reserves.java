@@ -177,7 +177,7 @@ public final class Reserves {
                         .setSource(ladder.source(tier))
                         .build())
                 .toList();
-        if (bits != 0 && (bits & lineup.granted().unpaid(ladder)) == 0) {
+        if (bits != 0) {
             steps.add(new Step(ladder, isLowest, tiers, wholeKbps(ladder, bits), (ladder.reserved() & bits) == bits));
         }
     }

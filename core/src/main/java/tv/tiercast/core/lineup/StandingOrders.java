@@ -6,12 +6,12 @@ import com.google.common.collect.SetMultimap;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 
-/** The part of a catalog that is in no network's file: disabled tiers, channels' rules and emergency broadcasts. */
+/** The part of a catalog that is in no network's file: disabled tiers and channels' rules. */
 public final class StandingOrders {
     private StandingOrders() {}
 
     public static boolean anyIn(NetworkConfig catalog) {
-        return catalog.getDisabledTiersCount() + catalog.getChannelRulesCount() + catalog.getEmergenciesCount() > 0;
+        return catalog.getDisabledTiersCount() + catalog.getChannelRulesCount() > 0;
     }
 
     /** Gives a network those of another, as far as it has their channels and tiers. */
@@ -27,9 +27,6 @@ public final class StandingOrders {
                 .clearChannelRules()
                 .addAllChannelRules(
                         Iterables.filter(from.getChannelRulesList(), rule -> rates.containsKey(rule.getChannel())))
-                .clearEmergencies()
-                .addAllEmergencies(
-                        Iterables.filter(from.getEmergenciesList(), one -> rates.containsKey(one.getChannel())))
                 .build();
     }
 }

@@ -74,7 +74,7 @@ public final class LineScreen {
         return isMeasured() ? Math.max(heldKbps, kbpsUpTo(LinkState.ceilingKbps(state))) : heldKbps;
     }
 
-    /** The same on any ladder. Its state outlasts the end of a broadcast, or a tier's return to service. */
+    /** The same on any ladder. Its state outlasts a tier's return to service. */
     int allowedKbps() {
         return Math.max(mostKbps(), LinkState.isFresh(state) ? LinkState.ceilingKbps(state) : 0);
     }

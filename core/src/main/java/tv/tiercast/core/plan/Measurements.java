@@ -64,11 +64,6 @@ public final class Measurements {
         return complete && clockId == ownerClockId && isUsable(oldestMs, siteNowMs);
     }
 
-    /** Whether the last survey was of a ledger before this version. */
-    public boolean predate(long version) {
-        return complete && surveyedVersion < version;
-    }
-
     /** The viewer's packed link state, or 0. It counts only while {@link #isFresh}. */
     public int link(long viewer) {
         return lines.capped(viewer, links.get(viewer));

@@ -93,7 +93,7 @@ public final class Offline {
 
     /**
      * A ledger's viewers, in the order of their slots, with a packed link state for each. It is as if the refused requests had been
-     * admitted, and no shared link were short. Their links are not known, and are taken to be good.
+     * admitted. Their links are not known, and are taken to be good.
      */
     public static Offline of(Lineup lineup, Ledger ledger, int[] links, List<Refusal> refused) {
         List<Viewer> audience = audienceOf(lineup, ledger, links);
@@ -110,7 +110,7 @@ public final class Offline {
                 audience.set(slot, wish);
             }
         }
-        return of(lineup.unshared(), audience);
+        return of(lineup, audience);
     }
 
     private static List<Viewer> audienceOf(Lineup lineup, Ledger ledger, int[] links) {

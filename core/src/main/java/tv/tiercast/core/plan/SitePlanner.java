@@ -23,7 +23,6 @@ import tv.tiercast.core.plan.ration.OfferBar;
 import tv.tiercast.core.plan.ration.Rationing;
 import tv.tiercast.core.plan.ration.SiteSurvey;
 import tv.tiercast.protocol.ledger.Budget;
-import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.UnheardCut;
 
@@ -83,7 +82,6 @@ public final class SitePlanner {
 
     private @Nullable CohortRoster roster;
     private boolean wasFresh;
-    private long leastSurveyedVersion;
 
     /** The last record left too little room for the dearest tier, or someone waiting for uplink. */
     private boolean wasTight;
@@ -107,42 +105,6 @@ public final class SitePlanner {
      * record, but not every record settles requests: the caller applies it and asks again.
      */
     public SiteRecord.@Nullable Builder plan(
-            Ledger ledger, Lineup catalog, Measurements measurements, Work work, long siteNowMs) {
-        Budget budget = work.budget() == null ? ledger.budget() : work.budget();
-        if (!Diversion.concerns(ledger, budget)) {
-            return place(ledger, catalog, measurements, work, siteNowMs);
-        }
-        Diversion diversion = new Diversion(ledger, catalog, budget);
-        SiteRecord.Builder moves = diversion.moveAll(work, siteNowMs);
-        if (moves != null) {
-            expected = null;
-            holds = null;
-            leastSurveyedVersion = ledger.version() + 1;
-            return moves;
-        }
-        if (work.budget() == null && !work.requests().isEmpty()) {
-            SiteHolds held = holdsFor(ledger, basisOf(ledger, catalog).equals(expected));
-            held.observe(ledger, ledger.budgetKbps(), siteNowMs, isFresh(measurements, ledger, siteNowMs));
-            Refusal refusal = diversion.refuseFirst(work, held.reservations(ledger));
-            if (refusal != null) {
-                SiteRecord.Builder refusing = SiteRecord.newBuilder()
-                        .setSite(ledger.site())
-                        .setVersion(ledger.version() + 1)
-                        .setThroughSeq(work.requests().get(0).getSeq())
-                        .addRefusals(refusal);
-                held.saveUplink(refusing);
-                return refusing;
-            }
-        }
-        SiteRecord.Builder record = place(ledger, catalog, measurements, diversion.redirected(work), siteNowMs);
-        if (record != null) {
-            diversion.noteOwnChannels(record, work);
-        }
-        return record;
-    }
-
-    /** The same for viewers that change channel only as the work's requests say. */
-    SiteRecord.@Nullable Builder place(
             Ledger ledger, Lineup catalog, Measurements measurements, Work given, long siteNowMs) {
         Budget budget = given.budget() == null ? ledger.budget() : given.budget();
         Lineup lineup = catalog.under(budget);
@@ -150,7 +112,7 @@ public final class SitePlanner {
         boolean asExpected = basisOf(ledger, lineup).equals(expected);
         SiteHolds holds = holdsFor(ledger, asExpected);
 
-        boolean fresh = isFresh(measurements, ledger, siteNowMs);
+        boolean fresh = measurements.isFresh(ledger.owner().getClockId(), siteNowMs);
 
         holds.observe(ledger, budgetKbps, siteNowMs, fresh);
         Work work = given;
@@ -317,19 +279,6 @@ public final class SitePlanner {
             return 0;
         }
         return holds.dueAtMs(ledger);
-    }
-
-    /**
-     * The last record that took viewers to a broadcast or back. A survey of an earlier ledger is not used, since its ceilings are
-     * tiers of the channels that they have left. The caller should survey once that record is delivered, and keep requests until then.
-     */
-    public long leastSurveyedVersion() {
-        return leastSurveyedVersion;
-    }
-
-    private boolean isFresh(Measurements measurements, Ledger ledger, long siteNowMs) {
-        return measurements.isFresh(ledger.owner().getClockId(), siteNowMs)
-                && !measurements.predate(leastSurveyedVersion);
     }
 
     private SiteHolds holdsFor(Ledger ledger, boolean asExpected) {

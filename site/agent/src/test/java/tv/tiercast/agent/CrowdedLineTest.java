@@ -5,13 +5,10 @@ import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 import static tv.tiercast.agent.ScriptedControllers.SITE;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import tv.tiercast.core.ledger.GroupSet;
 import tv.tiercast.core.link.LinkState;
-import tv.tiercast.protocol.ledger.LinkGrant;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.TicketTerm;
@@ -59,31 +56,6 @@ class CrowdedLineTest {
                         .map(screen -> screen.assignment.getChannel())
                         .distinct())
                 .hasSizeLessThan(2);
-    }
-
-    /** The link would otherwise open tiers that the line cannot carry together. */
-    @Test
-    void theirCeilingsFitTheLineThoughASharedLinkHasClosedTheHigherTiers() {
-        ByteString lowest = GroupSet.of(LongStream.of(GroupSet.group(5, 400), GroupSet.group(6, 400)))
-                .toMessage();
-        LinkGrant grant = LinkGrant.newBuilder()
-                .setLink("ring")
-                .setShared(lowest)
-                .setLowest(lowest)
-                .build();
-        rig.watching(9, 5);
-        rig.controllers.revise(declared -> declared.granting(grant));
-        for (int channel : List.of(5, 6)) {
-            Player screen = new Player(rig, onThePort(channel));
-            screen.bandwidthKbps = 6_000;
-            assertThat(screen.tune(channel).getOutcome()).isEqualTo(ADMITTED);
-        }
-        rig.run(8_000);
-
-        assertThat(LongStream.of(5, 6)
-                        .map(viewer -> LinkState.ceilingKbps(rig.controllers.measurements.link(viewer)))
-                        .sum())
-                .isBetween(3_000L, 6_000L);
     }
 
     private Ticket onThePort(long viewer) {

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.PlannedBudgets;
-import tv.tiercast.core.lineup.GrantedTiers;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.forwarder.Handoffs.Handoff;
 import tv.tiercast.forwarder.plane.DataPlane;
@@ -98,9 +97,6 @@ final class Fanout implements Holdings {
             if (before != GroupKey.NONE || after != GroupKey.NONE) {
                 changed.add(viewer);
             }
-        }
-        if (tiers().hasLink() && records.stream().anyMatch(SiteRecord::hasBudget)) {
-            handoffs.all().stream().filter(handoff -> !isPaidFor(handoff)).forEach(handoff -> end(handoff, changed));
         }
         noteCut(budgetBeforeKbps, nowUs);
         makeRoom(changed, nowUs);
@@ -328,7 +324,6 @@ final class Fanout implements Holdings {
                 || ledger.channel(slot) != GroupKey.channel(group)
                 || ledger.kbps(slot) == GroupKey.kbps(group)
                 || ledger.kbps(slot) == 0
-                || !isPaidFor(handoff)
                 // The viewer's own link is the bottleneck, and two streams would only harm it.
                 || ledger.reason(slot) == Reason.OWN_LINK
                 || ledger.reason(slot) == Reason.LOSS
@@ -343,11 +338,6 @@ final class Fanout implements Holdings {
 
     private int costKbps(long group) {
         return ledger.groups().charges().costKbps(GroupKey.channel(group), GroupKey.kbps(group));
-    }
-
-    /** A shared link gives a withdrawn group's room away as soon as the table has none of its viewers. */
-    private boolean isPaidFor(Handoff handoff) {
-        return GrantedTiers.isPaidFor(tiers(), GroupKey.channel(handoff.group()), GroupKey.kbps(handoff.group()));
     }
 
     /** Ends handoffs, oldest first, until the load fits. Ending one from a reserved group would free nothing. */

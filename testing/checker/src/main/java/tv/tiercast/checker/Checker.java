@@ -7,7 +7,6 @@ import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Findings;
 import tv.tiercast.checker.replay.RunFacts;
-import tv.tiercast.checker.rules.SharedLinkRule;
 
 /** Judges a recorded history against the promises, with none of the product's planner or ledger code. */
 public final class Checker {
@@ -31,7 +30,6 @@ public final class Checker {
             findings.addAll(part.findings());
             traffic.add(part.traffic());
         }
-        SharedLinkRule.check(history, run, findings);
         List<String> doubts = new ArrayList<>();
         if (run.faults() < history.header().getExpectedFaults()) {
             doubts.add("only " + run.faults() + " of " + history.header().getExpectedFaults() + " faults fired");

@@ -8,7 +8,6 @@ import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.ViewerStop;
 import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.viewer.Answer;
 
 /** Stories in which a site does more, or less, than the operator has asked of it. */
@@ -28,47 +27,6 @@ class OperatorsOrdersTest {
                         .hears(4, Answer.Outcome.REFUSED, Reason.NOT_ENTITLED)
                         .broken())
                 .containsOnly("never_dropped");
-    }
-
-    @Test
-    void aBroadcastMustBeAskedForAndLeaveNobodyOut() {
-        SiteRecord.Builder record = SiteRecord.newBuilder();
-        record.getBudgetBuilder().getTiersBuilder().getEmergencyBuilder().setChannel(1);
-        assertThat(String.join(
-                        "\n", Story.chainOfTwo().at(3).commits(record).install().findings()))
-                .contains("nobody asked for", "during an emergency broadcast on channel 1");
-    }
-
-    @Test
-    void theMarkOfABroadcastsEndExcusesNoOtherRecord() {
-        assertThat(Story.chainOfTwo()
-                        .at(3)
-                        .commits(SiteRecord.newBuilder().setUnheard(true))
-                        .install()
-                        .broken())
-                .containsOnly("cut_off");
-    }
-
-    @Test
-    void norDoesItAfterAGap() {
-        Story story = Story.chainOfTwo().at(3).restartsForwarder("empty");
-        assertThat(story.shows(story.delivery().setWhole(true).setVersion(0))
-                        .commits(SiteRecord.newBuilder().setUnheard(true))
-                        .install()
-                        .findings())
-                .anyMatch(line -> line.contains("no end of a broadcast in a cut-off called for"));
-    }
-
-    @Test
-    void aCutOffSiteComesBackOnlyToLowestTiers() {
-        for (int kbps : new int[] {400, 1_500}) {
-            Story story = Story.chainOfTwo()
-                    .at(3)
-                    .commits(SiteRecord.newBuilder().setUnheard(true), Story.holds(4, 2, kbps, Reason.BUDGET))
-                    .install();
-            assertThat(story.findings().stream().anyMatch(line -> line.contains("back to a lowest tier")))
-                    .isEqualTo(kbps > 400);
-        }
     }
 
     @Test

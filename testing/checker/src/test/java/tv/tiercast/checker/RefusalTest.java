@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.protocol.config.NetworkConfig;
-import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /** When a request may be refused for budget, and what follows. In each test the last story is not allowed. */
@@ -175,26 +174,6 @@ class RefusalTest {
         Story story = twoViewers().at(3).joins(14, 3, 400).measures(1, 600);
         story.budget(400).delivers(holds(1, 1, 400, BUDGET), holds(4, 2, 0, BUDGET), holds(14, 3, 0, BUDGET));
         return story.waitsUntil(10).refuses(2, 4).at(11).budget(800);
-    }
-
-    @Test
-    void inABroadcastOnlyAWayBackThatIsFullJustifiesARefusal() {
-        assertThat(inABroadcast(800).refuses(2, 3).broken()).doesNotContain("priority");
-        assertThat(inABroadcast(800).refuses(2, 2).broken()).contains("priority");
-        assertThat(inABroadcast(1_200).refuses(2, 3).broken()).contains("priority");
-    }
-
-    private static Story inABroadcast(long budgetKbps) {
-        SiteRecord.Builder start = SiteRecord.newBuilder();
-        start.getBudgetBuilder().getTiersBuilder().getEmergencyBuilder().setChannel(4);
-        return new Story()
-                .budget(budgetKbps)
-                .at(1)
-                .joins(1, 1, 400)
-                .joins(4, 2, 400)
-                .at(20)
-                .commits(start, Story.holds(1, 4, 400, Reason.EMERGENCY), Story.holds(4, 4, 400, Reason.EMERGENCY))
-                .install();
     }
 
     /** Two viewers at 4,500 use the whole budget. */

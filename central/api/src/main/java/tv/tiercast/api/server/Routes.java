@@ -11,7 +11,6 @@ import tv.tiercast.api.service.BudgetCalls;
 import tv.tiercast.api.service.BudgetListing;
 import tv.tiercast.api.service.ChannelRuleCalls;
 import tv.tiercast.api.service.ConfigCalls;
-import tv.tiercast.api.service.EmergencyCalls;
 import tv.tiercast.api.service.FleetQueries;
 import tv.tiercast.api.service.HistoryAccess;
 import tv.tiercast.api.service.MembershipCalls;
@@ -22,7 +21,6 @@ import tv.tiercast.api.service.PriorityCalls;
 import tv.tiercast.api.service.Replanner;
 import tv.tiercast.api.service.RestartSafety;
 import tv.tiercast.api.service.RevocationCalls;
-import tv.tiercast.api.service.SharedLinkQueries;
 import tv.tiercast.api.service.SiteCalls;
 import tv.tiercast.api.service.StatusCalls;
 import tv.tiercast.api.service.TicketCalls;
@@ -31,7 +29,6 @@ import tv.tiercast.api.service.TokenCalls;
 import tv.tiercast.api.service.ViewerCalls;
 import tv.tiercast.api.wire.ChannelRuleEndpoints;
 import tv.tiercast.api.wire.Endpoints;
-import tv.tiercast.api.wire.LinkEndpoints;
 import tv.tiercast.api.wire.PortsEndpoints;
 import tv.tiercast.runtime.keys.Credentials;
 
@@ -55,14 +52,12 @@ final class Routes {
         PriorityCalls priorities = new PriorityCalls(backend, audit);
         RevocationCalls revocations = new RevocationCalls(backend, audit, credentials);
         TierCalls tiers = new TierCalls(backend, audit);
-        EmergencyCalls emergencies = new EmergencyCalls(backend, fleet, audit);
         MembershipCalls members = new MembershipCalls(backend, audit, history);
         RestartSafety restarts = new RestartSafety(backend, fleet);
         Replanner replanner = new Replanner(backend, fleet);
         ChannelRuleCalls rules = new ChannelRuleCalls(backend, replanner, audit);
         PortsQueries ports = new PortsQueries(backend);
         PortsUploads uploads = new PortsUploads(backend, audit);
-        SharedLinkQueries links = new SharedLinkQueries(backend, fleet);
         ConfigCalls configs = new ConfigCalls(backend, fleet, replanner, audit);
         return List.of(
                 new Route<>(Endpoints.READY, Need.NOTHING, (none, who) -> status.health()),
@@ -72,8 +67,6 @@ final class Routes {
                 new Route<>(Endpoints.SAFE_TO_RESTART, Need.PREFERRED, (request, who) -> restarts.judge(request)),
                 new Route<>(Endpoints.SITES, Need.PREFERRED, (request, who) -> fleet.sites(request)),
                 new Route<>(Endpoints.SITE, Need.PREFERRED, (request, who) -> sites.site(request)),
-                new Route<>(LinkEndpoints.LIST, Need.PREFERRED, (none, who) -> links.list()),
-                new Route<>(LinkEndpoints.ONE, (request, who) -> links.link(request)),
                 new Route<>(PortsEndpoints.LIST, (none, who) -> ports.list()),
                 new Route<>(PortsEndpoints.ONE, (request, who) -> ports.rows(request)),
                 new Route<>(PortsEndpoints.UPLOAD, uploads::upload),
@@ -108,9 +101,6 @@ final class Routes {
                 new Route<>(ChannelRuleEndpoints.ADD, rules::add),
                 new Route<>(ChannelRuleEndpoints.PREVIEW, (request, who) -> rules.preview(request)),
                 new Route<>(ChannelRuleEndpoints.CLEAR, rules::clear),
-                new Route<>(Endpoints.EMERGENCIES, Need.PREFERRED, (none, who) -> emergencies.list()),
-                new Route<>(Endpoints.EMERGENCY_BEGIN, emergencies::begin),
-                new Route<>(Endpoints.EMERGENCY_END, emergencies::end),
                 new Route<>(Endpoints.PRIORITY_SET, priorities::set),
                 new Route<>(Endpoints.PRIORITY_CLEAR, priorities::clear),
                 new Route<>(Endpoints.TICKET_KEYS, (none, who) -> tickets.keys()),

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +14,6 @@ import tv.tiercast.api.model.Access;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.Settings;
-import tv.tiercast.controller.sharing.LinkCalls;
-import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Directory;
@@ -122,10 +119,6 @@ public final class Backend {
                         .asLong())
                 .findFirst()
                 .orElseThrow(ApiException::revokedToken);
-    }
-
-    LinkCalls callsFor(LinkConfig link) {
-        return new LinkCalls(operator(), link, configVersion(), ForkJoinPool.commonPool());
     }
 
     int shardOf(int site) {

@@ -24,8 +24,6 @@ import tv.tiercast.api.model.ReadingsRequest;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.core.ledger.LinkBudgets;
-import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.runtime.BadInputException;
@@ -45,36 +43,7 @@ public final class BudgetCalls {
         Declaration common = PlannedWork.named(
                 common(request.getSource(), "operator", request.getSequence(), request.getExpiresInS()), request);
         SiteIndex index = backend.index();
-        return request.getLink().isEmpty()
-                ? declare(request, who, common, index, BudgetTargets.resolve(request.getBudgetsList(), index))
-                : declareForLink(request, who, common, index);
-    }
-
-    /** No site's answer is {@code in_force} unless the whole link is within its budget. */
-    private BudgetAnswer declareForLink(BudgetRequest request, String who, Declaration common, SiteIndex index) {
-        if (request.getStartsWallMs() != 0) {
-            throw new BadInputException("a shared link's budget cannot start later");
-        }
-        LinkConfig link = index.link(request.getLink());
-        Map<Integer, OptionalLong> figures = BudgetTargets.resolve(request.getBudgetsList(), link);
-        BudgetTargets.requireWithin(link, figures.values());
-        BudgetAnswer.Builder answer =
-                declare(request, who, LinkBudgets.forLink(link.getName(), common), index, figures).toBuilder();
-        List<BudgetOutcome.Builder> applied = answer.getSitesBuilderList().stream()
-                .filter(site -> site.getState() == State.IN_FORCE)
-                .toList();
-        if (!applied.isEmpty() && !Backend.await(backend.callsFor(link).fit())) {
-            applied.forEach(site -> site.setState(State.PENDING));
-        }
-        return answer.setSource(common.getSource()).build();
-    }
-
-    private BudgetAnswer declare(
-            BudgetRequest request,
-            String who,
-            Declaration common,
-            SiteIndex index,
-            Map<Integer, OptionalLong> figures) {
+        Map<Integer, OptionalLong> figures = BudgetTargets.resolve(request.getBudgetsList(), index);
         if (request.getBudgetsCount() == 0 && !request.getDryRun()) {
             throw new BadInputException("'budgets' needs at least one entry");
         }
@@ -93,7 +62,7 @@ public final class BudgetCalls {
         Supplier<IntFunction<@Nullable Turn>> next =
                 Suppliers.memoize(() -> Turn.next(backend, common.getSource(), figures.keySet()));
         figures.forEach((site, kbps) -> {
-            String objection = LinkBudgets.isForLink(common) ? null : BudgetTargets.objection(index.site(site), kbps);
+            String objection = BudgetTargets.objection(index.site(site), kbps);
             if (objection != null) {
                 outcomes.put(site, refused(site, objection));
                 return;

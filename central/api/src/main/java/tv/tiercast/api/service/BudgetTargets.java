@@ -1,6 +1,5 @@
 package tv.tiercast.api.service;
 
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +10,6 @@ import tv.tiercast.api.model.BudgetEntry;
 import tv.tiercast.api.wire.Units;
 import tv.tiercast.config.network.NetworkCheck;
 import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.core.ledger.LinkBudgets;
-import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.runtime.BadInputException;
 
@@ -53,35 +50,6 @@ final class BudgetTargets {
             }
         }
         return figures;
-    }
-
-    /** Every site of a link keeps the link's figure. A client names single sites only to give their turns. */
-    static Map<Integer, OptionalLong> resolve(List<BudgetEntry> entries, LinkConfig link) {
-        Map<Integer, OptionalLong> figures = new LinkedHashMap<>();
-        long normalKbps = LinkBudgets.normalKbps(link);
-        for (int i = 0; i < entries.size(); i++) {
-            BudgetEntry entry = entries.get(i);
-            OptionalLong kbps = figure(entry, i, normalKbps, (double) normalKbps);
-            if (entry.hasSite()
-                    && !entry.getTurn().isEmpty()
-                    && link.getSitesList().contains(entry.getSite())) {
-                figures.put(entry.getSite(), kbps);
-            } else if (entries.size() == 1 && entry.getTargetCase() == BudgetEntry.TargetCase.TARGET_NOT_SET) {
-                link.getSitesList().forEach(site -> figures.put(site, kbps));
-            } else {
-                throw wrong(i, "a call for a link has one entry, which names no site or region");
-            }
-        }
-        return figures;
-    }
-
-    static void requireWithin(LinkConfig link, Collection<OptionalLong> figures) {
-        for (OptionalLong kbps : figures) {
-            if (kbps.orElse(0) > link.getKbps()) {
-                throw new BadInputException(Units.mbps(kbps.orElse(0)) + " Mbit/s is more than the "
-                        + Units.mbps(link.getKbps()) + " Mbit/s of link " + link.getName());
-            }
-        }
     }
 
     private static List<SiteConfig> sites(BudgetEntry entry, int position, SiteIndex index) {

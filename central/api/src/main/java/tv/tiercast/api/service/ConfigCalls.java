@@ -1,7 +1,6 @@
 package tv.tiercast.api.service;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,9 +28,7 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.CodecRule;
 import tv.tiercast.core.lineup.InventedAddresses;
 import tv.tiercast.core.lineup.StandingOrders;
-import tv.tiercast.core.sharing.LinkHoldings;
 import tv.tiercast.protocol.Concerns;
-import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Budget;
@@ -204,14 +201,12 @@ public final class ConfigCalls {
             case TO_NOT_SET -> throw new BadInputException("give either 'config' or 'roll_back_to'");
         };
         next = StandingOrders.carriedOver(settings.getConfig(), next);
-        next = EmergencyCalls.keeping(next, settings.getConfig(), backend.wallMs());
         if (next.getSerializedSize() > MAX_CONFIG_BYTES) {
             throw new BadInputException(
                     "a configuration takes at most " + (MAX_CONFIG_BYTES >> 20) + " MiB as protobuf");
         }
         NetworkCheck.check(next);
         requireRealAddresses(next, settings.getConfig());
-        requireLinksKeepDeclarations(next, settings.getConfig());
         requireRemovedSitesEmpty(new SiteIndex(next), change.getAllowParking());
         return next;
     }
@@ -229,28 +224,6 @@ public final class ConfigCalls {
         if (steering.size() > 0) {
             throw new BadInputException("these tiers have no address: " + Concerns.few(List.copyOf(lacking.values()))
                     + ". None can be invented, since sites steer real video: " + steering);
-        }
-    }
-
-    /** A link's sites hold its declarations, so one that has them must stay, unless they all go behind no link. */
-    private void requireLinksKeepDeclarations(NetworkConfig next, NetworkConfig running) {
-        for (LinkConfig link : running.getLinksList()) {
-            List<Integer> staying = next.getLinksList().stream()
-                    .filter(other -> other.getName().equals(link.getName()))
-                    .flatMap(other -> other.getSitesList().stream())
-                    .toList();
-            boolean removed = staying.isEmpty()
-                    && next.getLinksList().stream()
-                            .allMatch(other -> Collections.disjoint(other.getSitesList(), link.getSitesList()));
-            if (removed || staying.containsAll(link.getSitesList())) {
-                continue;
-            }
-            LinkHoldings held = new LinkHoldings(
-                    link, Backend.await(backend.callsFor(link).readGrants()).getSitesList());
-            if (!held.keepsDeclarationsAt(staying)) {
-                throw ApiException.conflict("this would end the budget that is declared for link " + link.getName()
-                        + ". Withdraw it first, or keep the link's name and one of its sites");
-            }
         }
     }
 

@@ -15,7 +15,6 @@ import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.Reasons;
-import tv.tiercast.protocol.config.Emergency;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -111,18 +110,6 @@ final class Explanations {
                 : " An override makes it " + Priorities.label(ruling) + ", whatever its ticket says.";
     }
 
-    static String emergency(String ownChannel, Emergency shown, long wallMs) {
-        if (shown.getChannel() == 0) {
-            return " An emergency broadcast has ended, and it returns to " + ownChannel
-                    + " once its shared link has room for that.";
-        }
-        long leftMs = shown.getUntilWallMs() - wallMs;
-        return " It is shown an emergency broadcast, in one group for all. "
-                + (leftMs > 0
-                        ? "It returns to " + ownChannel + " in " + leftMs / 1_000 + " s."
-                        : "That has run out, so its site should have moved it back to " + ownChannel + ".");
-    }
-
     /** What the state of its site adds to any explanation. */
     static String caveat(SiteSummary site) {
         String cut = site.hasPendingBudgetKbps() && site.getPendingBudgetKbps() < site.getCommittedKbps()
@@ -176,11 +163,6 @@ final class Explanations {
             cause = "it shares a group that the site carries for other viewers";
         }
         return direction + rate + ": " + cause + measurement(event);
-    }
-
-    /** The same words for a site behind a shared link. Its records do not say which of the two budgets was short. */
-    static String behindLink(String words) {
-        return words.replace("the site's budget", "the budget of the site or of its shared link");
     }
 
     /** A move whose earlier tier is forgotten counts too. */

@@ -113,11 +113,10 @@ final class PastExplanations {
                         .setChannel(past.getFromChannel())
                         .setKbps((int) past.getFromKbps())
                         .build();
-        String words = Explanations.event(
+        return Explanations.event(
                 event,
                 previous,
                 index.channelName(past.getChannel()),
                 Blame.isForLink(event) ? Optional.of(Blame.AS_REPORTED) : Optional.empty());
-        return index.isBehindLink(past.getSite()) ? Explanations.behindLink(words) : words;
     }
 }

@@ -16,7 +16,6 @@ import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
-import tv.tiercast.protocol.ledger.LinkGrant;
 import tv.tiercast.protocol.ledger.PlannedStart.Stage;
 
 /** Why a viewer has the picture that it has, worked out from its tier, its goal, its link and the budget as they are now.
@@ -74,12 +73,6 @@ record PlaceExplanation(
 
     private String place() {
         ViewerFit fit = ViewerFit.of(lineup, ledger, slot, link);
-        if (ledger.kbps(slot) == 0
-                && fit.obstacle() == ViewerFit.Obstacle.SHARED_LINK
-                && !lineup.hasTierFor(ledger.channel(slot), ledger.device(slot))) {
-            return "It is parked: " + sharedLink()
-                    + " cannot carry even the lowest tier of every watched channel. It resumes by itself, in priority order, when there is room.";
-        }
         if (ledger.kbps(slot) == 0 && fit.obstacle() != ViewerFit.Obstacle.NO_TIER) {
             return parked();
         }
@@ -100,9 +93,6 @@ record PlaceExplanation(
                                         ? ""
                                         : " More budget would not help.");
             case BUDGET -> below + ", for lack of budget. It needs " + fit.goalKbps() + " kbit/s. " + budget() + ".";
-            case SHARED_LINK ->
-                below + ". It needs " + fit.goalKbps() + " kbit/s, and " + sharedLink()
-                        + " has not opened that tier. The link opens tiers by priority, as it has room.";
             case GROUP_LIMIT ->
                 below + ": its channel already has the " + lineup.maxGroups() + " groups that max_groups allows.";
             case DELAY ->
@@ -130,9 +120,7 @@ record PlaceExplanation(
         double ifFaster = ladder.goal(device(), ladder.playable(device()), ViewerFit.loss(link), minScore);
         double ifClean = ladder.goal(device(), options, 0, minScore);
         if (ViewerFit.reaches(fit.goal(), Math.max(ifFaster, ifClean))) {
-            return ledger.ownChannel(slot) != 0
-                    ? "because an emergency broadcast uses no higher tier."
-                    : "because its channel has no better tier for its device.";
+            return "because its channel has no better tier for its device.";
         }
         boolean lossy = ifClean > ifFaster || LinkState.has(link, LinkState.LOSSY);
         if (!lossy && upstream().isPresent()) {
@@ -176,12 +164,6 @@ record PlaceExplanation(
         return LinkState.has(link, LinkState.THIN);
     }
 
-    private String sharedLink() {
-        LinkGrant grant = ledger.budget().getTiers().getLink();
-        return "the shared link " + grant.getLink() + ", with its budget of " + Units.mbps(grant.getBudgetKbps())
-                + " Mbit/s,";
-    }
-
     private String budget() {
         return "The site has committed " + Units.mbps(ledger.loadKbps()) + " of its " + Units.mbps(ledger.budgetKbps())
                 + " Mbit/s" + origin() + reserves();
@@ -206,7 +188,7 @@ record PlaceExplanation(
     }
 
     private Ladder ladder() {
-        return requireNonNull(lineup.unshared().ladder(ledger.channel(slot)));
+        return requireNonNull(lineup.ladder(ledger.channel(slot)));
     }
 
     private int device() {

@@ -16,14 +16,11 @@ import tv.tiercast.api.model.Impact;
 import tv.tiercast.api.model.SiteImpact;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.WhatIfRequest;
-import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
-import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.runtime.BadInputException;
@@ -49,45 +46,9 @@ public final class Replanner {
     interface NextBudget {
         long kbps(int site, Budget present);
 
-        /** A shared link's budget under the change, given that of one of its sites. */
-        default long linkKbps(LinkConfig link, Budget present) {
-            return LinkBudgets.budgetKbps(link, LinkBudgets.liveIn(present, link.getName()));
-        }
-
-        /** Whether shared links must be planned anew, even under the present network. */
-        default boolean changesLinks() {
-            return false;
-        }
-
         /** Whether the site goes on with the earlier channels and devices that it has kept for its viewers. */
         default boolean keepsHoldover() {
             return true;
-        }
-    }
-
-    /** A figure for a shared link, as in {@link #whatIf}. */
-    private record LinkFigure(String link, String source, OptionalLong kbps) implements NextBudget {
-        @Override
-        public long kbps(int site, Budget present) {
-            return Budgets.effectiveKbps(declared(present));
-        }
-
-        @Override
-        public long linkKbps(LinkConfig config, Budget present) {
-            return source.isEmpty()
-                    ? kbps.orElse(LinkBudgets.normalKbps(config))
-                    : NextBudget.super.linkKbps(config, declared(present));
-        }
-
-        @Override
-        public boolean changesLinks() {
-            return true;
-        }
-
-        private Budget declared(Budget present) {
-            return Budgets.take(
-                    source.isEmpty() ? LinkBudgets.onlyFor("", present) : present,
-                    LinkBudgets.forLink(link, newest(source, kbps)));
         }
     }
 
@@ -104,10 +65,7 @@ public final class Replanner {
     /** With a source, the figures are its declarations. Without one or a time, they stand for the sites' whole budgets. */
     public Impact whatIf(WhatIfRequest request) {
         SiteIndex index = backend.index();
-        LinkConfig link = request.getLink().isEmpty() ? null : index.link(request.getLink());
-        Map<Integer, OptionalLong> figures = link == null
-                ? BudgetTargets.resolve(request.getBudgetsList(), index)
-                : BudgetTargets.resolve(request.getBudgetsList(), link);
+        Map<Integer, OptionalLong> figures = BudgetTargets.resolve(request.getBudgetsList(), index);
         if (figures.isEmpty()) {
             throw new BadInputException("'budgets' needs at least one entry");
         }
@@ -117,20 +75,6 @@ public final class Replanner {
             PlannedWork.requireComing(atMs, backend.wallMs());
         }
         boolean whole = request.getSource().isEmpty() && atMs == 0;
-        if (link != null) {
-            if (atMs != 0) {
-                throw new BadInputException("a shared link can be previewed only for the present");
-            }
-            BudgetTargets.requireWithin(link, request.getSource().isEmpty() ? List.of() : figures.values());
-            return impact(
-                    index,
-                    figures.keySet(),
-                    index.lineup(),
-                    new LinkFigure(
-                            link.getName(),
-                            request.getSource(),
-                            figures.values().iterator().next()));
-        }
         figures.forEach((site, kbps) -> {
             String objection = BudgetTargets.objection(index.site(site), kbps);
             if (objection != null && !request.getSource().isEmpty()) {
@@ -169,14 +113,10 @@ public final class Replanner {
         List<SiteSummary> order = new ArrayList<>(fleet.view().sites());
         order.removeIf(site -> !sites.contains(site.getSite()));
         List<SiteReplan> done = new ArrayList<>();
-        LinkForecast links = budget.changesLinks() || !lineup.equals(index.lineup())
-                ? new LinkForecast(shards, index, lineup, budget)
-                : null;
         Iterator<SiteSummary> toCopy = order.iterator();
         Queue<Supplier<ShardQueries.Answer>> copies = new ArrayDeque<>();
         long viewersAhead = 0;
         IntStream.Builder otherRelease = IntStream.builder();
-        IntStream.Builder inEmergency = IntStream.builder();
         for (SiteSummary site : order) {
             while (copies.size() < COPIES_AHEAD && viewersAhead < VIEWERS_AHEAD && toCopy.hasNext()) {
                 SiteSummary next = toCopy.next();
@@ -192,24 +132,10 @@ public final class Replanner {
             if (isPlannedByAnotherRelease(copy.reply().getCopy().getState())) {
                 otherRelease.add(site.getSite());
             }
-            SiteCopy judged = copy.reply().getCopy();
-            if (judged.getState().getAlertChannel() != 0) {
-                inEmergency.add(site.getSite());
-                judged = WhatIfPlanner.afterEmergency(judged, index.lineup());
-            }
-            done.add(new SiteReplan(
-                    site,
-                    judged,
-                    index.lineup(),
-                    lineup,
-                    budget,
-                    backend.wallMs(),
-                    links == null ? null : links.grantAt(site.getSite())));
+            done.add(new SiteReplan(site, copy.reply().getCopy(), index.lineup(), lineup, budget, backend.wallMs()));
         }
         SiteSet unlike = SiteSet.of(otherRelease.build());
-        SiteSet alerted = SiteSet.of(inEmergency.build());
         return summarise(done)
-                .setInEmergency(alerted.size() == 0 ? "" : alerted.toString())
                 .setOtherRelease(unlike.size() == 0 ? "" : unlike.toString())
                 .build();
     }

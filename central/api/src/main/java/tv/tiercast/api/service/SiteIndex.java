@@ -1,7 +1,6 @@
 package tv.tiercast.api.service;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -14,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.Regions;
-import tv.tiercast.protocol.Concerns;
-import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.runtime.SiteSet;
@@ -101,22 +98,6 @@ final class SiteIndex {
                     + (regions.isEmpty() ? "the network has no regions" : "regions include " + regions));
         }
         return sites;
-    }
-
-    LinkConfig link(String name) {
-        return config.getLinksList().stream()
-                .filter(link -> link.getName().equals(name))
-                .findFirst()
-                .orElseThrow(() -> ApiException.notFound("there is no link '" + name + "'; "
-                        + (config.getLinksCount() == 0
-                                ? "the network has no links"
-                                : "links include "
-                                        + Concerns.few(Lists.transform(config.getLinksList(), LinkConfig::getName)))));
-    }
-
-    boolean isBehindLink(int site) {
-        return config.getLinksList().stream()
-                .anyMatch(link -> link.getSitesList().contains(site));
     }
 
     String channelName(int channel) {

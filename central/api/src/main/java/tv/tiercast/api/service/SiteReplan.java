@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.Move;
 import tv.tiercast.api.model.SiteImpact;
 import tv.tiercast.api.model.SiteSummary;
@@ -17,7 +16,6 @@ import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Offline;
-import tv.tiercast.protocol.ledger.LinkGrant;
 import tv.tiercast.protocol.ledger.Reason;
 
 /**
@@ -32,21 +30,16 @@ final class SiteReplan {
     private final int[] parked = new int[Priorities.COUNT];
     private final SiteImpact impact;
 
-    /** @param nextGrant that of its shared link under the change; null if it stays */
     SiteReplan(
             SiteSummary site,
             SiteCopy copy,
             Lineup present,
             Lineup next,
             Replanner.NextBudget nextBudget,
-            long wallMs,
-            @Nullable LinkGrant nextGrant) {
+            long wallMs) {
         Ledger ledger = Ledger.fromSnapshot(copy.getLedger());
         long budgetKbps = nextBudget.kbps(site.getSite(), copy.getDueBudget());
-        LinkGrant grantNow = ledger.budget().getTiers().getLink();
-        LinkGrant grant = nextGrant == null ? grantNow : nextGrant;
-        boolean rise = budgetKbps > ledger.budgetKbps()
-                || (!grantNow.getLink().isEmpty() && grant.getBudgetKbps() > grantNow.getBudgetKbps());
+        boolean rise = budgetKbps > ledger.budgetKbps();
         SiteCopy likely = SiteCalls.withLikelyLinks(copy, ledger);
         // A cut is planned at once with what is fresh. A rise waits until the viewers are measured again.
         SiteCopy planned = rise ? likely : copy;
@@ -54,14 +47,12 @@ final class SiteReplan {
                 planned,
                 present,
                 FavouredChannels.of(present.config(), site.getRegion(), wallMs),
-                grantNow,
                 ledger.budgetKbps(),
                 rise);
         Ledger after = WhatIfPlanner.of(
                 nextBudget.keepsHoldover() ? planned : withoutHoldover(planned),
                 next,
                 FavouredChannels.of(next.config(), site.getRegion(), wallMs),
-                grant,
                 budgetKbps,
                 rise);
         int[] links = SiteCalls.linksBySlot(likely, ledger);

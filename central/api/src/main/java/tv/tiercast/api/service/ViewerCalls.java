@@ -20,7 +20,6 @@ import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.ViewerTrace;
 import tv.tiercast.core.fit.ViewerFit;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.lineup.Emergencies;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.Pictures;
@@ -80,8 +79,7 @@ public final class ViewerCalls {
             boolean pending = event.getVersion() > ledger.version();
             viewer.addEventsBuilder()
                     .setRecord(event)
-                    .setExplanation((pending ? "committed, and not confirmed: " : "")
-                            + (index.isBehindLink(number) ? Explanations.behindLink(words) : words));
+                    .setExplanation((pending ? "committed, and not confirmed: " : "") + words);
             previous = event.getRefused() ? previous : event;
         }
         Priority ruling =
@@ -106,13 +104,6 @@ public final class ViewerCalls {
         if (slot == Ledger.NONE) {
             return viewer.setExplanation(Explanations.absent(found.unsure() > 0) + stored + context)
                     .build();
-        }
-        if (ledger.ownChannel(slot) != 0) {
-            context = Explanations.emergency(
-                            index.channelName(ledger.ownChannel(slot)),
-                            Emergencies.in(ledger.budget()),
-                            backend.wallMs())
-                    + context;
         }
         int link = SiteCalls.linksBySlot(copy, ledger)[slot];
         Place.Builder place = place(index, ledger, slot, link);
@@ -197,7 +188,7 @@ public final class ViewerCalls {
     }
 
     private static Place.Builder place(SiteIndex index, Ledger ledger, int slot, int link) {
-        Lineup lineup = index.lineup().under(ledger.budget()).unshared();
+        Lineup lineup = index.lineup().under(ledger.budget());
         ViewerFit fit = ViewerFit.of(lineup, ledger, slot, link);
         Place.Builder place = Place.newBuilder()
                 .setChannel(ledger.channel(slot))
@@ -213,8 +204,7 @@ public final class ViewerCalls {
                 .setGoal(Units.roundedScore(fit.goal()))
                 .setMinScore(Units.roundedScore(lineup.minScore(ledger.plannedRank(slot))))
                 .setLink(LinkState.describe(link));
-        Ladder ladder = lineup.unsharedUnder(Emergencies.ended(ledger.budget())).ladder(ledger.channel(slot));
-        Ladder granted = lineup.under(ledger.budget()).ladder(ledger.channel(slot));
+        Ladder ladder = lineup.under(ledger.budget()).ladder(ledger.channel(slot));
         int device = lineup.device(ledger.device(slot));
         for (int tier = 0; ladder != null && device >= 0 && tier < ladder.size(); tier++) {
             TierConfig config = ladder.config().getTiers(tier);
@@ -223,7 +213,6 @@ public final class ViewerCalls {
                     .setHeight(config.getHeight())
                     .setFps(config.getFps())
                     .setPicture(Pictures.label(config))
-                    .setClosed(granted != null && (granted.closed() >> tier & 1) != 0)
                     .setUnavailable((ladder.unavailable() >> tier & 1) != 0);
             if ((ladder.playable(device) & (1 << tier)) != 0) {
                 row.setScore(Units.roundedScore(ladder.score(device, tier, ViewerFit.loss(link))))

@@ -3,15 +3,12 @@ package tv.tiercast.api.service;
 import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.core.lineup.Emergencies;
 import tv.tiercast.core.lineup.FavouredChannels;
-import tv.tiercast.core.lineup.GrantedTiers;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.core.plan.Work;
 import tv.tiercast.protocol.ledger.Budget;
-import tv.tiercast.protocol.ledger.LinkGrant;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.Survey;
@@ -28,13 +25,7 @@ final class WhatIfPlanner {
      *
      * @param patient lets time pass until the planner has nothing left to wait for, as moves up are held back
      */
-    static Ledger of(
-            SiteCopy copy,
-            Lineup lineup,
-            FavouredChannels favoured,
-            LinkGrant grant,
-            long budgetKbps,
-            boolean patient) {
+    static Ledger of(SiteCopy copy, Lineup lineup, FavouredChannels favoured, long budgetKbps, boolean patient) {
         Budget present = copy.getLedger().getBudget();
         Budget budget = favoured.applyTo(
                 budgetKbps == Budgets.effectiveKbps(present)
@@ -44,19 +35,6 @@ final class WhatIfPlanner {
                                 .setHoldover(present.getHoldover())
                                 .setTiers(present.getTiers())
                                 .build());
-        budget = GrantedTiers.applyTo(budget, grant);
-        return plan(copy, lineup, budget.equals(present) ? Work.NONE : Work.of(budget), patient);
-    }
-
-    /** A site as it will be once its emergency broadcast is over, when a smaller budget may first do harm. */
-    static SiteCopy afterEmergency(SiteCopy copy, Lineup lineup) {
-        Work end = Work.of(Emergencies.ended(copy.getLedger().getBudget()));
-        return copy.toBuilder()
-                .setLedger(plan(copy, lineup, end, true).snapshot())
-                .build();
-    }
-
-    private static Ledger plan(SiteCopy copy, Lineup lineup, Work first, boolean patient) {
         SiteSnapshot snapshot = copy.getLedger();
         Ledger ledger = Ledger.fromSnapshot(snapshot);
         Measurements measurements = new Measurements();
@@ -69,7 +47,7 @@ final class WhatIfPlanner {
                         .addAllLink(copy.getLinksList())
                         .build());
         SitePlanner planner = new SitePlanner();
-        Work work = first;
+        Work work = budget.equals(present) ? Work.NONE : Work.of(budget);
         long nowMs = copy.getSiteNowMs();
         for (int plans = 0; plans < MOST_PLANS; plans++) {
             SiteRecord.Builder record = planner.plan(ledger, lineup, measurements, work, nowMs);

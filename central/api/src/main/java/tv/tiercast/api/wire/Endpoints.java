@@ -3,7 +3,6 @@ package tv.tiercast.api.wire;
 import tv.tiercast.api.model.AuditTrail;
 import tv.tiercast.api.model.Backup;
 import tv.tiercast.api.model.BackupRequest;
-import tv.tiercast.api.model.Broadcasts;
 import tv.tiercast.api.model.BudgetAnswer;
 import tv.tiercast.api.model.BudgetList;
 import tv.tiercast.api.model.BudgetListRequest;
@@ -17,8 +16,6 @@ import tv.tiercast.api.model.ControllerAddresses;
 import tv.tiercast.api.model.ControllerId;
 import tv.tiercast.api.model.DisabledTiers;
 import tv.tiercast.api.model.DrainRequest;
-import tv.tiercast.api.model.EmergencyEnd;
-import tv.tiercast.api.model.EmergencyStart;
 import tv.tiercast.api.model.Empty;
 import tv.tiercast.api.model.Health;
 import tv.tiercast.api.model.Impact;
@@ -377,28 +374,6 @@ public final class Endpoints {
             TierRequest.getDefaultInstance(),
             DisabledTiers.getDefaultInstance(),
             "Puts a tier back into service");
-
-    public static final Endpoint<Empty, Broadcasts> EMERGENCIES = new Endpoint<>(
-            "GET",
-            "/v1/emergencies",
-            Kind.READ,
-            Empty.getDefaultInstance(),
-            Broadcasts.getDefaultInstance(),
-            "The emergency broadcasts that run, and whom they reach");
-    public static final Endpoint<EmergencyStart, Broadcasts> EMERGENCY_BEGIN = new Endpoint<>(
-            "PUT",
-            "/v1/emergencies",
-            Kind.CHANGE,
-            EmergencyStart.getDefaultInstance(),
-            Broadcasts.getDefaultInstance(),
-            "Moves a region's viewers to one channel for a time");
-    public static final Endpoint<EmergencyEnd, Broadcasts> EMERGENCY_END = new Endpoint<>(
-            "DELETE",
-            "/v1/emergencies",
-            Kind.CHANGE,
-            EmergencyEnd.getDefaultInstance(),
-            Broadcasts.getDefaultInstance(),
-            "Ends an emergency broadcast early");
 
     private Endpoints() {}
 }

@@ -127,11 +127,6 @@ class AcceptedChangesTest {
                 "{'expires_in_s': " + number() + "}",
                 channel.get("number").asText(),
                 any(rates));
-        send(
-                Endpoints.EMERGENCY_BEGIN,
-                "{'everywhere': true, 'channel': '" + channel.get("number").asText() + "', 'expires_in_s': " + number()
-                        + "}");
-        send(Endpoints.EMERGENCY_END, "");
     }
 
     private void changeMembers(int port) {

@@ -38,7 +38,6 @@ import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.EnrolmentEndpoints;
 import tv.tiercast.api.wire.HistoryEndpoints;
-import tv.tiercast.api.wire.LinkEndpoints;
 import tv.tiercast.api.wire.PortsEndpoints;
 import tv.tiercast.controller.query.QueryWarmUp;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -74,7 +73,6 @@ class ApiServerTest {
                         Endpoints.class,
                         HistoryEndpoints.class,
                         ChannelRuleEndpoints.class,
-                        LinkEndpoints.class,
                         PortsEndpoints.class,
                         EnrolmentEndpoints.class)
                 .flatMap(list -> Stream.of(list.getFields()))

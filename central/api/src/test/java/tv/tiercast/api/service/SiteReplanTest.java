@@ -119,14 +119,7 @@ class SiteReplanTest {
                 .addLinks(FAST)
                 .build();
 
-        assertThat(new SiteReplan(
-                                SiteSummary.getDefaultInstance(),
-                                copy,
-                                partly,
-                                partly,
-                                (site, now) -> BUDGET_KBPS,
-                                0,
-                                null)
+        assertThat(new SiteReplan(SiteSummary.getDefaultInstance(), copy, partly, partly, (site, now) -> BUDGET_KBPS, 0)
                         .impact()
                         .getNeedKbps())
                 .isEqualTo(800);
@@ -149,8 +142,7 @@ class SiteReplanTest {
                 lineup,
                 Lineup.of(network.build()),
                 (site, now) -> BUDGET_KBPS,
-                0,
-                null);
+                0);
         assertThat(replan.impact().getForcedUp())
                 .isPositive()
                 .isEqualTo(IntStream.range(0, ledger.size())
@@ -205,8 +197,7 @@ class SiteReplanTest {
     }
 
     private SiteImpact foresee(SiteCopy.Builder copy, long kbps) {
-        return new SiteReplan(
-                        SiteSummary.getDefaultInstance(), copy.build(), lineup, lineup, (site, now) -> kbps, 0, null)
+        return new SiteReplan(SiteSummary.getDefaultInstance(), copy.build(), lineup, lineup, (site, now) -> kbps, 0)
                 .impact();
     }
 }

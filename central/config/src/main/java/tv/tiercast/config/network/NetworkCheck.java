@@ -13,7 +13,6 @@ import tv.tiercast.core.lineup.Packages;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.ChannelPackage;
 import tv.tiercast.protocol.config.DeviceConfig;
-import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TierConfig;
@@ -29,7 +28,6 @@ public final class NetworkCheck {
     private static final String HDR_RULE = "the kinds of hdr are " + String.join(", ", TierFields.HDR_KINDS);
 
     private final Map<Integer, SiteConfig> sitesById = new HashMap<>();
-    private final Map<Integer, String> linkBySite = new HashMap<>();
     private final Set<String> siteNames = new HashSet<>();
     private final Set<String> deviceNames = new HashSet<>();
     private final Set<Integer> channelNumbers = new HashSet<>();
@@ -39,7 +37,6 @@ public final class NetworkCheck {
     public static Lineup check(NetworkConfig network) {
         NetworkCheck check = new NetworkCheck();
         network.getSitesList().forEach(check::site);
-        network.getLinksList().forEach(check::link);
         network.getDevicesList().forEach(check::device);
         network.getChannelsList().forEach(check::channel);
         require(network.getChannelsCount() > 0, "a network needs at least one channel");
@@ -75,11 +72,6 @@ public final class NetworkCheck {
                 site.getUplinkKbps() >= 1 && site.getUplinkKbps() <= MAX_UPLINK_KBPS,
                 which + ": its uplink must be above 0 and at most " + MAX_UPLINK_KBPS / 1000 + " Mbit/s");
         require(site.getTvShare() > 0 && site.getTvShare() <= 1, which + ": tv_share must be above 0 and at most 1");
-    }
-
-    /** Comes after the sites. */
-    void link(LinkConfig link) {
-        LinkSection.check(link, sitesById.keySet(), linkBySite);
     }
 
     void device(DeviceConfig device) {

@@ -14,7 +14,6 @@ import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.ChannelPackage;
 import tv.tiercast.protocol.config.DeviceConfig;
-import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.Policy;
 import tv.tiercast.protocol.config.SiteConfig;
@@ -54,12 +53,6 @@ public final class NetworkDiff {
                 ChannelPackage::getName,
                 each -> "package " + each.getName(),
                 diff::channelsOf);
-        diff.lists(
-                old.getLinksList(),
-                next.getLinksList(),
-                LinkConfig::getName,
-                link -> "link " + link.getName(),
-                diff::fields);
         return diff.lines;
     }
 

@@ -14,7 +14,6 @@ import tv.tiercast.core.lineup.CodecRule;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
-import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TierConfig;
@@ -59,11 +58,6 @@ public final class NetworkExport {
         root.put(
                 "sites",
                 network.getSitesList().stream().map(NetworkExport::site).toList());
-        putUnless(
-                List.of(),
-                root,
-                "links",
-                network.getLinksList().stream().map(NetworkExport::link).toList());
         DumperOptions options = new DumperOptions();
         options.setSplitLines(false);
         options.setIndicatorIndent(2);
@@ -78,15 +72,6 @@ public final class NetworkExport {
         putUnless("", fields, "region", site.getRegion());
         fields.put("uplink_mbps", mbps(site.getUplinkKbps()));
         fields.put("tv_share", number(site.getTvShare()));
-        return fields;
-    }
-
-    private static Map<String, Object> link(LinkConfig link) {
-        Map<String, Object> fields = new LinkedHashMap<>();
-        fields.put("name", link.getName());
-        fields.put("mbps", mbps(link.getKbps()));
-        fields.put("tv_share", number(link.getTvShare()));
-        fields.put("sites", new ArrayList<>(link.getSitesList()));
         return fields;
     }
 

@@ -19,7 +19,6 @@ import tv.tiercast.core.quality.Codec;
 import tv.tiercast.protocol.WireBytes;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
-import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.Policy;
 import tv.tiercast.runtime.BadInputException;
@@ -56,7 +55,6 @@ public final class NetworkFile {
         YamlMap root = YamlMap.load(file)
                 .allow(
                         "sites",
-                        "links",
                         "catalog",
                         "list_tiers",
                         "channels",
@@ -96,11 +94,6 @@ public final class NetworkFile {
                     network.addSites(site);
                 },
                 warnings);
-        for (YamlValue item : root.list("links")) {
-            LinkConfig link = LinkSection.read(item.map());
-            located(item::error, () -> check.link(link));
-            network.addLinks(link);
-        }
         if (root.has("list_tiers")
                 && root.get("catalog")
                         .map(YamlValue::path)

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.Regions;
 import tv.tiercast.protocol.GroupAddress;
@@ -52,22 +51,6 @@ class NetworkFileTest extends NetworkFolder {
         refused(channel.formatted("priority: gold"), "not 'gold'");
         refused(channel.formatted("reserve_kbps: 901"), "no tier of 901 kbit/s to reserve");
         refused(channel.formatted("complexity: 1") + "joins_may_park: [premium]", "must be [critical]");
-    }
-
-    @Test
-    void sitesMayShareALink() {
-        String start = "catalog: built-in\nsites: [{site: 0-9, uplink_mbps: 900}]\n";
-        NetworkConfig network = read(start + "links: [{name: ring-ø, mbps: 1000.5, tv_share: 0.8, sites: [7, 1-3]}]");
-        assertThat(network.getLinks(0).getSitesList()).containsExactly(1, 2, 3, 7);
-        assertThat(LinkBudgets.normalKbps(network.getLinks(0))).isEqualTo(800_400);
-        assertThat(read(NetworkExport.toYaml(network)).getLinksList()).isEqualTo(network.getLinksList());
-        assertThat(NetworkDiff.between(read(start), network)).containsExactly("+ link ring-ø");
-        String first = start + "links:\n- {name: a, mbps: 9, sites: 0-1}\n";
-        refused(first + "- {name: b, mbps: 9, sites: 1-2}", "network.yaml:5: link b: site 1 is already behind link a");
-        refused(first + "- {name: a, mbps: 9, sites: 2}", "link a is defined twice");
-        refused(first + "- {name: b, mbps: 9, sites: 9-10}", "there is no site 10");
-        refused(first + "- {name: b c, mbps: 9, sites: 2}", "a link's name must be");
-        refused(first + "- {name: b, mbps: 9, sites: []}", "needs 1 to 500 sites");
     }
 
     @Test

@@ -28,7 +28,6 @@ import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.ExpiryConcern;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ports.PortsWrites;
-import tv.tiercast.protocol.sharing.LinkCall;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.runtime.BadInputException;
@@ -156,12 +155,6 @@ public final class ClusterOperator implements Operator {
     public CompletableFuture<QueryAnswer> queryPatiently(int shard, byte[] query) {
         ByteString copy = ByteString.copyFrom(query);
         return call((now, result) -> now.queries.start(nextCall++, shard, copy, QueryCalls.Kind.PATIENT, result));
-    }
-
-    @Override
-    public CompletableFuture<QueryAnswer> callLink(int shard, LinkCall call) {
-        ByteString bytes = call.toByteString();
-        return call((now, result) -> now.queries.start(nextCall++, shard, bytes, QueryCalls.Kind.FOR_LINK, result));
     }
 
     @Override

@@ -32,8 +32,6 @@ final class QueryCalls {
         PLAIN,
         PATIENT,
         /** Only a leader answers it. */
-        FOR_LINK,
-        /** Likewise. */
         FOR_PORTS
     }
 
@@ -88,7 +86,6 @@ final class QueryCalls {
                 .setQuery(ShardQuery.newBuilder()
                         .setCall(id)
                         .setQuery(call.query)
-                        .setForLink(call.kind == Kind.FOR_LINK)
                         .setForPorts(call.kind == Kind.FOR_PORTS)
                         .setAllowStale(sends >= SENDS_TO_LEADER
                                 && (call.kind == Kind.PLAIN || knownUnserved.test(call.shard))))

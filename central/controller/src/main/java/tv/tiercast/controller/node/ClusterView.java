@@ -7,9 +7,6 @@ import static java.util.stream.Collectors.toList;
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -26,7 +23,6 @@ import tv.tiercast.controller.operator.SiteOverrides;
 import tv.tiercast.controller.restore.Seals;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
-import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -47,8 +43,6 @@ public final class ClusterView {
     private final Settings settings;
     private final Lineup lineup;
     private final Int2ObjectMap<SiteConfig> sites;
-    private final Map<String, LinkConfig> links = new HashMap<>();
-    private final IntSet linkedSites = new IntOpenHashSet(0);
     private final Int2ObjectMap<SiteOverrides> overrides = new Int2ObjectOpenHashMap<>();
     private final Map<Integer, SiteOrigin> origins;
     private final DeclarationSeals seals;
@@ -74,10 +68,6 @@ public final class ClusterView {
                 : settings.getRestoredDeclarationsList().stream()
                         .collect(groupingBy(
                                 SiteDeclaration::getSite, mapping(SiteDeclaration::getDeclaration, toList())));
-        for (LinkConfig link : lineup.config().getLinksList()) {
-            links.put(link.getName(), link);
-            linkedSites.addAll(link.getSitesList());
-        }
         this.earlierConfigs = FormerVersions.withEarlierConfigs(settings);
         this.seals = new DeclarationSeals(settings);
         settings.getOverridesList().forEach(site -> overrides.put(site.getSite(), site));
@@ -114,14 +104,6 @@ public final class ClusterView {
 
     public boolean hasSite(int site) {
         return sites.containsKey(site);
-    }
-
-    public @Nullable LinkConfig link(String name) {
-        return links.get(name);
-    }
-
-    public boolean isBehindLink(int site) {
-        return linkedSites.contains(site);
     }
 
     public IntStream sitesOf(int shard) {

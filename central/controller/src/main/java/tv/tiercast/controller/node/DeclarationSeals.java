@@ -68,8 +68,7 @@ public final class DeclarationSeals {
 
     /** It leaves out what time and the site's share make of a declaration. */
     private static long sealOf(HashFunction sealer, int site, Declaration declaration) {
-        Declaration.Builder asked =
-                declaration.toBuilder().clearSeal().clearFoundNothing().clearLeftLink();
+        Declaration.Builder asked = declaration.toBuilder().clearSeal().clearFoundNothing();
         if (asked.getUplinkKbps() > 0) {
             asked.clearKbps();
         }

@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import tv.tiercast.protocol.ports.PortsWrites;
-import tv.tiercast.protocol.sharing.LinkCall;
 import tv.tiercast.protocol.vitals.NodeVitals;
 
 /**
@@ -50,9 +49,6 @@ public interface Operator {
 
     /** The same, but it waits for a slow leader for as long as a declaration would. */
     CompletableFuture<QueryAnswer> queryPatiently(int shard, byte[] query);
-
-    /** Asks a shard's leader about a shared link; see {@code LinkCalls}. */
-    CompletableFuture<QueryAnswer> callLink(int shard, LinkCall call);
 
     /** Has a shard's leader commit ports tables of its sites. The answer is a {@code PortsStored}. */
     CompletableFuture<QueryAnswer> storePorts(int shard, PortsWrites writes);

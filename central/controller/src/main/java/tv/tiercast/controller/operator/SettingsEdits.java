@@ -92,8 +92,7 @@ public final class SettingsEdits {
             NetworkConfig config = newestFirst.get(i);
             NetworkConfig older = newestFirst.get(i + 1);
             if (!(config.getDisabledTiersList().equals(older.getDisabledTiersList())
-                            && config.getChannelRulesList().equals(older.getChannelRulesList())
-                            && config.getEmergenciesList().equals(older.getEmergenciesList()))
+                            && config.getChannelRulesList().equals(older.getChannelRulesList()))
                     && isSameNetwork(config, older)
                     && isSameNetwork(config, newestFirst.get(i - 1))) {
                 return i;
@@ -107,13 +106,11 @@ public final class SettingsEdits {
         return one.toBuilder()
                 .clearVersion()
                 .clearDisabledTiers()
-                .clearEmergencies()
                 .clearChannelRules()
                 .build()
                 .equals(other.toBuilder()
                         .clearVersion()
                         .clearDisabledTiers()
-                        .clearEmergencies()
                         .clearChannelRules()
                         .build());
     }

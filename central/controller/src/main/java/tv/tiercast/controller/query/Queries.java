@@ -16,12 +16,10 @@ import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.core.fit.Shortage;
 import tv.tiercast.core.ledger.Budgets;
-import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.LedgerDifference;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.core.ledger.RefusedDemand;
-import tv.tiercast.core.lineup.Emergencies;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.hold.HoldEnd;
@@ -241,15 +239,6 @@ public final class Queries implements QueryHandler {
         return copy;
     }
 
-    private static void countAlerted(Ledger ledger, SiteState.Builder state) {
-        state.setAlertUntilWallMs(Emergencies.in(ledger.budget()).getUntilWallMs());
-        state.setAlertChannel(Emergencies.in(ledger.budget()).getChannel());
-        Groups groups = ledger.groups();
-        for (int group = groups.first(state.getAlertChannel()); group != Ledger.NONE; group = groups.next(group)) {
-            state.setAlerted(state.getAlerted() + (groups.kbps(group) == 0 ? 0 : groups.members(group)));
-        }
-    }
-
     private static boolean isFresh(SiteView site) {
         return site.measurements().isFresh(site.ledger().owner().getClockId(), site.siteNowMs());
     }
@@ -271,13 +260,9 @@ public final class Queries implements QueryHandler {
             HoldEnd.wallMs(ledger.holds().saved()).ifPresent(state::setHoldEndsWallMs);
         }
         site.steersVideo().ifPresent(state::setSteersVideo);
-        countAlerted(ledger, state);
         state.setWithoutTier(shortage.withoutTier())
                 .setRefused(RefusedDemand.of(ledger, site.wallMs()).size())
                 .setDark(new Darkness(site.vitals()).count(ledger));
-        if (ledger.budget().getTiers().hasLink()) {
-            state.setLinkBudgetKbps(ledger.budget().getTiers().getLink().getBudgetKbps());
-        }
         if (ledger.budget().hasLinkShare()) {
             state.setLinkShare(ledger.budget().getLinkShare());
         }

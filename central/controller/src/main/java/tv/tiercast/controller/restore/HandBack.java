@@ -14,7 +14,6 @@ import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.operator.SiteOverrides;
 import tv.tiercast.controller.operator.TakenBack;
 import tv.tiercast.core.lineup.StandingOrders;
-import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.site.SiteSettings;
@@ -95,7 +94,6 @@ final class HandBack {
     /** @param random must be unpredictable */
     Settings result(LongSupplier random) {
         NetworkConfig present = before.getConfig();
-        awaitSitesOfLinks();
         Set<Integer> unnamed = SiteNames.makeDistinct(sites, origins);
         NetworkConfig config = catalog.toBuilder()
                 .setVersion(present.getVersion())
@@ -147,25 +145,6 @@ final class HandBack {
         }
         return settings.addUnaudited(
                 TakenBack.newBuilder().setAction(action).setDetail(detail).setConfigVersion(configVersion));
-    }
-
-    /** A link may name a site whose entry only that site still has. Until it reports, it stands in the network with no room. */
-    private void awaitSitesOfLinks() {
-        for (LinkConfig link : catalog.getLinksList()) {
-            for (int site : link.getSitesList()) {
-                if (!sites.containsKey(site)
-                        && SiteOrigins.edit(origins, site).getConfigVersion() < catalog.getVersion()) {
-                    sites.put(
-                            site,
-                            SiteConfig.newBuilder()
-                                    .setId(site)
-                                    .setUplinkKbps(1)
-                                    .setTvShare(1)
-                                    .build());
-                    SiteOrigins.await(origins, site, before.getGeneration(), 0);
-                }
-            }
-        }
     }
 
     /** What an operator has ruled since the loss goes on top. */

@@ -17,7 +17,6 @@ import tv.tiercast.controller.link.ShardInbox;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.operator.QueryHandler;
-import tv.tiercast.controller.sharing.LinkStewards;
 import tv.tiercast.controller.site.MessageOrigin;
 import tv.tiercast.controller.site.SiteLog;
 import tv.tiercast.controller.site.StoredSite;
@@ -59,7 +58,6 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     private final ShardSites sites;
     private final Watcher watcher;
     private final QueryDesk queries;
-    private final Supplier<LinkStewards> stewards;
     private final ShardInbox inbox;
     private final Loop.Timer ticker;
     private final RecentLongest turnTimes = new RecentLongest();
@@ -67,12 +65,9 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     private volatile long tickedMs;
     private volatile ShardGauges gauges = ShardGauges.EMPTY;
     private @Nullable ShardLeader leadership;
-    private @Nullable LinkDesk links;
     private boolean removed;
 
-    public ShardStateMachine(
-            Replica replica, NodeContext node, QueryHandler handler, Supplier<LinkStewards> stewards, Watcher watcher) {
-        this.stewards = stewards;
+    public ShardStateMachine(Replica replica, NodeContext node, QueryHandler handler, Watcher watcher) {
         this.replica = replica;
         this.node = node;
         this.watcher = watcher;
@@ -140,9 +135,6 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         if (proposer != null) {
             proposer.onApplied();
         }
-        if (links != null) {
-            links.onApplied(entry);
-        }
         endTurn();
     }
 
@@ -191,7 +183,6 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         if (leadership == null && replica.ready()) {
             sites.known().forEach(site -> site.writes().clear());
             leadership = new ShardLeader(replica, node, post, inbox);
-            links = new LinkDesk(sites, post, leadership, stewards);
             post.setLeading(true);
             node.counters().count(Counter.LEADERSHIPS_GAINED);
             tick();
@@ -229,10 +220,8 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
             if (leadership != null) {
                 PortsDesk.onCall(caller, query, sites, post, leadership);
             }
-        } else if (!query.getForLink()) {
+        } else {
             queries.onQuery(caller, query);
-        } else if (links != null) {
-            links.onCall(caller, query);
         }
     }
 
@@ -293,9 +282,6 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         long tickMs = post.nowMs();
         tickedMs = tickMs;
         post.after(0, () -> turnTimes.add(post.nowMs() - tickMs, post.nowMs()));
-        if (links != null) {
-            links.tick();
-        }
         for (StoredSite site : sites.all()) {
             site.tick();
             consider(site);
@@ -335,7 +321,6 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
     private void stopLeading() {
         if (leadership != null) {
             leadership.end();
-            links = null;
             leadership = null;
             post.setLeading(false);
         }

@@ -17,7 +17,6 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.CallClock;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.LedgerDifference;
-import tv.tiercast.core.ledger.LinkBudgets;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.core.ledger.RejectedRecordException;
 import tv.tiercast.protocol.chain.SiteAppend;
@@ -30,8 +29,6 @@ import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.ports.PortsWrite;
 import tv.tiercast.protocol.ports.SitePorts;
-import tv.tiercast.protocol.sharing.GrantTerms;
-import tv.tiercast.protocol.sharing.GrantWrite;
 
 /** The replicated part of a site: its {@link ChainKeeper}, and the histories that follow from the writes. */
 public final class SiteLog {
@@ -44,7 +41,6 @@ public final class SiteLog {
     /** The ledger while entries of 0.6.0 or earlier are applied to it. The keeper is made anew from it when next asked for. */
     private @Nullable Ledger inherited;
 
-    private GrantTerms grantTerms = GrantTerms.getDefaultInstance();
     private SitePorts ports = SitePorts.getDefaultInstance();
     private long restoredIndex;
     private long logIndex;
@@ -67,7 +63,6 @@ public final class SiteLog {
         restoredIndex = image.getLogIndex();
         logIndex = restoredIndex;
         budgetVersion = image.getBudgetVersion();
-        grantTerms = image.getGrantTerms();
         ports = image.getPorts();
         figureRevision = image.getFigureRevision();
         sealingKey = image.getSealingKey();
@@ -89,9 +84,6 @@ public final class SiteLog {
                 .setGrantedGeneration(grantedGeneration)
                 .addAllDeclared(audit.all())
                 .setListsDeclared(true);
-        if (grantTerms.getId() != 0) {
-            image.setGrantTerms(grantTerms);
-        }
         if (ports.getVersion() != 0) {
             image.setPorts(ports);
         }
@@ -142,11 +134,6 @@ public final class SiteLog {
 
     SiteGrant claim(SiteClaim claim, long generation, long wallMs) {
         long epoch = keeper().granted().getEpoch();
-        if (generation > grantedGeneration) {
-            // The site may hold a later grant of its shared link than the one that has survived here.
-            keeper().revise(declared -> declared.granting(null));
-            grantTerms = GrantTerms.getDefaultInstance();
-        }
         SiteGrant grant = keeper().claim(claim, wallMs);
         if (grant.getOwner().getEpoch() != epoch) {
             grantedGeneration = Math.max(grantedGeneration, generation);
@@ -166,22 +153,6 @@ public final class SiteLog {
             }
             watcher.accept(step, inRows, before);
         });
-    }
-
-    void grant(GrantWrite write) {
-        if (write.getReplacesId() == grantTerms.getId()) {
-            long before = declared().revision();
-            long after = keeper().revise(declared -> declared.granting(write.getGrant())
-                            .revised(LinkBudgets.onlyFor(write.getGrant().getLink(), declared.asBudget())))
-                    .revision();
-            grantTerms = write.getTerms().toBuilder()
-                    .setRevision(after > before ? after : grantTerms.getRevision())
-                    .build();
-        }
-    }
-
-    GrantTerms grantTerms() {
-        return grantTerms;
     }
 
     void store(PortsWrite write) {
@@ -209,7 +180,6 @@ public final class SiteLog {
                 AdoptedBudget.of(before, write.getHandedBack().getDeclarationsList(), write.getGeneration());
             case RESEALED ->
                 DeclarationSeals.replaceIn(before, write.getResealed().getDeclarationsList());
-            case FROM_LINK -> LinkBudgets.joined(before, write.getFromLink().getDeclarationsList());
             case SEALING_KEY -> before;
             default -> PlannedBudgets.at(write.getExpireWallMs(), before);
         };

@@ -78,10 +78,6 @@ public final class StoredSite implements SiteView {
         return log;
     }
 
-    public LinkMember asLinkMember() {
-        return new LinkMember(log, revisions, writes);
-    }
-
     public WriteQueue writes() {
         return writes;
     }
@@ -108,7 +104,6 @@ public final class StoredSite implements SiteView {
         switch (write.getCallCase()) {
             case APPEND -> applyAppend(write.getAppend(), wallMs);
             case CLAIM -> applyClaim(write, wallMs);
-            case LINK_GRANT -> log.grant(write.getLinkGrant());
             case PORTS -> log.store(write.getPorts());
             default -> log.revise(write, wallMs);
         }

@@ -375,44 +375,26 @@ class OffersTest {
     @Test
     void aClusterThatWasMadeAnewTakesBackWhatIsInNoFile() {
         NetworkConfig.Builder running = network(3, 9_000).toBuilder();
-        running.addEmergenciesBuilder().setChannel(1);
+        running.addChannelRulesBuilder().setChannel(1);
         running.addChannelRulesBuilder().setChannel(3);
         Settings former = SettingsEdits.withConfig(backedUp, running.build());
         Settings anew = SettingsEdits.first(network(2, 7_000), FIRST_KEY, ByteString.EMPTY);
 
         assertThat(contents(withCatalogOf(former, anew)))
                 .isEqualTo(contents(anew).toBuilder()
-                        .addAllEmergencies(running.getEmergenciesList())
+                        .addChannelRules(running.getChannelRules(0))
                         .build());
     }
 
     @Test
     void butNotOverWhatItsOperatorHasOrderedSince() {
-        NetworkConfig.Builder alert = network(2, 7_000).toBuilder();
-        alert.addEmergenciesBuilder().setChannel(1);
+        NetworkConfig.Builder ruled = network(2, 7_000).toBuilder();
+        ruled.addChannelRulesBuilder().setChannel(1);
         Settings anew = SettingsEdits.withConfig(
-                SettingsEdits.first(network(2, 7_000), FIRST_KEY, ByteString.EMPTY), alert.build());
+                SettingsEdits.first(network(2, 7_000), FIRST_KEY, ByteString.EMPTY), ruled.build());
         Settings former = SettingsEdits.withConfig(SettingsEdits.withConfig(backedUp, network(3, 1)), network(4, 1));
 
         assertThat(contents(withCatalogOf(former, anew))).isEqualTo(contents(anew));
-    }
-
-    @Test
-    void aSiteThatOnlyALinkNamesIsAwaited() {
-        NetworkConfig.Builder grown = network(2, 5_000, 6_000).toBuilder();
-        grown.addLinksBuilder()
-                .setName("ring")
-                .setKbps(9_000)
-                .setTvShare(1)
-                .addSites(0)
-                .addSites(1);
-        Settings lost = SettingsEdits.withConfig(backedUp, grown.build());
-
-        Settings half = withSiteOf(lost, 0, withCatalogOf(lost, restored));
-
-        assertThat(view(half).hasSite(1)).isTrue();
-        assertThat(SiteOrigins.inDoubt(half).stream()).containsExactly(1);
-        assertThat(contents(withSiteOf(lost, 1, half))).isEqualTo(contents(lost));
     }
 
     private Settings restore(Settings backup) {

@@ -54,14 +54,7 @@ final class LoneShard implements ShardStateMachine.Watcher {
         NodeContext node =
                 new NodeContext(0, () -> fleet, (to, number, message) -> {}, clock, () -> 0, counters, Chronicler.NONE);
         QueryHandler echo = (view, query) -> query;
-        shard = new ShardStateMachine(
-                replica,
-                node,
-                echo,
-                () -> {
-                    throw new AssertionError("it has no shared link");
-                },
-                this);
+        shard = new ShardStateMachine(replica, node, echo, this);
     }
 
     static FromSite.Builder fromSite(int site) {

@@ -131,7 +131,7 @@ final class SiteTally {
                         seconds);
             } else if (ledger.kbps(slot) > 0) {
                 lowered[ledger.rank(slot)] += ledger.isRationed(slot) ? 1 : 0;
-            } else if (own.unshared().hasTierFor(ledger.channel(slot), ledger.device(slot))) {
+            } else if (own.hasTierFor(ledger.channel(slot), ledger.device(slot))) {
                 parked[ledger.rank(slot)]++;
             } else {
                 minute.add(new MinuteTally.Key(Harm.PARKED, "catalog", ledger.priority(slot)), seconds);

@@ -16,9 +16,6 @@ public record MoveReasons(int favouredRank, boolean recovering) {
     Reason of(Seat seat, Ladder ladder, Draft draft) {
         Preference wish = seat.wish();
         int held = seat.heldTier();
-        if (isClosedOut(seat, ladder, draft)) {
-            return seat.kbps > seat.heldKbps ? Reason.CONSOLIDATION : Reason.BUDGET;
-        }
         if (wish.options() == 0
                 || (seat.heldKbps > 0 && (held < 0 || (ladder.playable(seat.device) >> held & 1) == 0))) {
             return Reason.CATALOG;
@@ -42,19 +39,6 @@ public record MoveReasons(int favouredRank, boolean recovering) {
         return gains && seat.cause == Seat.Cause.GRANT ? ofGrant(seat, draft) : Reason.CONSOLIDATION;
     }
 
-    /** Whether it has lost its tier to a shared link alone. */
-    private static boolean isClosedOut(Seat seat, Ladder ladder, Draft draft) {
-        Ladder whole = ladder.closed() == 0 ? null : draft.lineup.unshared().ladder(seat.channel);
-        return whole != null
-                && (whole.playable(seat.device) & ~ladder.playable(seat.device) & ladder.bitOf(seat.heldKbps)) != 0;
-    }
-
-    private static boolean hasNewGrantAlone(Draft draft) {
-        return draft.ledger.configVersion() == draft.lineup.version()
-                && draft.ledger.budget().getTiers().hasLink()
-                && draft.lineup.under(draft.ledger.budget()).unshared().equals(draft.lineup.unshared());
-    }
-
     /** A viewer that max_groups would have lowered anyway is lowered for budget if that leaves a group to spare. */
     private static boolean isForBudget(Seat seat, Ladder ladder, Draft draft) {
         return seat.cause == Seat.Cause.BUDGET
@@ -74,7 +58,7 @@ public record MoveReasons(int favouredRank, boolean recovering) {
             return Reason.TRIAL;
         }
         if (draft.hasNewLineup()) {
-            return hasNewGrantAlone(draft) ? Reason.RECOVERY : Reason.CATALOG;
+            return Reason.CATALOG;
         }
         if (ledger.isRationed(seat.slot)) {
             boolean rides = ledger.groups().find(seat.channel, seat.kbps) != Ledger.NONE;

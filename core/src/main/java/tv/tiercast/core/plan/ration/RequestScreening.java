@@ -36,7 +36,7 @@ final class RequestScreening {
         } else if (present.isAbsent() && draft.size() >= Ledger.MAX_VIEWERS) {
             reason = Reason.SITE_FULL;
         } else {
-            return fitsSharedLink(draft, request);
+            return true;
         }
         draft.refusals.add(refusal(request, reason).build());
         return false;
@@ -50,21 +50,8 @@ final class RequestScreening {
                 .build());
     }
 
-    private static boolean fitsSharedLink(Draft draft, SiteRequest request) {
-        Refusal refusal = LinkAdmission.refusalOf(draft.lineup, request, channel -> isWatched(draft, channel));
-        if (refusal != null) {
-            draft.refusals.add(refusal);
-        }
-        return refusal == null;
-    }
-
-    private static boolean isWatched(Draft draft, int channel) {
-        return draft.ledger.groups().first(channel) != Ledger.NONE
-                || draft.editedChannels().contains(channel);
-    }
-
     private static boolean plays(Lineup lineup, SiteRequest request) {
-        return lineup.unshared().hasTierFor(request.getChannel(), request.getDevice());
+        return lineup.hasTierFor(request.getChannel(), request.getDevice());
     }
 
     static Refusal.Builder refusal(SiteRequest request, Reason reason) {

@@ -69,9 +69,8 @@ final class PlannerInputs {
     }
 
     /** Does what is due of each period's survey. A large site's is made in parts, so that requests get between them. */
-    void keepSurveying(boolean newPeriod, long version, long leastVersion, long nowMs) {
-        boolean awaited = version >= leastVersion && measurements.predate(leastVersion);
-        if (audience.noticeSleep() || isOutrun(nowMs) || awaited) {
+    void keepSurveying(boolean newPeriod, long version, long nowMs) {
+        if (audience.noticeSleep() || isOutrun(nowMs)) {
             survey(version, nowMs);
         } else if (newPeriod) {
             beginRound(false, version, nowMs);

@@ -196,7 +196,7 @@ final class SiteRecords {
         }
         boolean newPeriod = site.countPeriod(open && !forwarderDown && !shard.cutOff(nowMs), nowMs);
         if (open) {
-            inputs.keepSurveying(newPeriod, told.version(), steward.leastSurveyedVersion(), nowMs);
+            inputs.keepSurveying(newPeriod, told.version(), nowMs);
         }
         site.serveViewers(delivered(), !forwarderDown, nowMs);
         reports.sayHelloIfDue(nowMs);

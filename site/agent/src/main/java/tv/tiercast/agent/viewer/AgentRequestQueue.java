@@ -320,7 +320,7 @@ final class AgentRequestQueue {
                 : site.departures().keyOf(ask.session.viewer);
         if (ask.key() == lastKey) {
             boolean placedElsewhere =
-                    history.newestId == 0 && ask.session.isMember() && ask.session.chosenChannel() != ask.channel;
+                    history.newestId == 0 && ask.session.isMember() && ask.session.channel() != ask.channel;
             boolean wasLeave = history.inheritedKey == 0;
             return placedElsewhere || wasLeave != ask.isLeave() ? ask.refused(Reason.ID_IN_USE) : ask.admitted();
         }

@@ -1,6 +1,5 @@
 package tv.tiercast.agent.viewer;
 
-import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,9 +23,6 @@ public final class Ladders {
     private @Nullable Lineup followed;
 
     private Rates rates = new Rates(List.of(), 0);
-
-    /** The same without the tiers that a shared link has closed. */
-    private Rates grantedRates = rates;
 
     public Ladders() {
         this(null);
@@ -53,8 +49,7 @@ public final class Ladders {
         if (whole != null && whole != followed) {
             followed = whole;
             lineup = whole.under(budget);
-            rates = Rates.of(lineup.unshared());
-            grantedRates = Rates.of(lineup);
+            rates = Rates.of(lineup);
         }
         return lineup;
     }
@@ -70,37 +65,14 @@ public final class Ladders {
         return known(channel) ? rates.kbpsByChannel[channel] : null;
     }
 
-    /**
-     * The rates that a member's link filter steps through. They include those that a shared link has closed, since the link learns
-     * from ceilings what is wanted. But a viewer that tries one tier at a time must not wait for a closed one below an open one.
-     */
+    /** The rates that a member's link filter steps through. They leave out those that its device must skip. */
     int @Nullable [] stepsOf(int channel, SessionTable sessions, int slot) {
-        int[] steps = playableStepsOf(channel, sessions, slot);
-        if (steps == null
-                || lineup == null
-                || grantedRates == rates
-                || sessions.all().get(slot).filter().reportsCapacity()) {
-            return steps;
-        }
-        int[][] openByDevice = grantedRates.kbpsByChannelAndDevice[channel];
-        int device = lineup.device(sessions.all().get(slot).device);
-        if (openByDevice == null || device < 0) {
-            return steps;
-        }
-        int[] open = openByDevice[device];
-        return IntStream.of(steps)
-                .filter(kbps -> open.length == 0 || kbps > open[open.length - 1] || Ints.contains(open, kbps))
-                .toArray();
-    }
-
-    /** These leave out the rates that its device must skip. */
-    private int @Nullable [] playableStepsOf(int channel, SessionTable sessions, int slot) {
         if (!known(channel) || lineup == null || rates.kbpsByChannelAndDevice[channel] == null) {
             return of(channel);
         }
         Session member = sessions.all().get(slot); // only now, since it is seldom in the cache
         int device = lineup.device(member.device);
-        Ladder ladder = lineup.unshared().ladder(channel);
+        Ladder ladder = lineup.ladder(channel);
         if (ladder == null || ladder.playable(device) == 0) {
             return of(channel);
         }
@@ -118,7 +90,7 @@ public final class Ladders {
         if (now == null) {
             return false;
         }
-        Ladder ladder = now.unshared().ladder(channel);
+        Ladder ladder = now.ladder(channel);
         int device = now.device(deviceName);
         return ladder == null || device < 0 || ladder.playable(device) == 0;
     }
@@ -144,7 +116,7 @@ public final class Ladders {
             kbpsByChannelAndDevice = new int[highest + 1][][];
             for (Ladder ladder : ladders) {
                 kbpsByChannel[ladder.number()] = ladder.ratesOf(~ladder.unavailable() | 1);
-                if (ladder.hasGaps() || (ladder.unavailable() | ladder.closed()) != 0) {
+                if (ladder.hasGaps() || ladder.unavailable() != 0) {
                     kbpsByChannelAndDevice[ladder.number()] = IntStream.range(0, devices)
                             .mapToObj(ladder::playableKbps)
                             .toArray(int[][]::new);

@@ -58,7 +58,7 @@ final class PendingRequest {
         int slot = ledger.slotOf(member.viewer);
         Request request = Request.newBuilder()
                 .setMadeUnder(ledger.requestKey(slot))
-                .setChannel(ledger.ownChannel(slot) != 0 ? ledger.ownChannel(slot) : ledger.channel(slot))
+                .setChannel(ledger.channel(slot))
                 .setDevice(ledger.device(slot))
                 .build();
         return new PendingRequest(member, request, priority, ticket, nowMs);

@@ -192,8 +192,7 @@ final class PortLines {
 
     private @Nullable LineScreen screen(Session session, int channel, String device, int rank, int kbps, int link) {
         Lineup lineup = ladders.lineup();
-        // A shared link learns from the ceilings which of its closed tiers are wanted.
-        Ladder ladder = lineup == null ? null : lineup.unshared().ladder(channel);
+        Ladder ladder = lineup == null ? null : lineup.ladder(channel);
         return lineup == null || ladder == null
                 ? null
                 : new LineScreen(

@@ -71,7 +71,6 @@ final class SealedMoves implements Runnable {
                 .setAddress(ledger.address(slot))
                 .setSource(ledger.source(slot))
                 .setReason(ledger.reason(slot))
-                .setOwnChannel(ledger.ownChannel(slot))
                 .setPriority(ledger.priority(slot));
         Datagram datagram =
                 to.seal(ToViewer.newBuilder().setAssignment(assignment).build());

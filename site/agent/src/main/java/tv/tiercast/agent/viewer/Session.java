@@ -48,9 +48,6 @@ public final class Session extends SessionRow {
     Reason reason = Reason.REASON_UNSPECIFIED;
     long raisedMs;
 
-    /** The channel that it returns to after an emergency broadcast, or 0. */
-    int ownChannel;
-
     /** The number that last changed its place. An opening gives it a later one. */
     long movedNumber;
     /** The key of the request that gave it its place. */
@@ -197,13 +194,7 @@ public final class Session extends SessionRow {
         return channel() == ledger.channel(slot)
                 && kbps() == ledger.kbps(slot)
                 && address == ledger.address(slot)
-                && source == ledger.source(slot)
-                && ownChannel == ledger.ownChannel(slot);
-    }
-
-    /** The one that its last admitted request asked for. */
-    int chosenChannel() {
-        return ownChannel != 0 ? ownChannel : channel();
+                && source == ledger.source(slot);
     }
 
     /** Null if nobody that may hear of the viewer is known to listen. A connection's ticket is checked where it is told. */
@@ -259,7 +250,6 @@ public final class Session extends SessionRow {
                 .setAddress(address)
                 .setSource(source)
                 .setReason(reason)
-                .setOwnChannel(ownChannel)
                 .setPriority(Priorities.ofRank(rank()))
                 .build();
     }

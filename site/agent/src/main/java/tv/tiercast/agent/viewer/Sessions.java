@@ -330,7 +330,6 @@ final class Sessions {
         session.setTier(ledger.channel(slot), ledger.kbps(slot));
         session.address = ledger.address(slot);
         session.source = ledger.source(slot);
-        session.ownChannel = ledger.ownChannel(slot);
         session.setNumber(ledger.number(slot));
         session.reason = ledger.reason(slot);
         session.movedNumber = session.number();
@@ -339,13 +338,12 @@ final class Sessions {
     }
 
     private void end(Session session, long number, Reason reason) {
-        int channel = session.chosenChannel();
+        int channel = session.channel();
         ended.add(session.viewer);
         session.setTier(0, 0);
         session.forgetTickets();
         session.address = 0;
         session.source = 0;
-        session.ownChannel = 0;
         session.setNumber(number);
         session.movedNumber = number;
         session.reason = reason;

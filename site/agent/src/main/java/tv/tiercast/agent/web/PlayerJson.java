@@ -137,9 +137,6 @@ final class PlayerJson {
                 json.put("source", GroupAddress.formatSource(assignment.getSource()));
             }
         }
-        if (assignment.getOwnChannel() != 0) {
-            json.put("own_channel", assignment.getOwnChannel());
-        }
         return json.put("reason", word(assignment.getReason()));
     }
 

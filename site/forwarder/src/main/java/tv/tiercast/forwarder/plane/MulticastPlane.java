@@ -250,20 +250,19 @@ public final class MulticastPlane implements DataPlane {
     private void step() {
         long nowUs = clockUs.getAsLong();
         long roomKbps = holdings == null ? 0 : holdings.roomKbps();
-        SiteTiers siteTiers = holdings == null ? SiteTiers.getDefaultInstance() : holdings.tiers();
         long wholeKbps = holdings == null ? 0 : roomKbps + holdings.idleKbps();
         List<Feed> feeds = holdings == null ? List.of() : holdings.reserved();
         reserved.yieldRoom();
         tiers.probes.yieldRoom();
         switcher.advance(roomKbps, nowUs);
-        tiers.probes.takeRoom(roomKbps, siteTiers);
+        tiers.probes.takeRoom(roomKbps);
         reserved.takeRoom(feeds, wholeKbps);
         upstream.leaveUnwanted(nowUs);
         List<Flow> admitted = upstream.admit(wholeKbps, nowUs);
         reserved.yieldRoom();
         tiers.probes.yieldRoom();
         long nextUs = switcher.finishOpenings(roomKbps);
-        tiers.probes.takeRoom(roomKbps, siteTiers);
+        tiers.probes.takeRoom(roomKbps);
         reserved.takeRoom(feeds, wholeKbps);
         deadlines.flushEntries(clockUs.getAsLong());
         device.join(admitted);

@@ -7,9 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.core.lineup.GrantedTiers;
 import tv.tiercast.forwarder.plane.SilentGroups.Silence;
-import tv.tiercast.protocol.ledger.SiteTiers;
 
 /**
  * The groups that a site joins only to hear whether they arrive: the other tiers of a channel that has fallen silent, and the
@@ -57,17 +55,15 @@ final class TierProbes {
         held.clear();
     }
 
-    void takeRoom(long roomKbps, SiteTiers site) {
+    void takeRoom(long roomKbps) {
         if (loan != null && upstream.viewers(loan.lender.feed.flow()) > 0) {
-            take(loan.borrower, roomKbps + loan.lender.feed.kbps(), site);
+            take(loan.borrower, roomKbps + loan.lender.feed.kbps());
         }
-        wished.forEach(feed -> take(feed, roomKbps, site));
+        wished.forEach(feed -> take(feed, roomKbps));
     }
 
-    private void take(Feed feed, long roomKbps, SiteTiers site) {
-        if (upstream.viewers(feed.flow()) == 0
-                && upstream.wantedKbps() + feed.kbps() <= roomKbps
-                && GrantedTiers.isPaidFor(site, feed.channel(), feed.kbps())) {
+    private void take(Feed feed, long roomKbps) {
+        if (upstream.viewers(feed.flow()) == 0 && upstream.wantedKbps() + feed.kbps() <= roomKbps) {
             upstream.want(feed, Integer.MAX_VALUE);
             held.add(feed);
         }

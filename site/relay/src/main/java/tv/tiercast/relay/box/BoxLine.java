@@ -225,7 +225,8 @@ final class BoxLine {
         List<ProxyViewer> free = new ArrayList<>(screens);
         byGroup.values().forEach(each -> free.remove(each.showing.viewer()));
         return free.stream()
-                .min(Comparator.comparing((ProxyViewer screen) -> screen.admittedChannel() != channel)
+                .min(Comparator.comparing(
+                                (ProxyViewer screen) -> screen.assignment().getChannel() != channel)
                         .thenComparing(screen -> screen.assignment().getChannel() == 0));
     }
 

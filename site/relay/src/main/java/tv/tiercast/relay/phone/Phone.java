@@ -75,7 +75,9 @@ final class Phone {
         @Nullable
         Reason finalRefusal() {
             Reason refusal = viewer.refusal();
-            return refusal != null && FINAL_REFUSALS.containsKey(refusal) && viewer.admittedChannel() != channel
+            return refusal != null
+                            && FINAL_REFUSALS.containsKey(refusal)
+                            && viewer.assignment().getChannel() != channel
                     ? refusal
                     : null;
         }

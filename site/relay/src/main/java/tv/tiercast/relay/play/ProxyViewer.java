@@ -93,11 +93,6 @@ public final class ProxyViewer implements ViewerListener {
         return held;
     }
 
-    /** The channel that it was admitted to. During an emergency broadcast, its place is on another. */
-    public int admittedChannel() {
-        return held.getOwnChannel() != 0 ? held.getOwnChannel() : held.getChannel();
-    }
-
     /** Why the wanted channel was last refused, unless it has been admitted since. */
     public @Nullable Reason refusal() {
         return refusal;
@@ -167,13 +162,10 @@ public final class ProxyViewer implements ViewerListener {
         if (asking || isIdle() || loop.nowMs() < askAtMs) {
             return;
         }
-        if (wanted == 0 && admittedChannel() == 0) {
+        if (wanted == 0 && held.getChannel() == 0) {
             fallSilent();
         } else if (!hasWhatItWants()) {
-            boolean releases = held.getOwnChannel() == 0
-                    && loop.nowMs() >= releaseAtMs
-                    && admittedChannel() != 0
-                    && admittedChannel() != wanted;
+            boolean releases = loop.nowMs() >= releaseAtMs && held.getChannel() != 0 && held.getChannel() != wanted;
             releaseAtMs = releases ? NEVER : releaseAtMs;
             ask(releases ? 0 : wanted);
         }
@@ -192,7 +184,7 @@ public final class ProxyViewer implements ViewerListener {
     }
 
     private boolean hasWhatItWants() {
-        return confirmed && admittedChannel() == wanted && !deviceChanged;
+        return confirmed && held.getChannel() == wanted && !deviceChanged;
     }
 
     private void setWanted(int channel, long pauseMs) {

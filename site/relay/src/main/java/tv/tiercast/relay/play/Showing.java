@@ -103,10 +103,7 @@ public final class Showing {
     }
 
     private void follow(long nowMs) {
-        // An emergency broadcast is shown in place of any channel.
-        boolean admitted = viewer != null
-                && (viewer.assignment().getChannel() == channel
-                        || viewer.assignment().getOwnChannel() != 0);
+        boolean admitted = viewer != null && viewer.assignment().getChannel() == channel;
         Assignment place = viewer != null && admitted ? viewer.assignment() : Assignment.getDefaultInstance();
         boolean hadTier = followed.getKbps() > 0;
         if (place.getKbps() != followed.getKbps()

@@ -35,7 +35,6 @@ public final class PriorityRule implements PromiseRule {
     private final Refusals refusals;
     private final Raising raising;
     private final Progress progress;
-    private final LinkSampler linkSampler;
     private final ArrayDeque<HeardRefusal> heard = new ArrayDeque<>();
 
     /** Null while the catalog is not known. */
@@ -60,7 +59,6 @@ public final class PriorityRule implements PromiseRule {
         this.refusals = new Refusals(site);
         this.raising = new Raising(site, ceilings);
         this.progress = new Progress(site, ceilings);
-        this.linkSampler = new LinkSampler(site, ceilings);
     }
 
     @Override
@@ -282,7 +280,6 @@ public final class PriorityRule implements PromiseRule {
             refusals.forgetBefore(site.outages().decidedAfterUs(atUs, atUs));
             raising.checkWaits(now.holdingBackIfSpent(), committedUs, atUs);
             progress.check(now.occupancy(), atUs);
-            linkSampler.sample(now, atUs);
         }
     }
 

@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
-import tv.tiercast.checker.replay.Catalog;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
@@ -103,13 +102,7 @@ final class Refusals {
         if (lowestKbps == 0) {
             return;
         }
-        Catalog catalog = state.occupancy().catalog();
-        if (catalog.tiers().hasEmergency()
-                && WayBackFloor.kbpsWith(site, catalog, request, keptFrom(request.priority()), decidedAfterUs, atUs)
-                        > state.budgetKbps()) {
-            return;
-        }
-        if (request.priority() == 1 && catalog.mayPark(1)) {
+        if (request.priority() == 1 && state.occupancy().catalog().mayPark(1)) {
             costKbps = state.occupancy().costWithKbps(Squeeze.toResume(1), viewer, request.channel(), lowestKbps);
         }
         if (costKbps > state.budgetKbps()) {
@@ -144,7 +137,7 @@ final class Refusals {
                 && HigherClaims.mostKbps(site, Squeeze.LOWEST + 1, state, decidedAfterUs, atUs) == 0;
     }
 
-    /** No lower priority's request may take room that has come free for a refused request. A resumption may, and so may the way back. */
+    /** No lower priority's request may take room that has come free for a refused request. A resumption may. */
     void checkRoomWasKept(Commit commit, PassedOver state) {
         for (Claim claim : claims) {
             ReplayedViewer viewer = claim.request.viewer();
@@ -152,8 +145,7 @@ final class Refusals {
                     ? commit.placements().stream()
                             .filter(taker -> state.occupancy().priorityOf(taker) > claim.request.priority()
                                     && taker.to().isMember()
-                                    && !taker.isMove()
-                                    && !taker.isWayBack())
+                                    && !taker.isMove())
                             .toList()
                     : List.of();
             if (lower.isEmpty()) {

@@ -4,16 +4,11 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -33,8 +28,6 @@ public final class Catalog {
     private long reservedKbps;
 
     private final SiteTiers tiers;
-    private final ReplayedGrant grant;
-    private @Nullable Catalog unshared;
 
     Catalog(NetworkConfig network) {
         this(network, SiteTiers.getDefaultInstance());
@@ -42,7 +35,6 @@ public final class Catalog {
 
     private Catalog(NetworkConfig network, SiteTiers tiers) {
         this.tiers = tiers;
-        this.grant = new ReplayedGrant(tiers);
         this.network = network;
         for (TierCharge charge : tiers.getChargesList()) {
             charges.put((long) charge.getChannel() << 32 | charge.getKbps(), charge.getChargedKbps());
@@ -64,33 +56,6 @@ public final class Catalog {
     /** At a site, a tier that is dead or disabled is no option, unless it is a device's lowest. It then shows nothing. */
     public Catalog at(SiteTiers site) {
         return site.equals(tiers) ? this : new Catalog(network, site);
-    }
-
-    /** As if the site's shared link had closed nothing. */
-    public Catalog unshared() {
-        if (unshared == null) {
-            unshared = at(tiers.toBuilder().clearLink().build());
-        }
-        return unshared;
-    }
-
-    /** Whether the device can be given the channel without any of the site's own room on a shared link. */
-    public boolean isPaidFor(int channel, String device) {
-        PlayableTiers menu = menu(channel, device);
-        return menu.tiers() > 0 && grant.paysFor(channel, menu.lowestKbps());
-    }
-
-    /** Where a viewer comes back to from a broadcast: its lowest tier that is in service, or else its lowest. */
-    public int wayBackKbps(int channel, String device) {
-        PlayableTiers menu = menu(channel, device);
-        return menu.tiers() > 1 && isUnavailable(channel, menu.lowestKbps()) ? menu.kbps(1) : menu.lowestKbps();
-    }
-
-    /** The rates that are some device's lowest on a channel. */
-    public IntStream lowestKbps(int channel) {
-        return menus.keySet().stream()
-                .mapToInt(device -> menu(channel, device).lowestKbps())
-                .distinct();
     }
 
     public SiteTiers tiers() {
@@ -184,10 +149,7 @@ public final class Catalog {
         var sameCodec = decoded.stream()
                 .filter(tier -> !oneCodec || hasCodecOfCheapest(tier, decoded))
                 .toList();
-        var offered = channel.getNumber() == tiers.getEmergency().getChannel() ? forAlert(sameCodec) : sameCodec;
-        Predicate<TierConfig> open = tier -> grant.opens((long) channel.getNumber() << 32 | tier.getKbps());
-        var playable = offered.stream()
-                .filter(tier -> open.test(tier) && open.test(sameCodec.get(0)))
+        var playable = sameCodec.stream()
                 .filter(tier -> tier.equals(sameCodec.get(0)) || !isUnavailable(channel.getNumber(), tier.getKbps()))
                 .toList();
         double lossEvents = network.getPolicy().getLossEventsConstant();
@@ -199,16 +161,6 @@ public final class Catalog {
                                 : tier.getScoresOrDefault(device.getName(), score(channel, tier, device)))
                         .toArray(),
                 lossEvents == 0 ? DEFAULT_LOSS_EVENTS : lossEvents);
-    }
-
-    /** An emergency broadcast has only the lowest tier, and the lowest that arrives, with a picture if it can. */
-    private List<TierConfig> forAlert(List<TierConfig> rising) {
-        Optional<TierConfig> shown = rising.stream()
-                .filter(tier -> !isUnavailable(tiers.getEmergency().getChannel(), tier.getKbps()))
-                .min(Comparator.comparing(tier -> tier.getHeight() == 0));
-        return Stream.concat(rising.stream().limit(1), shown.stream())
-                .distinct()
-                .toList();
     }
 
     private static boolean plays(DeviceConfig device, TierConfig tier) {

@@ -25,10 +25,6 @@ public enum Check {
     RETURNED_BUDGET(Promise.BUDGET),
     PENDING_DECLARATION(Promise.BUDGET),
     RISE_UNDER_A_READING(Promise.BUDGET),
-    SHARED_LINK(Promise.BUDGET),
-    GRANTED_TIER(Promise.BUDGET),
-    SPENT_LINK(Promise.BUDGET),
-    WAIT_FOR_A_LINK(Promise.PRIORITY),
 
     HANDOFF(Promise.HANDOFF),
 
@@ -59,9 +55,6 @@ public enum Check {
     REFILL(Promise.FRESH),
     UNMEASURED_OPENING(Promise.FRESH),
 
-    ALERT(Promise.NEVER_DROPPED),
-    WAY_BACK(Promise.DURABLE),
-    UNHEARD_WAY_BACK(Promise.CUT_OFF),
     STANDSTILL(Promise.CUT_OFF),
     ANSWER_WHILE_CUT_OFF(Promise.CUT_OFF),
     LEASE(Promise.CUT_OFF);

@@ -68,11 +68,6 @@ public record Commit(
             return !requested && staysOnChannel();
         }
 
-        /** It returns from an emergency broadcast, to a channel that it had been admitted to. */
-        public boolean isWayBack() {
-            return !requested && from.channel() == viewer.place().channel() && viewer.isAlert(viewer.place());
-        }
-
         /** A net effect that ends on another channel hides a move down on the first, of which the viewer was told. */
         public boolean heardOfDropBeforeChange() {
             return to.isMember()

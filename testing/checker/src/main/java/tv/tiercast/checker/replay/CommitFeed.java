@@ -114,17 +114,14 @@ final class CommitFeed {
             ReplayedViewer viewer = site.table().viewer(change.getViewer());
             int channel = change.getGone() ? 0 : change.getChannel();
             Place to = new Place(version, channel, channel == 0 ? 0 : change.getKbps(), change.getReason(), atUs);
-            boolean requested = change.getRequestKey() != 0
-                    && noteRequest(viewer, change.getOwnChannel() == 0 ? channel : change.getOwnChannel());
+            boolean requested = change.getRequestKey() != 0 && noteRequest(viewer, channel);
             placements.add(place(viewer, to, held.apply(viewer), requested));
         }
         List<Refused> refusals = new ArrayList<>(0);
         for (Refusal refusal : record.getRefusalsList()) {
             ReplayedViewer viewer = site.table().viewer(refusal.getViewer());
             noteRequest(viewer, refusal.getChannel());
-            boolean byLink = refusal.getOnSharedLink()
-                    && !new ReplayedGrant(tiers).paysFor(refusal.getChannel(), refusal.getNeededKbps());
-            if (!byLink && (refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY)) {
+            if (refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY) {
                 refusals.add(new Refused(viewer, refusal.getChannel(), catalog()));
             }
         }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tv.tiercast.checker.history.DeclarationAnswered;
 import tv.tiercast.checker.history.DeclarationSent;
@@ -82,14 +81,6 @@ public final class Declarations {
                         sent.declaration.getLastsMs() == 0
                                 ? History.NEVER_US
                                 : sent.startUs + sent.declaration.getLastsMs() * 1_000));
-    }
-
-    /** When each was first answered, and first answered {@code in_force}. */
-    public LongStream answersUs() {
-        return bySource.values().stream()
-                .flatMap(List::stream)
-                .flatMapToLong(sent -> LongStream.of(sent.committedUs, sent.inForceUs))
-                .filter(atUs -> atUs != History.NEVER_US);
     }
 
     /** Each declared figure, and the lowest base. */

@@ -1,6 +1,5 @@
 package tv.tiercast.checker.replay;
 
-import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -124,11 +123,6 @@ final class DeliveryFeed {
             if (to.sameGroup(from) && (to.number() == from.number() || !to.isMember())) {
                 to = from;
             }
-            if (to.isMember()
-                    && (to.channel() == delivery.getTiers().getEmergency().getChannel()
-                            || waitsForLink(viewer, to, delivery))) {
-                viewer.noteAlert(to);
-            }
             int settledKbps = viewer.settledKbps(to.channel());
             table.place(viewer, to, holding.getHandoffKbpsCount() == 0 ? 0 : holding.getHandoffKbps(0));
             moves.add(new DeliveryStep.Move(
@@ -149,16 +143,5 @@ final class DeliveryFeed {
     private void passTime(long atUs) {
         site.seenAt(atUs);
         rules.forEach(rule -> rule.onTime(atUs));
-    }
-
-    /** A viewer stays on an ended broadcast's channel until its shared link has opened its own. */
-    private static boolean waitsForLink(ReplayedViewer viewer, Place to, Delivery delivery) {
-        return delivery.getTiers().hasLink()
-                && viewer.isAlert(viewer.place())
-                && to.channel() == viewer.place().channel()
-                && Lists.reverse(viewer.requests()).stream()
-                        .filter(Request::isAdmitted)
-                        .limit(1)
-                        .noneMatch(last -> last.channel() == to.channel());
     }
 }

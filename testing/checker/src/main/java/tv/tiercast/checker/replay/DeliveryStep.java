@@ -38,12 +38,6 @@ public record DeliveryStep(
                 .anyMatch(decision -> decision.getRecord().getEarly());
     }
 
-    /** Whether a cut-off site ends an emergency broadcast with it. */
-    public boolean endsUnheard() {
-        return delivery.getDecisionsList().stream()
-                .anyMatch(decision -> decision.getRecord().getUnheard());
-    }
-
     /** Whether it brings a snapshot that is newer than the table was. */
     public boolean bringsSnapshot() {
         return delivery.getDecisionsCount() > 0

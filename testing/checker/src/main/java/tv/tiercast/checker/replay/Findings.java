@@ -12,8 +12,6 @@ public final class Findings {
     private final long[] violations = new long[Promise.values().length];
     private final long[] judged = new long[Check.values().length];
     private final List<Violation> described = new ArrayList<>();
-    private final List<LinkUse> linkUses = new ArrayList<>();
-    private final List<LinkSample> linkSamples = new ArrayList<>();
 
     public void judge(Check check) {
         judged[index(check)]++;
@@ -33,17 +31,6 @@ public final class Findings {
             judged[index(check)] += other.judged(check);
         }
         described.addAll(other.described);
-        linkUses.addAll(other.linkUses);
-        linkSamples.addAll(other.linkSamples);
-    }
-
-    /** Of the sites behind shared links, which can be judged only together. */
-    public List<LinkUse> linkUses() {
-        return linkUses;
-    }
-
-    public List<LinkSample> linkSamples() {
-        return linkSamples;
     }
 
     public long violations(Promise promise) {

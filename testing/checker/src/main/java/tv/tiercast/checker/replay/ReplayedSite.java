@@ -1,11 +1,9 @@
 package tv.tiercast.checker.replay;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.TreeSet;
@@ -13,7 +11,6 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.checker.history.EmergencyOrder;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
 import tv.tiercast.checker.history.History;
@@ -106,11 +103,6 @@ public final class ReplayedSite {
     /** When the operator asked to stop the viewer, or else when that was confirmed; never, if it was not. */
     public long stoppedUs(ReplayedViewer viewer, boolean confirmed) {
         return run.stoppedUs(viewer.id(), confirmed);
-    }
-
-    /** By when they were asked for. */
-    public NavigableMap<Long, EmergencyOrder> emergencies() {
-        return run.emergencies();
     }
 
     public StoredLog log() {
@@ -248,18 +240,6 @@ public final class ReplayedSite {
         }
         long unreportedUs = outages().decidedAfterUs(lostUs, atUs);
         return outages().any(unreportedUs, atUs, FaultSpan::losesHistory) ? Long.MIN_VALUE : unreportedUs;
-    }
-
-    public boolean isBehindLink() {
-        return run.links().stream().anyMatch(link -> link.getSitesList().contains(id));
-    }
-
-    public void noteLinkUse(long atUs, LongSet joined, LongSet left, long sharedKbps, long roomKbps) {
-        findings.linkUses().add(new LinkUse(id, atUs, joined, left, sharedKbps, roomKbps));
-    }
-
-    public void noteLinkSample(LinkSample sample) {
-        findings.linkSamples().add(sample);
     }
 
     /** Counts a case that could have been a violation. */

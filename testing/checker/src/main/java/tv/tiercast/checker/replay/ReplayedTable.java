@@ -154,9 +154,6 @@ public final class ReplayedTable {
 
     private void putBack(ReplayedViewer viewer, Place earlier, long atUs) {
         Place again = new Place(earlier.number(), earlier.channel(), earlier.kbps(), earlier.reason(), atUs);
-        if (viewer.isAlert(earlier)) {
-            viewer.noteAlert(again);
-        }
         place(viewer, again, 0);
     }
 

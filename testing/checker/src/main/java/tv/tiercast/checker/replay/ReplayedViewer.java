@@ -17,7 +17,6 @@ public final class ReplayedViewer {
     private final List<Request> requests = new ArrayList<>(1);
     private final List<Place> delivered = new ArrayList<>(1);
     private final List<Place> heard = new ArrayList<>(1);
-    private final List<Place> alerts = new ArrayList<>(0);
     private final LinkLog link;
     private Place place = Place.NOWHERE;
     private Place committed = Place.NOWHERE;
@@ -186,19 +185,6 @@ public final class ReplayedViewer {
             }
         }
         return kbps;
-    }
-
-    /** Whether it held this place as that of an emergency broadcast. */
-    public boolean isAlert(Place held) {
-        return alerts.contains(held);
-    }
-
-    public boolean hasHadAlertOn(int channel) {
-        return alerts.stream().anyMatch(held -> held.channel() == channel);
-    }
-
-    void noteAlert(Place held) {
-        alerts.add(held);
     }
 
     /** Every assignment that it heard. */

@@ -8,15 +8,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.checker.history.DeclarationAnswered;
-import tv.tiercast.checker.history.DeclarationSent;
-import tv.tiercast.checker.history.EmergencyOrder;
 import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.history.FaultSpan;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.ViewerStop;
-import tv.tiercast.protocol.config.LinkConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 
@@ -28,14 +24,12 @@ public final class RunFacts {
     private final History history;
     private final Catalog catalog;
     private final Map<Integer, Declarations> declarations = new TreeMap<>();
-    private final Map<String, Declarations> linkDeclarations = new HashMap<>();
     private final Map<Integer, Outages> outages = new HashMap<>();
     private final Map<Integer, StoredLog> logs = new HashMap<>();
     private final Map<Integer, RunEvent> ledgers = new HashMap<>();
     private final NavigableMap<Long, Catalog> laterCatalogs = new TreeMap<>();
     private final Map<Long, Catalog> byVersion = new HashMap<>();
     private final Map<ViewerStop, Long> stopsUs = new HashMap<>();
-    private final NavigableMap<Long, EmergencyOrder> emergencies = new TreeMap<>();
     private int faults;
 
     public RunFacts(History history) {
@@ -59,14 +53,10 @@ public final class RunFacts {
                 case DECLARATION_ANSWERED ->
                     declarations(event.getDeclarationAnswered().getSite())
                             .onAnswered(event.getDeclarationAnswered(), event.getAtUs());
-                case LINK_DECLARATION_SENT -> onSentForLink(event.getLinkDeclarationSent(), event.getAtUs());
-                case LINK_DECLARATION_ANSWERED ->
-                    onAnsweredForLink(event.getLinkDeclarationAnswered(), event.getAtUs());
                 case LEDGER -> ledgers.put(event.getLedger().getSite(), event);
                 case STORED -> log(event.getStored().getSite()).add(event.getStored(), event.getAtUs());
                 case LEDGER_SAMPLE -> log(event.getLedgerSample().getSite()).add(event.getLedgerSample());
                 case GRANTED -> log(event.getGranted().getSite()).add(event.getGranted());
-                case EMERGENCY -> emergencies.put(event.getAtUs(), event.getEmergency());
                 case STOP -> stopsUs.putIfAbsent(event.getStop(), event.getAtUs());
                 case NETWORK -> {
                     allowBases(event.getNetwork());
@@ -115,15 +105,6 @@ public final class RunFacts {
         return declarations.getOrDefault(site, new Declarations());
     }
 
-    /** As the run began. */
-    public List<LinkConfig> links() {
-        return history.header().getNetwork().getLinksList();
-    }
-
-    public Declarations linkDeclarations(String link) {
-        return linkDeclarations.getOrDefault(link, new Declarations());
-    }
-
     public Outages outages(int site) {
         return outages.getOrDefault(site, new Outages(0));
     }
@@ -137,10 +118,6 @@ public final class RunFacts {
                                 .setConfirmed(confirmed)
                                 .build(),
                         History.NEVER_US);
-    }
-
-    NavigableMap<Long, EmergencyOrder> emergencies() {
-        return emergencies;
     }
 
     StoredLog log(int site) {
@@ -157,35 +134,7 @@ public final class RunFacts {
         return Stream.concat(Stream.of(catalog), laterCatalogs.headMap(atUs, true).values().stream());
     }
 
-    /** A link's budget also binds each of its sites alone. */
-    private void onSentForLink(DeclarationSent sent, long atUs) {
-        linkDeclarations(sent.getLink())
-                .onSent(
-                        sent.toBuilder()
-                                .setDeclaration(
-                                        sent.getDeclaration().toBuilder().clearLinkReading())
-                                .build(),
-                        atUs);
-        sitesBehind(sent.getLink()).forEach(site -> declarations(site).onSent(sent, atUs));
-    }
-
-    private void onAnsweredForLink(DeclarationAnswered answer, long atUs) {
-        linkDeclarations(answer.getLink()).onAnswered(answer, atUs);
-        sitesBehind(answer.getLink()).forEach(site -> declarations(site).onAnswered(answer, atUs));
-    }
-
-    private Stream<Integer> sitesBehind(String name) {
-        return links().stream()
-                .filter(link -> link.getName().equals(name))
-                .flatMap(link -> link.getSitesList().stream());
-    }
-
     private void allowBases(NetworkConfig network) {
-        for (LinkConfig link : network.getLinksList()) {
-            linkDeclarations
-                    .computeIfAbsent(link.getName(), name -> new Declarations())
-                    .allow((long) Math.ceil(link.getKbps() * link.getTvShare()), link.getKbps());
-        }
         for (SiteConfig site : network.getSitesList()) {
             declarations(site.getId())
                     .allow((long) Math.ceil(site.getUplinkKbps() * site.getTvShare()), site.getUplinkKbps());

@@ -66,11 +66,9 @@ final class CutOffRule implements PromiseRule {
     @Override
     public void onStep(DeliveryStep step) {
         // What was committed before the cut reaches a troubled forwarder only once that trouble is over.
-        // An early cut has only the 500 ms of a fallback, which FallbackRule judges. EmergencyRule judges the end of a
-        // broadcast.
+        // An early cut has only the 500 ms of a fallback, which FallbackRule judges.
         if (hasNoticed(step.atUs())
                 && !step.cutEarly()
-                && !step.endsUnheard()
                 && site.table().version() != step.versionBefore()
                 && site.outages().locallyCalm(step.atUs() - SETTLE_US, step.atUs())) {
             site.report(

@@ -45,7 +45,7 @@ final class DeclaredRule implements PromiseRule {
                 || (step.delivery().getBudgetKbps() < assignedKbps
                         && step.moves().stream().allMatch(move -> move.staysOnChannel() && !move.isUp()));
         assignedKbps = table.assignedKbps();
-        if (step.afterGap() || cuts || step.endsUnheard() || table.version() == step.versionBefore()) {
+        if (step.afterGap() || cuts || table.version() == step.versionBefore()) {
             return;
         }
         long answeredByUs = decidedAfterUs - SLACK_US;

@@ -2,7 +2,6 @@ package tv.tiercast.checker.rules;
 
 import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
-import tv.tiercast.checker.replay.Catalog;
 import tv.tiercast.checker.replay.Check;
 import tv.tiercast.checker.replay.Commit;
 import tv.tiercast.checker.replay.Commit.Placement;
@@ -32,8 +31,7 @@ final class OpeningRule implements PromiseRule {
             return;
         }
         // What it rightly takes from the log has been committed before it.
-        boolean admits = commit.placements().stream()
-                .anyMatch(move -> move.to().isMember() && !move.staysOnChannel() && !isForABroadcast(move, commit));
+        boolean admits = commit.placements().stream().anyMatch(move -> move.to().isMember() && !move.staysOnChannel());
         for (Placement move : commit.placements()) {
             if (admits && move.staysOnChannel() && move.to().isParked() && move.heldKbps() > 0) {
                 site.report(
@@ -49,12 +47,6 @@ final class OpeningRule implements PromiseRule {
                 checkRaise(move.viewer(), move.from(), move.to());
             }
         }
-    }
-
-    private static boolean isForABroadcast(Placement move, Commit commit) {
-        Catalog catalog = commit.catalog();
-        int alert = catalog == null ? 0 : catalog.tiers().getEmergency().getChannel();
-        return move.from().isMember() && (move.isWayBack() || move.to().channel() == alert);
     }
 
     @Override

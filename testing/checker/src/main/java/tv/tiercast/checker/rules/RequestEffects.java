@@ -22,14 +22,13 @@ final class RequestEffects {
         int next = 0;
         int channel = 0;
         for (Place place : viewer.delivered()) {
-            // Behind an emergency broadcast a viewer may change channel unseen. Only its join shows.
-            if (viewer.isAlert(place) ? channel != 0 : place.channel() == channel) {
+            if (place.channel() == channel) {
                 continue;
             }
             channel = place.channel();
             int match = next;
             while (match < requests.size()
-                    && (requests.get(match).isRefused() || !asksFor(requests.get(match), place, viewer))) {
+                    && (requests.get(match).isRefused() || !asksFor(requests.get(match), place))) {
                 match++;
             }
             if (match < requests.size()) {
@@ -43,7 +42,7 @@ final class RequestEffects {
     }
 
     static boolean wasRefused(ReplayedViewer viewer, Place place) {
-        return viewer.requests().stream().anyMatch(request -> request.isRefused() && asksFor(request, place, viewer));
+        return viewer.requests().stream().anyMatch(request -> request.isRefused() && asksFor(request, place));
     }
 
     /** Whether the viewer held the request's channel at some time between sending it and hearing the answer. */
@@ -52,18 +51,14 @@ final class RequestEffects {
         for (Place place : viewer.delivered()) {
             if (place.sinceUs() < request.sentUs() - SLACK_US) {
                 whenSent = place;
-            } else if (place.sinceUs() <= request.settledUs() + SLACK_US && serves(place, request, viewer)) {
+            } else if (place.sinceUs() <= request.settledUs() + SLACK_US && place.channel() == request.channel()) {
                 return true;
             }
         }
-        return serves(whenSent, request, viewer);
+        return whenSent.channel() == request.channel();
     }
 
-    private static boolean serves(Place place, Request request, ReplayedViewer viewer) {
-        return request.channel() == place.channel() || (request.channel() != 0 && viewer.isAlert(place));
-    }
-
-    private static boolean asksFor(Request request, Place place, ReplayedViewer viewer) {
-        return serves(place, request, viewer) && request.sentUs() <= place.sinceUs() + SLACK_US;
+    private static boolean asksFor(Request request, Place place) {
+        return place.channel() == request.channel() && request.sentUs() <= place.sinceUs() + SLACK_US;
     }
 }

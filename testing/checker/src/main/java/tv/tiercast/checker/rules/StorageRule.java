@@ -34,7 +34,7 @@ final class StorageRule implements PromiseRule {
             SiteRecord record = decision.getRecord();
             if (record.getEarly()) {
                 unstored.add(new EarlyCut(record.getVersion(), step.atUs()));
-            } else if (decision.hasRecord() && !DeliveryStep.isPadding(record) && !record.getUnheard()) {
+            } else if (decision.hasRecord() && !DeliveryStep.isPadding(record)) {
                 requireStored(record.getVersion(), step);
             } else if (decision.hasSnapshot() && step.bringsSnapshot() && !step.afterGap()) {
                 requireStored(decision.getSnapshot().getVersion(), step);

@@ -73,8 +73,6 @@ final class TierRule implements PromiseRule {
         site.judge(Check.ENCODERS);
         if (!planned.tiers().toBuilder()
                 .clearDisabled()
-                .clearEmergency()
-                .clearLink()
                 .clearFavoured()
                 .clearReserved()
                 .build()

@@ -24,20 +24,14 @@ public enum Mix {
     STEADY,
     /** Tiers come in two codecs, and devices differ in what they play. */
     CODECS,
-    /** The sites share a link, whose budget the operator cuts. */
-    LINKS,
     /** Viewers renew their tickets, often just before or after a fault. */
     RENEWALS,
     /** Basic viewers' tickets allow only two channels, and the operator stops some viewers. */
     PACKAGES,
-    /** Emergency broadcasts begin, replace each other and end, often at a site that is cut off. */
-    EMERGENCY,
     /** Cuts are planned ahead, and are fitted, start and end among the faults. One controller's clock may be far out. */
     PLANNED,
     /** Encoders stop and start again, or send more than their tiers declare. */
     TIERS,
     /** Channels get least priorities and reserved tiers, in regions and for a time, under budgets that often bind. */
-    CHANNELS,
-    /** Emergency broadcasts among the rules for channels. */
-    EVENTS
+    CHANNELS
 }

@@ -29,25 +29,13 @@ final class MixAims {
                     case STALLS, SLOW -> Set.of(Check.LOWERING, Check.WAIT, Check.DELIVERED_MOVE);
                     case TIERS -> Set.of(Check.UNAVAILABLE_TIER, Check.ENCODERS, Check.CHARGED_LOAD);
                     case CHANNELS -> Set.of(Check.FAVOURED_CHANNELS, Check.OWED_RESERVE, Check.PARKING_WITHOUT_A_CUT);
-                    case EMERGENCY -> Set.of(Check.ALERT, Check.WAY_BACK, Check.UNHEARD_WAY_BACK);
-                    case EVENTS -> Set.of(Check.FAVOURED_CHANNELS, Check.ALERT, Check.WAY_BACK);
                     case PACKAGES -> Set.of(Check.ENTITLEMENT, Check.STOP);
-                    case LINKS ->
-                        Set.of(Check.SHARED_LINK, Check.GRANTED_TIER, Check.SPENT_LINK, Check.WAIT_FOR_A_LINK);
                     case STEADY -> Set.of(Check.STEADY_STATE);
                 });
         if (mix == Mix.DEFAULT) {
             aims.remove(Check.SAMPLED_LEDGER); // the simulation sees the receipts themselves
             aims.removeAll(OF_FAULTS_IN_A_CUT);
-            Stream.of(
-                            Mix.PACKAGES,
-                            Mix.EMERGENCY,
-                            Mix.UNHEARD,
-                            Mix.STEADY,
-                            Mix.TIERS,
-                            Mix.LINES,
-                            Mix.LINKS,
-                            Mix.CHANNELS)
+            Stream.of(Mix.PACKAGES, Mix.UNHEARD, Mix.STEADY, Mix.TIERS, Mix.LINES, Mix.CHANNELS)
                     .forEach(other -> aims.removeAll(of(other)));
         }
 

@@ -136,14 +136,8 @@ public final class Plotter {
             case FALLBACK -> FallbackTraps.addSome(script);
             case TIERS -> Traps.addEncoderFaults(script);
             case CHANNELS -> twists.addAll(ChannelTwists.draw(script));
-            case EVENTS -> {
-                twists.addAll(ChannelTwists.draw(script));
-                twists.addAll(EmergencyTwists.draw(script));
-            }
             case PLANNED -> Traps.addPlannedCuts(script);
-            case LINKS -> twists.addAll(LinkTwists.draw(script));
             case RENEWALS -> Traps.addRenewals(script);
-            case EMERGENCY -> twists.addAll(EmergencyTwists.draw(script));
             case PACKAGES ->
                 random.ints(4, 0, 1_000)
                         .forEach(pick -> twists.add(new Twist(Twist.Kind.STOP, script.moment(), 0, pick)));
@@ -187,14 +181,12 @@ public final class Plotter {
                 : switch (mix) {
                     case TIGHT -> script.one(400, 1_500, 3_000, 6_000);
                     case STALLS -> script.one(50, 100, 200);
-                    case LINKS -> script.one(20, 100, 400, 1_500);
                     default -> script.one(0, 100, 400, 400, 1_500, 6_000);
                 };
         double mbpsEach = switch (mix) {
             case TIGHT -> script.one(0.3, 0.5, 0.7, 1.2, 2.0);
             case STALLS -> 100;
-            case LINKS -> script.one(2.0, 20.0, 20.0);
-            case CHANNELS, EVENTS -> script.one(0.3, 0.7, 1.2, 2.0, 6.0);
+            case CHANNELS -> script.one(0.3, 0.7, 1.2, 2.0, 6.0);
             default -> script.one(0.7, 2.0, 4.0, 20.0);
         };
         long uplinkMbps = Math.round(Math.min(viewers, 2 * channels) * mbpsEach) + 1;
@@ -264,7 +256,6 @@ public final class Plotter {
             case LONG -> LONG_RUN_S;
             case STALLS -> STALLS_RUN_S;
             case PLANNED -> 2 * DURATION_S;
-            case LINKS -> script.one(DURATION_S, LinkTwists.RUN_S, LinkTwists.RUN_S);
             case SLOW -> SLOW_RUN_S;
             case STEADY -> STEADY_RUN_S;
             default -> DURATION_S + (longOutage ? LONG_OUTAGE_S + 5 : 0);

@@ -111,7 +111,7 @@ public final class Simulation {
 
     private NetworkConfig play() {
         Population population = new Population(scenario);
-        NetworkConfig network = LinkTwists.linked(plot.ladders().applyTo(population.network()), plot, population);
+        NetworkConfig network = plot.ladders().applyTo(population.network());
         Settings first = SettingsEdits.first(network, masterKey, ByteString.EMPTY);
         fleet.start(first);
         Platform runner = monitor("runner");
@@ -131,10 +131,6 @@ public final class Simulation {
                     null);
             await("the first audience has joined", audience::ready);
             Chores chores = new Chores(fleet, seat, log, first, plot.losesHistory());
-            if (network.getLinksCount() > 0) {
-                chores.insist("fitting the link", LinkTwists::fit, () -> {});
-                await("the link is fitted", () -> chores.unfinished().isEmpty());
-            }
             SettingsWatch settings = new SettingsWatch(fleet, log, first, problems);
             Losses losses = new Losses(world, fleet, seat, chores, log, settings);
             if (plot.losesHistory()) {

@@ -20,10 +20,6 @@ public record Twist(Kind kind, double atS, double forS, int pick) {
         MEMBER_GONE,
         /** Every controller's disk is lost, and a new cluster is made from the backup, or from one taken just now. */
         RESTORE,
-        /** All the sites, or all but one, share a link from the start. */
-        SHARED_LINK,
-        /** The operator cuts that link's budget. */
-        LINK_BUDGET,
         /** Each direction between an agent and a controller stalls now and then, as a connection does under loss. */
         STALLS,
         /** Two disks of three are lost, and the operator recovers from the third, as it was at the backup or is now. */
@@ -34,8 +30,6 @@ public record Twist(Kind kind, double atS, double forS, int pick) {
         EARLY_BACKUP,
         /** A channel gets a least priority or a reserved tier, perhaps a little later, and mostly for a time. */
         CHANNEL_RULE,
-        /** The operator begins an emergency broadcast, or ends one. */
-        EMERGENCY,
         /** The operator ends a viewer's session. */
         STOP
     }

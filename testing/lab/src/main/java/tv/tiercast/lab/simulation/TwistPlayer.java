@@ -26,7 +26,6 @@ final class TwistPlayer {
     private final Losses losses;
     private final RunLog log;
     private final LongSupplier wallMs;
-    private final LinkTwists links;
     private int nextId = FIRST_FAULT_ID;
     private boolean spareTaken;
 
@@ -37,7 +36,6 @@ final class TwistPlayer {
         this.fleet = fleet;
         this.chores = chores;
         this.log = log;
-        this.links = new LinkTwists(chores, log);
     }
 
     void play(List<Twist> twists, long startUs) {
@@ -88,16 +86,11 @@ final class TwistPlayer {
                 losses.backUp();
                 yield () -> {};
             }
-            case EMERGENCY -> {
-                chores.changeConfig(network -> EmergencyTwists.ordered(network, twist, wallMs.getAsLong(), log));
-                yield () -> {};
-            }
             case STOP -> {
                 chores.stopViewer(pick);
                 yield () -> {};
             }
-            case EARLY_BACKUP, SHARED_LINK -> () -> {};
-            case LINK_BUDGET -> links.cut(twist);
+            case EARLY_BACKUP -> () -> {};
             case STALLS -> stallOften();
             case MEMBERSHIP_CHANGE, MEMBER_GONE -> {
                 // There is one spare controller.

@@ -120,17 +120,14 @@ final class WatchedChain {
         }
     }
 
-    /** The forwarder must get what the controllers got. A cut may come to it in rows, and an early one may come first. They never get a broadcast's unheard end. */
+    /** The forwarder must get what the controllers got. A cut may come to it in rows, and an early one may come first. */
     void onInstall(Install install) {
         if (!ownerByEpoch.containsKey(install.getEpoch())) {
             return;
         }
         for (SiteRecord record : install.getRecordsList()) {
             ChainStep step = proposed.get(record.getVersion());
-            if (record.getParent() != 0
-                    && (step == null
-                            ? !record.getEarly() && !record.getUnheard()
-                            : !isSame(step.getRecord(), record))) {
+            if (record.getParent() != 0 && (step == null ? !record.getEarly() : !isSame(step.getRecord(), record))) {
                 problems.accept(
                         "its forwarder and its controllers got different records of version " + record.getVersion());
             }

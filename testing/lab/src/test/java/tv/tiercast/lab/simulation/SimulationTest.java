@@ -37,10 +37,7 @@ class SimulationTest {
         "CODECS, 10",
         "RENEWALS, 10",
         "PACKAGES, 10",
-        "EMERGENCY, 20",
-        "EVENTS, 10",
         "PLANNED, 10",
-        "LINKS, 10",
         "TIERS, 10",
         "CHANNELS, 12",
         "LINES, 10"
