@@ -1,14 +1,20 @@
 package tv.tiercast.core.plan;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.ViewerIndex;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.draft.LineLimits;
 import tv.tiercast.core.plan.draft.LinkSource;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteRecordOrBuilder;
 import tv.tiercast.protocol.site.Survey;
 
 /** The picture of one site's links, built from surveys. Never logged, never persisted. */
@@ -19,6 +25,10 @@ public final class Measurements {
     /** Time left for a record to be committed and reach its site. */
     public static final long TRANSIT_MS = 150;
 
+    /** A move down for a viewer's link, and the ceiling that it was made for. */
+    private record Drop(long version, int ceilingKbps) {}
+
+    private final Long2ObjectMap<Drop> unsurveyedDrops = new Long2ObjectOpenHashMap<>(0);
     private final ViewerIndex links = new ViewerIndex();
     private final LongArrayList changed = new LongArrayList();
     private final LongSet ignored = new LongOpenHashSet(0);
@@ -55,8 +65,26 @@ public final class Measurements {
         oldestMs = listing.getOldestMeasurementMs();
         surveyedVersion = listing.hasSurveyedVersion() ? listing.getSurveyedVersion() : Long.MAX_VALUE;
         lines.onSurvey(listing.getLinesList(), surveyedVersion);
+        if (!unsurveyedDrops.isEmpty()) {
+            unsurveyedDrops.values().removeIf(drop -> drop.version <= surveyedVersion);
+        }
         complete = true;
         news = true;
+    }
+
+    /** A hold-down starts only once its move is confirmed. Until a survey has seen that, the viewer's ceiling must not rise. */
+    void onPlanned(Ledger before, SiteRecordOrBuilder record) {
+        for (Change change : record.getChangesList()) {
+            boolean forLink = change.getReason() == Reason.OWN_LINK || change.getReason() == Reason.LOSS;
+            int slot = forLink ? before.slotOf(change.getViewer()) : Ledger.NONE;
+            if (slot != Ledger.NONE
+                    && change.getKbps() < before.kbps(slot)
+                    && record.getVersion() > surveyedVersion
+                    && LinkState.isFresh(link(change.getViewer()))) {
+                int ceilingKbps = LinkState.ceilingKbps(link(change.getViewer()));
+                unsurveyedDrops.put(change.getViewer(), new Drop(record.getVersion(), ceilingKbps));
+            }
+        }
     }
 
     /** Whether the picture comes from this agent and is young enough to plan with. */
@@ -76,6 +104,11 @@ public final class Measurements {
      */
     int asOf(long viewer, long number, int heldKbps) {
         int link = link(viewer);
+        Drop drop = number > surveyedVersion ? unsurveyedDrops.get(viewer) : null;
+        if (drop != null && number >= drop.version && LinkState.atMost(link, drop.ceilingKbps) != link) {
+            ignored.add(viewer);
+            link = LinkState.atMost(link, drop.ceilingKbps);
+        }
         boolean aboutEarlierTier = LinkState.ceilingKbps(link) < heldKbps || LinkState.has(link, LinkState.UNPROVEN);
         if (number <= surveyedVersion || !aboutEarlierTier) {
             return link;

@@ -155,6 +155,7 @@ public final class SitePlanner {
             }
             holds.save(draft, record);
             roster.noteRecord(ledger, record);
+            measurements.onPlanned(ledger, record);
         }
         if (survey == null) {
             roster.forgetSmallChannels();

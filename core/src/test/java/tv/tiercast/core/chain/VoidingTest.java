@@ -209,6 +209,20 @@ class VoidingTest extends ScriptedChain {
     }
 
     @Test
+    void aMoveDownForALinkIsNotUndoneBeforeItsHoldDownCanStart() {
+        owner.forwarderEvents.hold(true);
+        tv.link = LinkState.of(800, 0);
+        await(() -> deliveredKbps(tv) == 800);
+
+        tv.link = ModelSite.FAST;
+        run(2_000);
+        assertThat(deliveredKbps(tv)).isEqualTo(800);
+
+        owner.forwarderEvents.hold(false);
+        await(() -> deliveredKbps(tv) == GOAL_KBPS); // this model's viewers have no hold-downs
+    }
+
+    @Test
     void aReadingThatWobblesVoidsNothing() {
         site.tripMs = 40;
         Request join = site.ask(newcomer, 2);
