@@ -44,4 +44,4 @@ The first run also had three `priority` findings, and the others none. Of 39,518
 
 - Requests still cross by TCP, and wait for seconds under such loss.
 - We listed as a bug that a site does not fall back once all three links have stalled for 1.5 s. That is not so today, as `LeaseTest.datagramsAloneKeepTheLeaseWhenTheLinksHaveStalledForSeconds` shows. The probes end with their links, after 10 s of silence, and the site then keeps its assignments.
-- An owner that hears the controllers but is not heard is not replaced while its standby's links keep stalling.
+- An owner that hears the controllers but is not heard was not replaced while its standby's links kept stalling. That has since been [fixed](bugs/stalling-standby-leaves-an-unheard-owner.md).

@@ -9,7 +9,7 @@
 **Fix.** The same test now refuses them as `CUT_OFF`. The time counts from the end of the agent's own last pause, since an echo needs a round trip after one.
 We did not make it part of `ShardRoute.cutOff`, which also freezes the table. Records that still arrive are committed, and should be installed.
 
-**What is left.** A request that was sent before the agent could know stays `PENDING`, as the design says. So does one at a site whose probes by UDP get through while its links do not, until those time out.
+**What is left.** A request that was sent before the agent could know stays `PENDING`, as the design says. So did one at a site whose probes by UDP got through while its links did not, which is [fixed](stalling-standby-leaves-an-unheard-owner.md).
 
 **Test.** `UnservedSiteTest.oneThatNoControllerHearsIsCutOff`.
 

@@ -3,9 +3,11 @@ package tv.tiercast.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
@@ -136,6 +138,24 @@ class OwnerSuccessionTest {
     }
 
     @Test
+    void anOwnerThatIsNotHeardIsReplacedThoughItsStandbysLinksKeepStalling() {
+        rig.world
+                .network()
+                .tapFrames((from, to, frame) ->
+                        from.equals(rig.cluster) && to.equals(rig.agent) ? withoutEcho(frame) : frame);
+        rig.world.network().blockOneWay(List.of(rig.agent), List.of(rig.cluster));
+
+        for (int stalls = 0; stalls < 4; stalls++) {
+            var stall = rig.world.network().partition(second, rig.cluster);
+            rig.run(400);
+            stall.heal();
+            rig.run(1_400);
+        }
+
+        assertThat(rig.controllers.owner().getViewerAddress()).isEqualTo(SECOND.toString());
+    }
+
+    @Test
     void aStandInKeepsItsViewersWhenTheForwarderFailsToo() {
         rig.world.network().partition(List.of(rig.agent, second), List.of(rig.cluster));
         rig.agent.kill();
@@ -143,6 +163,18 @@ class OwnerSuccessionTest {
         rig.forwarder.kill();
         rig.run(4_000);
         assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.CUT_OFF);
+    }
+
+    /** The scripted controllers would go on counting an agent's time without hearing it. */
+    private static byte[] withoutEcho(byte[] frame) {
+        try {
+            return ControllerFrame.parseFrom(frame).toBuilder()
+                    .clearEcho()
+                    .build()
+                    .toByteArray();
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError(e);
+        }
     }
 
     /** The owner is killed, and comes back to stand by, after each pause. */

@@ -21,6 +21,7 @@ final class ControllerEchoes {
     private long stampMs;
     private long provedMs;
     private long readMs;
+    private long linkProvedMs;
     private long framesStampMs;
     private long framesSinceMs;
     private boolean overtook;
@@ -43,6 +44,7 @@ final class ControllerEchoes {
         roundTripMs = echo.getAgentMs() == 0 ? 0 : Math.max(0, clock.nowMs() - echo.getAgentMs() - echo.getHeldMs());
         // The hold is on the controller's clock, which may run a little fast.
         long heldMs = Math.min(LONGEST_HOLD_MS, echo.getHeldMs()) * 7 / 8;
+        linkProvedMs = Math.max(linkProvedMs, Math.min(echo.getAgentMs() + heldMs, clock.nowMs()));
         overtook = echo.getOvertakes();
         if (!overtook) {
             framesStampMs = echo.getAgentMs();
@@ -71,6 +73,11 @@ final class ControllerEchoes {
     /** The controller spoke no earlier than this; 0 if nothing proves that it has since the machine last slept. */
     long provedMs() {
         return clock.hasSleptSince(stampMs) ? 0 : provedMs;
+    }
+
+    /** The same by the link's echoes alone, which also show that the link carries what we send. */
+    long linkProvedMs() {
+        return clock.hasSleptSince(readMs) ? 0 : linkProvedMs;
     }
 
     long framesSinceMs() {

@@ -21,6 +21,7 @@ public final class Hearing {
     private long servedSinceMs;
     private long forwarderSinceMs;
     private long connectedSinceMs;
+    private long heardSinceMs;
     private long stallEndedMs;
     private boolean cutOff;
     private boolean surelyCutOff;
@@ -34,6 +35,7 @@ public final class Hearing {
         heardMs = newestMs;
         cutOff = shard.cutOff(nowMs);
         unheard = shard.isUnheard(forwarder.clock.runningSinceMs(nowMs), nowMs);
+        heardSinceMs = isCutOff() || lookedMs == 0 ? nowMs : heardSinceMs;
         surelyCutOff = cutOff && (surelyCutOff || !forwarder.clock.catchingUp(nowMs));
         connectedSinceMs = cutOff || lookedMs == 0 ? nowMs : connectedSinceMs;
 
@@ -64,6 +66,15 @@ public final class Hearing {
     /** For how long the site has not been cut off. */
     public long connectedForMs() {
         return lookedMs - connectedSinceMs;
+    }
+
+    public boolean isUnheard() {
+        return unheard;
+    }
+
+    /** For how long it has been cut off in neither direction. */
+    public long heardForMs() {
+        return lookedMs - heardSinceMs;
     }
 
     /** For how long no link to a controller has shown a sign of loss. */

@@ -108,9 +108,12 @@ public final class ShardRoute {
         return route != null && nowMs - servedMs <= UNHEARD_AFTER_MS && !isUnheard(0, nowMs);
     }
 
-    /** Whether no replica has shown for too long that it hears us, counting from no earlier than {@code sinceMs}. */
+    /** Whether no replica has shown for too long that it reads our link, counting from no earlier than {@code sinceMs}. */
     public boolean isUnheard(long sinceMs, long nowMs) {
-        long provedMs = leaseRenewedMs();
+        long provedMs = 0;
+        for (ControllerLink replica : replicas) {
+            provedMs = Math.max(provedMs, replica.echoes.linkProvedMs());
+        }
         return provedMs != 0 && nowMs - Math.max(provedMs, sinceMs) > LONGEST_UNPROVED_MS;
     }
 

@@ -120,6 +120,7 @@ final class OwnerFailureDetector implements AgentAddresses {
                 && (attendance == null
                         || attendance.getEpoch() != ownership.epoch()
                         || attendance.getInTouch() != hearing.inTouch()
+                        || attendance.getUnheard() != hearing.isUnheard()
                         || attendance.getHandedBack() != handedBack
                         || !attendance.getFailure().equals(failure.shown(nowMs))
                         || hasNewsOfFiles())) {
@@ -127,6 +128,7 @@ final class OwnerFailureDetector implements AgentAddresses {
                     .setEpoch(ownership.epoch())
                     .setFirstEpoch(ownership.earlierEpoch())
                     .setInTouch(hearing.inTouch())
+                    .setUnheard(hearing.isUnheard())
                     .setHandedBack(handedBack)
                     .setFreshStarts(failure.count())
                     .build();
@@ -249,7 +251,11 @@ final class OwnerFailureDetector implements AgentAddresses {
 
     /** Whether the controllers' not hearing the owner could be the owner's fault alone. */
     boolean mayDoubtOwner() {
-        return !ownerIsAlive() || Math.min(hearing.connectedForMs(), hearing.unstalledForMs()) >= SERVED_MS;
+        Attendance owner = colleagues == null ? null : colleagues.owner();
+        // Stalls of our own links do not explain an owner that is cut off while we never are.
+        return owner == null
+                || Math.min(hearing.connectedForMs(), hearing.unstalledForMs()) >= SERVED_MS
+                || (owner.getUnheard() && hearing.heardForMs() >= SERVED_MS);
     }
 
     /** Whether this agent's links to the controllers have lately shown a fault that the owner may share. */

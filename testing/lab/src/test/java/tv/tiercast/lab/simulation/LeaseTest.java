@@ -67,6 +67,20 @@ class LeaseTest {
     }
 
     @Test
+    void aSiteOfWhichOnlyTheProbesGetThroughRefusesRequests() {
+        JsonNode summary = play(
+                FLEET + """
+                  - {at_s: 9, do: tune, share: 0.5, over_s: 0}
+                """,
+                world -> world.network().tapFrames((from, to, frame) -> {
+                    boolean stalled = world.nowMs() > 6_000 && world.nowMs() < 14_000;
+                    return stalled && isAgent(from) && isController(to) ? null : frame;
+                }));
+
+        assertThat(summary.at("/requests/refused_by_reason/CUT_OFF").asInt()).isPositive();
+    }
+
+    @Test
     void aRecordedEchoRenewsNothing() {
         Map<Long, byte[]> firstEchoes = new HashMap<>();
         JsonNode summary = play(CUTS, world -> {
