@@ -8,4 +8,4 @@
 
 **Fix.** Both come from the governing ticket. See [one ticket governs](../one-ticket-governs.md), which also has the failed attempts and the costs.
 
-**Test.** The tester's script fails before the fix and passes after it. `EndedTicketsTest.callsUnderAnOlderTicketLeaveTheViewerOnItsLine` also passes without the fix, for a reason that we have not found, so it does not guard it yet.
+**Test.** The tester's script fails before the fix and passes after it. `EndedTicketsTest.callsUnderAnOlderTicketLeaveTheViewerOnItsLine` does too. Its first form passed without the fix: its line of 7,000 kbit/s had room for both screens' goals of 2,500, so nobody wanted a raise. It now has 3,600, and the screens first settle for 10 s.

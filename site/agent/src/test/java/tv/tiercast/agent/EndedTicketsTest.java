@@ -86,16 +86,17 @@ class EndedTicketsTest {
         Ticket old = next(STANDARD, 0, "");
         Player mate = new Player(rig, key().issue(2, STANDARD, TicketTerm.getDefaultInstance(), "home"));
         Player viewer = new Player(rig, next(STANDARD, 0, "home"));
-        mate.bandwidthKbps = 7_000;
-        viewer.bandwidthKbps = 7_000;
+        mate.bandwidthKbps = 3_600;
+        viewer.bandwidthKbps = 3_600;
         mate.tune(5);
         viewer.tune(6);
+        rig.run(10_000);
         Connection older = withItsPass ? web.connectWithPassOf(old) : web.connect(old);
 
         for (int call = 0; call < 1_000; call++) {
             older.greet();
             rig.run(30);
-            assertThat(rig.controllers.kbpsOf(1) + rig.controllers.kbpsOf(2)).isLessThanOrEqualTo(7_000);
+            assertThat(rig.controllers.kbpsOf(1) + rig.controllers.kbpsOf(2)).isLessThanOrEqualTo(3_600);
         }
     }
 
