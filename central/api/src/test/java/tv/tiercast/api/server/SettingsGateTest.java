@@ -23,7 +23,7 @@ import tv.tiercast.api.server.ThreeControllers.Response;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.JsonFiles;
 import tv.tiercast.runtime.Address;
-import tv.tiercast.testing.KnownBug;
+import tv.tiercast.testing.OpenBug;
 
 /** The tests share a cluster, and each leaves less of it. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -147,7 +147,6 @@ class SettingsGateTest {
 
     @Test
     @Order(5)
-    @KnownBug("a controller without a quorum accepts the tokens of its key folder, and cannot hear of a revocation")
     void norDoesOneThatItsKeyFolderHas(@TempDir Path folder) throws Exception {
         try (ThreeControllers three = new ThreeControllers(folder)) {
             String leaver = grant(three, "leaver");
@@ -163,7 +162,10 @@ class SettingsGateTest {
                         TokenName.newBuilder().setName("leaver").build());
             }
 
-            assertThat(three.call(leaver, "GET", "/v1/sites", "").status()).isNotEqualTo(200);
+            int status = three.call(leaver, "GET", "/v1/sites", "").status();
+            OpenBug.breaks(
+                    "A controller without a quorum accepts the tokens of its key folder.",
+                    () -> assertThat(status).isNotEqualTo(200));
         }
     }
 
