@@ -1,5 +1,6 @@
 package tv.tiercast.agent;
 
+import tv.tiercast.simulator.SimNetwork;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
@@ -142,7 +143,11 @@ class ReopeningTest extends SiteThatPlans {
         startStandby();
         controllers.lostGrants = Integer.MAX_VALUE;
         rig.forwarder.restart();
-        rig.run(6_000);
+        rig.run(500);
+        SimNetwork.Partition backlog = rig.world.network().blockOneWay(List.of(rig.agent), List.of(rig.cluster));
+        rig.run(2_500);
+        backlog.heal();
+        rig.run(3_000);
         controllers.lostGrants = 0;
 
         assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);

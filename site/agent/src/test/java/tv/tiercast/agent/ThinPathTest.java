@@ -20,12 +20,14 @@ class ThinPathTest {
             rig.run(1);
         }
         rig.run(3_000);
+        assertThat(controllers.measurements.link(Ticket.MAX_VIEWER - 2_000)).isPositive();
         rig.world.network().setKbps(rig.agent, rig.cluster, 500);
         // Each replica asks for them at every summary, which is more than the path carries.
-        rig.run(3_000);
-        viewer.ask(6);
-
-        assertThat(viewer.outcome(1_000).getOutcome()).isEqualTo(ADMITTED);
+        for (int channel = 6; channel < 16; channel++) {
+            rig.run(700);
+            viewer.ask(channel);
+            assertThat(viewer.outcome(1_000).getOutcome()).isEqualTo(ADMITTED);
+        }
     }
 
     @Test

@@ -24,6 +24,9 @@ import tv.tiercast.runtime.CutStage;
 
 /** The agent as its {@link SiteSteward} sees it. */
 final class StewardsWorld implements SiteWorld {
+    /** From the leave to plan until the planner reads the measurements, at most. */
+    private static final long PLANNING_MS = 10;
+
     private final AgentSite site;
     private final SiteRecords records;
     private final LaneServices lane;
@@ -107,7 +110,13 @@ final class StewardsWorld implements SiteWorld {
 
     @Override
     public boolean hasTimeToPlan() {
-        return records.isInTurn() && lane.turns().take(site.id);
+        return records.isInTurn() && !awaitsSurvey() && lane.turns().take(site.id);
+    }
+
+    /** A survey that storing has outrun is made again within a few ticks. A plan without it would lower viewers for nothing. */
+    private boolean awaitsSurvey() {
+        return records.isOpen()
+                && !records.inputs.usable(nowMs() + PLANNING_MS).equals(records.inputs.newest());
     }
 
     @Override
