@@ -22,6 +22,8 @@ It is a layer beneath `Link`, so the protocol's messages are unchanged, and the 
 ## Mistakes on the way
 
 Link states first had the same least window as all else. Three links that each carried them then filled a path of 500 kbit/s with 48 KiB, and a request took over a second. They now start from one piece.
+That passed a test which made a single request, but so did a build with no pacing at all. With ten requests it failed. We believe that each link took the others' queues for its round trip, and so they drove each other up. Link states now go by the least round trip that their link has ever had.
+Frames that go in turn cannot, since a path that has really grown longer would then choke them. Several lanes that all fill one thin path can therefore still lengthen its queue, by our reading to 2 s at most.
 
 Each frame of the backlog is remembered for up to a second after its last piece has left. The timers first removed the oldest entry, whichever was theirs. A small frame behind the opening had waited only briefly, so its timer freed the opening's entry, and a whole second copy went 30 ms before the first arrived. `ThinPathTest` caught that, and the script on real processes had not.
 

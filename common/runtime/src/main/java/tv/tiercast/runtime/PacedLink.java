@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class PacedLink implements Link {
     static final int PIECE_BYTES = 4 << 10;
 
-    /** Frames that go behind get only a piece, since several links may share one thin path. */
-    private static final int LEAST_WINDOW_BYTES = 4 * PIECE_BYTES;
-
     /** Its own frames begin with these and a kind. To a peer that does not pace, the greeting is an unknown protobuf field. */
     private static final byte[] MARK = {(byte) 0xFA, 0x7F};
 
@@ -129,16 +126,14 @@ final class PacedLink implements Link {
         for (int rank = 0; rank < queues.size(); rank++) {
             ArrayDeque<Waiting> queue = queues.get(rank);
             boolean paced = rank > 0 && other != Peer.TAKES_WHOLE_FRAMES;
-            int leastBytes = rank == queues.size() - 1 ? PIECE_BYTES : LEAST_WINDOW_BYTES;
+            boolean behind = rank == queues.size() - 1;
             while (!queue.isEmpty()) {
                 Waiting next = queue.element();
-                if (other == Peer.UNHEARD
-                        ? paced || !goesWhole(next.frame)
-                        : paced && !window.hasRoom(leastBytes, nowMs)) {
+                if (other == Peer.UNHEARD ? paced || !goesWhole(next.frame) : paced && !window.hasRoom(behind, nowMs)) {
                     return;
                 }
                 int bytes = sendPiece(next, rank);
-                if (paced && window.onSent(bytes, leastBytes, nowMs)) {
+                if (paced && window.onSent(bytes, nowMs)) {
                     carrier.send(marked(QUESTION, 0));
                 }
                 if (next.sentBytes == next.frame.length) {

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
  * That doubles with each round trip on a wide path, and keeps the queue of a thin one short.
  */
 final class SendWindow {
+    private static final int LEAST_BYTES = 4 * PacedLink.PIECE_BYTES;
     private static final long QUEUE_MS = 100;
 
     /** A longer one is taken for a stall, which says nothing of the path. */
@@ -21,18 +22,22 @@ final class SendWindow {
     private long unreadBytes;
     private long readBytes;
     private long roundTripMs;
+    private long leastRoundTripMs = LONGEST_ROUND_TRIP_MS;
 
-    /** {@code leastBytes} may always be on their way. */
-    boolean hasRoom(int leastBytes, long nowMs) {
+    /** A frame that goes behind gets less, since the round trip may only have grown by the queues of other links on the path. */
+    boolean hasRoom(boolean behind, long nowMs) {
         while (!read.isEmpty() && nowMs - read.element().atMs > roundTripMs + QUEUE_MS) {
             readBytes -= read.remove().bytes;
         }
-        return unreadBytes < Math.max(leastBytes, readBytes);
+        long roomBytes = behind
+                ? Math.max(PacedLink.PIECE_BYTES, readBytes * (leastRoundTripMs + QUEUE_MS) / (roundTripMs + QUEUE_MS))
+                : Math.max(LEAST_BYTES, readBytes);
+        return unreadBytes < roomBytes;
     }
 
     /** Returns whether to ask for an acknowledgement now. */
-    boolean onSent(int bytes, int leastBytes, long nowMs) {
-        boolean unqueued = unreadBytes < leastBytes;
+    boolean onSent(int bytes, long nowMs) {
+        boolean unqueued = unreadBytes < LEAST_BYTES;
         unreadBytes += bytes;
         unaskedBytes += bytes;
         if (unaskedBytes < PacedLink.PIECE_BYTES) {
@@ -50,6 +55,7 @@ final class SendWindow {
             return false;
         }
         roundTripMs = Math.min(nowMs - oldest.atMs, oldest.unqueued ? LONGEST_ROUND_TRIP_MS : roundTripMs);
+        leastRoundTripMs = Math.min(leastRoundTripMs, roundTripMs);
         unreadBytes -= oldest.bytes;
         readBytes += oldest.bytes;
         read.add(new Stretch(oldest.bytes, nowMs, oldest.unqueued));

@@ -1,6 +1,5 @@
 package tv.tiercast.agent;
 
-import tv.tiercast.simulator.SimNetwork;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
@@ -21,6 +20,7 @@ import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.FromViewer;
+import tv.tiercast.simulator.SimNetwork;
 
 /** An owner opens its site again whenever its forwarder's link has closed. Its viewers keep their clock and their requests. */
 class ReopeningTest extends SiteThatPlans {

@@ -115,8 +115,7 @@ final class StewardsWorld implements SiteWorld {
 
     /** A survey that storing has outrun is made again within a few ticks. A plan without it would lower viewers for nothing. */
     private boolean awaitsSurvey() {
-        return records.isOpen()
-                && !records.inputs.usable(nowMs() + PLANNING_MS).equals(records.inputs.newest());
+        return records.isOpen() && !records.inputs.usable(nowMs() + PLANNING_MS).equals(records.inputs.newest());
     }
 
     @Override
