@@ -3,6 +3,11 @@
 import {change} from './api.js';
 import {el, show} from './dom.js';
 
+const OUTCOMES = {
+  pending: 'Saved. The site applies it as soon as it can.',
+  superseded: 'Nothing was changed, since another change came first. Try again.',
+};
+
 export function stopControl(number) {
   const node = el('div', {class: 'row', id: 'stop'});
   const outcome = el('output');
@@ -13,8 +18,11 @@ export function stopControl(number) {
   async function send(site, body) {
     node.replaceChildren(outcome);
     try {
-      const {state} = await change(`/v1/sites/${site}/priorities/${number}`, body);
-      show(outcome, state === 'pending' ? 'Saved. The site applies it as soon as it can.' : 'In force.');
+      const path = `/v1/sites/${site}/priorities/${number}`;
+      const inTurn = turn => body ? change(path, {...body, turn}) : change(`${path}?turn=${turn}`);
+      // The first call only learns the site's turn, with which no late copy can undo a later ruling.
+      const {state} = await inTurn((await inTurn('unknown')).turn);
+      show(outcome, OUTCOMES[state] ?? 'In force.');
     } catch (failure) {
       show(outcome, `It may not have worked: ${failure.message}.`);
     }

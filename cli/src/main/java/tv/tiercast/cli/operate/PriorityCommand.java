@@ -1,6 +1,7 @@
 package tv.tiercast.cli.operate;
 
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -14,6 +15,7 @@ import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.cli.Screen;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.OperationFailedException;
 
 @Command(
         name = "priority",
@@ -24,6 +26,8 @@ import tv.tiercast.runtime.BadInputException;
                     + " it lists the site's overrides."
         })
 public final class PriorityCommand extends ClientCommand {
+    private static final int MOST_TRIES = 10;
+
     /** What may be ruled. */
     enum Ruling {
         CRITICAL,
@@ -61,12 +65,13 @@ public final class PriorityCommand extends ClientCommand {
         }
         if (ruling == Ruling.CLEAR) {
             return show(
-                    client.call(
+                    inTurn(turn -> client.call(
                             Endpoints.PRIORITY_CLEAR,
                             ViewerRequest.newBuilder()
                                     .setSite(site)
                                     .setViewer(viewer)
-                                    .build()),
+                                    .setTurn(turn)
+                                    .build())),
                     (outcome, screen) -> screen.line("Cleared: the viewer's tickets count again, old ones too"
                             + (outcome.getState() == PriorityOutcome.State.PENDING
                                     ? ", once the site has applied it."
@@ -82,7 +87,24 @@ public final class PriorityCommand extends ClientCommand {
                                 ? Priority.BASIC
                                 : Priority.valueOf(ruling.name()))
                 .build();
-        return show(client.call(Endpoints.PRIORITY_SET, request), (outcome, screen) -> screen.line(words(outcome)));
+        return show(
+                inTurn(turn -> client.call(
+                        Endpoints.PRIORITY_SET,
+                        request.toBuilder().setTurn(turn).build())),
+                (outcome, screen) -> screen.line(words(outcome)));
+    }
+
+    /** The first call only learns the site's turn, with which no late copy can undo a later ruling. */
+    private static PriorityOutcome inTurn(Function<String, PriorityOutcome> call) {
+        PriorityOutcome outcome = call.apply("unknown");
+        for (int tries = 0; outcome.hasTurn(); tries++) {
+            if (tries == MOST_TRIES) {
+                throw new OperationFailedException(
+                        "nothing was changed, since others keep changing the site's overrides");
+            }
+            outcome = call.apply(outcome.getTurn());
+        }
+        return outcome;
     }
 
     private int list(OperatorClient client) {

@@ -74,14 +74,16 @@ public final class PriorityCalls {
                 request.getSite(),
                 request.getViewer(),
                 request.getSequence(),
+                request.getTurn(),
                 request.getStopped() ? PriorityOverrides.STOPPED : revoked ? PriorityOverrides.REVOKED : priority);
     }
 
     public PriorityOutcome clear(ViewerRequest request, String who) {
-        return rule(who, request.getSite(), request.getViewer(), request.getSequence(), null);
+        return rule(who, request.getSite(), request.getViewer(), request.getSequence(), request.getTurn(), null);
     }
 
-    private PriorityOutcome rule(String who, String siteName, long viewer, long sequence, @Nullable Priority ruling) {
+    private PriorityOutcome rule(
+            String who, String siteName, long viewer, long sequence, String turn, @Nullable Priority ruling) {
         int site = backend.index().site(siteName).getId();
         if (viewer < 1 || viewer > Ticket.MAX_VIEWER) {
             throw new BadInputException("a viewer is a number from 1 to " + Ticket.MAX_VIEWER);
@@ -94,9 +96,15 @@ public final class PriorityCalls {
                 .build();
         Settings committed;
         try {
-            committed = commit(who, call, ruling);
+            committed = commit(who, call, turn, ruling);
         } catch (NotNewer old) {
             committed = backend.settings();
+            if (hasPassed(turn, committed, site)) {
+                return PriorityOutcome.newBuilder()
+                        .setState(State.SUPERSEDED)
+                        .setTurn(turnOf(committed, site))
+                        .build();
+            }
             if (OverrideOrder.compare(committed, call) != 0
                     || SettingsEdits.overridesOf(committed, site).get(viewer) != ruling) {
                 return PriorityOutcome.newBuilder().setState(State.SUPERSEDED).build();
@@ -106,7 +114,7 @@ public final class PriorityCalls {
     }
 
     /** One at a time, or they would only make each other start again. */
-    private synchronized Settings commit(String who, OverrideNumber call, @Nullable Priority ruling) {
+    private synchronized Settings commit(String who, OverrideNumber call, String turn, @Nullable Priority ruling) {
         int site = call.getSite();
         long viewer = call.getViewer();
         boolean numbered = call.getSequence() != 0;
@@ -117,7 +125,7 @@ public final class PriorityCalls {
                         ? "revoked"
                         : ruling == PriorityOverrides.STOPPED ? "stopped" : JsonWriter.label(ruling);
         return audit.change(who, AuditEntries.PRIORITY, subject + ": " + words, settings -> {
-            if (numbered && OverrideOrder.compare(settings, call) <= 0) {
+            if (hasPassed(turn, settings, site) || (numbered && OverrideOrder.compare(settings, call) <= 0)) {
                 throw new NotNewer();
             }
             PriorityOverrides overrides = SettingsEdits.overridesOf(settings, site);
@@ -132,6 +140,14 @@ public final class PriorityCalls {
             Settings next = SettingsEdits.withOverride(settings, site, viewer, ruling);
             return numbered ? OverrideOrder.with(next, call) : next;
         });
+    }
+
+    private static boolean hasPassed(String turn, Settings settings, int site) {
+        return !turn.isEmpty() && !turn.equals(turnOf(settings, site));
+    }
+
+    private static String turnOf(Settings settings, int site) {
+        return Long.toString(SettingsEdits.keysVersion(settings, site));
     }
 
     /** A removed site's overrides are kept in case it is put back. Nobody can clear them, so they do not count. */

@@ -107,6 +107,22 @@ class AccessLimitsTest {
     }
 
     @Test
+    void aLateOverrideWhoseTurnHasPassedUndoesNothing() {
+        String path = "/v1/sites/2/priorities/9";
+        String turn = cluster.call("DELETE", path + "?turn=unknown", "")
+                .json()
+                .get("turn")
+                .asText();
+        cluster.call("PUT", path, "{'priority': 'critical', 'turn': '" + turn + "'}");
+
+        assertThat(cluster.call("PUT", path, "{'stopped': true, 'turn': '" + turn + "'}")
+                        .body())
+                .contains("superseded");
+        assertThat(cluster.get("/v1/sites/2/priorities").body()).contains("critical");
+        assertThat(cluster.call("DELETE", path, "").status()).isEqualTo(200);
+    }
+
+    @Test
     void aLateNumberedOverrideUndoesNothing() {
         String path = "/v1/sites/3/priorities/8";
         assertThat(cluster.call("PUT", path, "{'priority': 'critical', 'sequence': 2}")
