@@ -48,6 +48,7 @@ class LossModelTest {
     @MethodSource("seeds")
     void whatASiteHasConfirmedOutlastsEveryLoss(int seed) {
         SplittableRandom dice = new SplittableRandom(seed);
+        sites.forEach(site -> site.agent.keepsKeys = true);
         for (int loss = 0; loss < LOSSES; loss++) {
             makeCalls(dice, State.IN_FORCE);
             if (dice.nextInt(4) > 0) {
@@ -90,11 +91,13 @@ class LossModelTest {
                 site.model.put(call.getSource(), call.getKbps());
             }
         }
+        cluster.run(dice.nextInt(2) * (EXPIRY_MS + 500));
     }
 
     private Declaration.Builder draw(SplittableRandom dice) {
         counter += 10;
-        String source = "source" + dice.nextInt(3);
+        String source = "source" + dice.nextInt(2);
+        boolean numbered = source.endsWith("0") && dice.nextBoolean();
         boolean reading = dice.nextBoolean();
         int token = dice.nextInt(1, 3);
         Declaration.Builder call = Declaration.newBuilder()
@@ -102,7 +105,7 @@ class LossModelTest {
                 .setLinkReading(reading)
                 .setToken(token)
                 .setWho("token" + token)
-                .setSequence(dice.nextBoolean() ? 0 : counter)
+                .setSequence(numbered ? counter : 0)
                 .setMadeWallMs(cluster.world.wallMs());
         if (!reading && dice.nextBoolean()) {
             return call.setWithdrawn(true);

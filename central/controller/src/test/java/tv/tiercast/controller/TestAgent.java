@@ -67,6 +67,7 @@ final class TestAgent extends LinkedAgent implements SiteWorld {
     boolean lostStandby;
     boolean relays;
     boolean keepsCatalog;
+    boolean keepsKeys;
     long keysVersion;
     String address = "here:1";
     Priority priority = Priority.STANDARD;
@@ -80,6 +81,7 @@ final class TestAgent extends LinkedAgent implements SiteWorld {
     private final Queue<ForwarderCall> calls = new ArrayDeque<>();
     private final Measurements measurements = new Measurements();
     private SiteTerms.Wanted settings;
+    private SiteKeys keys = SiteKeys.getDefaultInstance();
     private long clockId = platform.randomLong();
     private long ownEpoch;
     private long term;
@@ -189,6 +191,7 @@ final class TestAgent extends LinkedAgent implements SiteWorld {
     @Override
     void onMessage(ToSite message) {
         received.add(message);
+        keys = keepsKeys && message.hasKeys() ? message.getKeys() : keys;
         SiteEntry entry = message.getEntry();
         if (message.hasEntry()
                 && entry.getConfigVersion() == catalog.getVersion()
@@ -226,9 +229,7 @@ final class TestAgent extends LinkedAgent implements SiteWorld {
     }
 
     private FromSite.Builder withKept() {
-        return header().setKeptKeys(SiteKeys.getDefaultInstance())
-                .setTableTerms(steward.tableTerms())
-                .setKeepsCatalog(keepsCatalog);
+        return header().setKeptKeys(keys).setTableTerms(steward.tableTerms()).setKeepsCatalog(keepsCatalog);
     }
 
     private void advance() {

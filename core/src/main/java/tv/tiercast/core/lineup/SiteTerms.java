@@ -55,6 +55,10 @@ public record SiteTerms(
                     entry.getGeneration());
         }
 
+        public Wanted with(List<NetworkConfig> known) {
+            return new Wanted(catalog, entry, parkingAllowedIn, known, generation);
+        }
+
         private SiteConfig entryOrNone() {
             return entry == null ? NO_ENTRY : entry;
         }

@@ -53,6 +53,19 @@ class MovedSiteTest {
         assertThat(viewer.tune(7).getOutcome()).isEqualTo(ADMITTED);
     }
 
+    /** Controllers that have lost history grant no such claim. */
+    @Test
+    void theOldAgentNoLongerOffersItsTableForTheSites() {
+        Machine agent = rig.startElsewhere(NEW_AGENT);
+        rig.run(10_000);
+        rig.controllers.grantsClaims = false;
+        agent.kill();
+        rig.run(5_000);
+
+        assertThat(rig.controllers.lastAttach.getViewerAddress()).isNotEqualTo(NEW_AGENT.toString());
+        assertThat(rig.controllers.lastAttach.getTableUnread()).isTrue();
+    }
+
     private Machine move() {
         Machine agent = rig.startElsewhere(NEW_AGENT);
         rig.run(10_000);

@@ -125,6 +125,7 @@ final class ScriptedControllers {
     List<NodeVitals> vitals = List.of();
     final Set<Refusal> localRefusals = new HashSet<>();
     int attaches;
+    Attach lastAttach = Attach.getDefaultInstance();
 
     final Loop loop;
     final LongSupplier wallMs;
@@ -384,6 +385,7 @@ final class ScriptedControllers {
 
     private void claim(Link link, FromSite message, boolean owner) {
         attaches++;
+        lastAttach = message.getAttach();
         if (!mayReplace(keeper.granted(), message.getAttach()) && !owner) {
             send(link, ToSite.newBuilder().setGranted(keeper.granted()));
             return;

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.restore;
 
+import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -45,9 +46,12 @@ public final class Generations {
                 .build();
     }
 
-    /** The new versions are also past these two, which a site is known to hold. */
+    /**
+     * The new versions are also past these two, which a site is known to hold. Those of the keys go on from the generation's
+     * number too, so a site's sealed one shows a lost generation that was numbered ahead of our clock.
+     */
     static Settings begin(Settings settings, long wallMs, long configVersion, long keysVersion) {
-        long used = Math.max(configVersion, settings.getConfig().getVersion());
+        long used = Longs.max(configVersion, settings.getConfig().getVersion(), keysVersion / 1_000 - FIRST_MS);
         long byClock = wallMs - FIRST_MS;
         long generation = byClock > used ? byClock : used + GAP;
         Map<Integer, SiteOrigin> origins = SiteOrigins.of(settings);
@@ -64,8 +68,8 @@ public final class Generations {
                 .setRecovered(!settings.getGenerationDue())
                 .setRestoredFrom(SettingsEdits.catalogVersion(settings))
                 .setConfig(settings.getConfig().toBuilder().setVersion(generation))
-                .setTicketKeysVersion(
-                        Math.max(wallMs * 1_000, Math.max(keysVersion, settings.getTicketKeysVersion()) + GAP))
+                .setTicketKeysVersion(Math.max(
+                        (FIRST_MS + generation) * 1_000, Math.max(keysVersion, settings.getTicketKeysVersion()) + GAP))
                 .build();
     }
 }

@@ -397,6 +397,14 @@ class OffersTest {
         assertThat(contents(withCatalogOf(former, anew))).isEqualTo(contents(anew));
     }
 
+    @Test
+    void versionsGoOnPastALostGenerationThatWasAheadOfTheClock() {
+        Settings ahead = restoredAt(NOW_MS + 3_600_000);
+
+        assertThat(withSiteOf(ahead, 0, restored).getConfig().getVersion())
+                .isGreaterThan(ahead.getConfig().getVersion());
+    }
+
     private Settings restore(Settings backup) {
         return add(new Offers(false, List.of(), Map.of(), List.of()), Generations.restored(backup));
     }

@@ -78,6 +78,10 @@ public final class Controllers {
         }
     }
 
+    public Optional<NetworkConfig> inheritedCatalog() {
+        return catalog.inherited();
+    }
+
     public boolean keepsCatalog() {
         return catalog.get().getCatalogsCount() > 0;
     }

@@ -1,7 +1,10 @@
 package tv.tiercast.agent.link;
 
+import java.util.Comparator;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SealedCatalogs;
@@ -9,6 +12,12 @@ import tv.tiercast.protocol.site.SealedCatalogs;
 /** The newest catalog, for controllers that lose history. It is kept and compared under the version that it was applied as. */
 final class KeptCatalog {
     private @Nullable SealedCatalog kept;
+    private Optional<NetworkConfig> inherited = Optional.empty();
+
+    /** The one that an earlier agent left with the forwarder. */
+    Optional<NetworkConfig> inherited() {
+        return inherited;
+    }
 
     SealedCatalogs get() {
         return kept == null
@@ -17,6 +26,9 @@ final class KeptCatalog {
     }
 
     void onSaved(SealedCatalogs saved) {
+        inherited = inherited.or(() -> saved.getCatalogsList().stream()
+                .map(SealedCatalog::getConfig)
+                .max(Comparator.comparingLong(NetworkConfig::getVersion)));
         for (SealedCatalog catalog : saved.getCatalogsList()) {
             kept = kept == null || versionOf(catalog) > versionOf(kept) ? catalog : kept;
         }

@@ -37,8 +37,19 @@ final class KnownSettings {
             }
             set(SiteTerms.Wanted.of(catalog, entry, earlier));
         } else if (wanted != null) {
-            set(new SiteTerms.Wanted(
-                    wanted.catalog(), wanted.entry(), wanted.parkingAllowedIn(), earlier, wanted.generation()));
+            set(wanted.with(earlier));
+        }
+    }
+
+    /** Says what the site's table was planned under, if that version is lost and so nobody else can. */
+    void assume(long version, NetworkConfig catalog) {
+        SiteTerms.Wanted now = wanted;
+        if (now != null
+                && version > 0
+                && version < now.generation()
+                && now.exactly(version).isEmpty()) {
+            remember(List.of(catalog.toBuilder().setVersion(version).build()));
+            set(now.with(earlier));
         }
     }
 

@@ -87,12 +87,17 @@ final class OwnershipClaimer {
         return Attach.newBuilder()
                 .setForwarderEpoch(ownership.highestEpoch())
                 .setViewerAddress(lane.viewerAddress())
-                .setTableUnread(!tableRead || leavesVacant())
+                .setTableUnread(!tableRead || leavesVacant() || hasMovedAway())
                 .setStandby(!turnCame)
                 .addAllRevokedTokens(revokedTokens)
                 .setNeverMet(cause != null && ownerDetector.hasNeverMetOwner())
                 .setFailedEpoch(cause == null ? 0 : ownership.highestEpoch())
                 .build();
+    }
+
+    /** Whether the site's real table is at another forwarder. Controllers that have lost history must then wait for that one. */
+    private boolean hasMovedAway() {
+        return !seizing && ownership.isPastOurForwarder() && ownerDetector.hasNeverMetOwner();
     }
 
     /** Whether a site that has never had an owner is left to another agent. {@code table_unread} sees to that. */

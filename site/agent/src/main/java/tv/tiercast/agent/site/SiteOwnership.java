@@ -22,6 +22,7 @@ final class SiteOwnership {
     private long firstEpoch;
     private long highestEpoch;
     private long epochAtNewClock;
+    private long epochHere;
     private Owner other = Owner.getDefaultInstance();
 
     SiteOwnership(LongSupplier random) {
@@ -56,6 +57,11 @@ final class SiteOwnership {
         return highestEpoch;
     }
 
+    /** Whether the newest owner is another, and has never reached our forwarder. */
+    boolean isPastOurForwarder() {
+        return highestEpoch > epochHere;
+    }
+
     /** The newest owner of whom we know more than the epoch, our own present ownership aside. */
     Owner other() {
         return other;
@@ -66,6 +72,7 @@ final class SiteOwnership {
         boolean ours = owner.getClockId() == clockId;
         boolean newer = owner.getEpoch() > highestEpoch;
         highestEpoch = Math.max(highestEpoch, owner.getEpoch());
+        epochHere = ours || owner.getClockId() == 0 ? Math.max(epochHere, owner.getEpoch()) : epochHere;
         if (ours && newer) {
             firstEpoch = owned() ? firstEpoch : owner.getEpoch();
             epoch = owner.getEpoch();

@@ -106,6 +106,10 @@ final class SiteRecords {
             steward.onDeclared(message.getDeclared(), from.framesSinceMs());
         }
         if (message.hasGrant()) {
+            site.lane
+                    .controllers()
+                    .inheritedCatalog()
+                    .ifPresent(saved -> settings.assume(steward.delivered().configVersion(), saved));
             site.ownerDetector.onAnswer(nowMs);
             steward.onGrant(message.getGrant(), from.framesSinceMs());
             site.observe(message.getGrant().getOwner());
