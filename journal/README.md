@@ -25,7 +25,7 @@ Read these first. They shaped the product most.
 - [checker](checker.md): The checker takes the forwarder's deliveries as the truth.
 - [progress-under-a-restless-limit](progress-under-a-restless-limit.md): What bounds each loop of repairs, and which rules of the old gate the chain had lost.
 - [the-chain-at-full-size](the-chain-at-full-size.md): What two million viewers found that one machine could not.
-- [runs-of-0.6.0](runs-of-0.6.0.md): Every run of 0.6.0, and where it is worse than its baselines.
+- [runs-of-0.7.0](runs-of-0.7.0.md): Every run of 0.7.0, and where it is worse than its baselines.
 
 ## Where decisions are made
 

@@ -14,5 +14,5 @@
 
 **Cost.** If the new pair is gone too, the site stays unreported until the operator steps in.
 
-**What is left.** An old agent that has never heard of the move, or has restarted since the loss, knows only its own table. If it reports first it still gets the site. When the true owner turns up, the old one may have answered viewers, so neither table is right, and merging two tables was too much for the time that I had.
-`MovedSiteTest` has the expected failure beside the fix's test.
+**What is left.** An old agent that has never heard of the move, or has restarted since the loss, knows only its own table. If it reports first it still gets the site. I expected that to lose viewers for good. But in one run on real processes, and in the simulated one, the true owner took the site back with its own table. What the old agent admits meanwhile should then be lost, and I did not try other epochs. I had no time to merge two tables.
+`OldForwardersTableTest` is the expected failure.

@@ -64,14 +64,11 @@ public final class PriorityCommand extends ClientCommand {
                     "after the viewer, give critical, premium, standard, basic, revoke, stop or clear");
         }
         if (ruling == Ruling.CLEAR) {
+            ViewerRequest.Builder cleared =
+                    ViewerRequest.newBuilder().setSite(site).setViewer(viewer);
             return show(
                     inTurn(turn -> client.call(
-                            Endpoints.PRIORITY_CLEAR,
-                            ViewerRequest.newBuilder()
-                                    .setSite(site)
-                                    .setViewer(viewer)
-                                    .setTurn(turn)
-                                    .build())),
+                            Endpoints.PRIORITY_CLEAR, cleared.setTurn(turn).build())),
                     (outcome, screen) -> screen.line("Cleared: the viewer's tickets count again, old ones too"
                             + (outcome.getState() == PriorityOutcome.State.PENDING
                                     ? ", once the site has applied it."

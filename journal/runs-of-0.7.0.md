@@ -1,4 +1,6 @@
-# The runs of 0.6.0 on one machine
+# The runs of 0.7.0 on one machine
+
+This code was still called 0.6.0 then, and is so below. It is not the release of that name.
 
 [The manual](../docs/performance.md#speed) has the headline. This note has every run, and says where the release is worse than its baselines.
 
