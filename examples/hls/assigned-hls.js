@@ -28,6 +28,11 @@ class AssignedHls {
     return { bandwidth_kbps: Math.round((loaded * 8) / Math.max(1, loading.end - loading.start)) };
   }
 
+  /** Plays the present assignment again, if an error has stopped it. */
+  retry() {
+    if (!this.#hls && this.#assignment) this.follow(this.#assignment);
+  }
+
   stop() {
     this.#hls?.destroy();
     this.#hls = null;

@@ -6,6 +6,7 @@ const complain = text => (field("problem").textContent = text);
 const playlistOf = channel => field("playlist").value.trim().replace("{channel}", channel);
 const picture = new AssignedHls(field("video"), playlistOf, complain);
 let viewer = null;
+let connectedAs = "";
 
 function show(assignment) {
   picture.follow(assignment);
@@ -13,18 +14,30 @@ function show(assignment) {
   field("status").textContent = words[assignment.state] ?? "Not watching";
 }
 
+const player = {
+  measure: () => picture.measure(),
+  onAssignment: show,
+  onAnswer: answer => complain(answer.outcome === "refused" ? `refused: ${answer.reason}` : ""),
+  onProblem: complain,
+  onContact(state) {
+    if (state !== "closed") return;
+    connectedAs = "";
+    show({ state: "ended" });
+  },
+};
+
 field("form").onsubmit = event => {
   event.preventDefault();
   complain("");
-  viewer?.close();
+  const [agent, ticket] = [field("agent").value.trim(), field("ticket").value.trim()];
   try {
-    viewer = new TiercastViewer(field("agent").value.trim(), field("ticket").value.trim(), {
-      measure: () => picture.measure(),
-      onAssignment: show,
-      onAnswer: answer => complain(answer.outcome === "refused" ? `refused: ${answer.reason}` : ""),
-      onProblem: complain,
-      onContact: state => state === "closed" && show({ state: "ended" }),
-    });
+    // Only the viewer knows where the site has gone since the form was filled in, so it is kept.
+    if (connectedAs !== `${agent} ${ticket}`) {
+      viewer?.close();
+      viewer = new TiercastViewer(agent, ticket, player);
+      connectedAs = `${agent} ${ticket}`;
+    }
+    picture.retry();
     viewer.tune(Number(field("channel").value), "tv");
   } catch (error) {
     complain(error.message);

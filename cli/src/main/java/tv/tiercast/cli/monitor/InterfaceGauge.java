@@ -114,11 +114,12 @@ final class InterfaceGauge implements CapacityGauge {
                                 : " runs at " + CapacityGauge.rate(speedKbps)));
     }
 
-    private static Range shapersOf(ShaperLayout layout, @Nullable Boolean comesIn) {
+    private Range shapersOf(ShaperLayout layout, @Nullable Boolean comesIn) {
         if (comesIn == null) {
-            return layout.incoming().or(layout.outgoing());
+            return shapersOf(layout, true).or(shapersOf(layout, false));
         }
-        return comesIn ? layout.incoming() : layout.outgoing();
+        Range queued = comesIn ? layout.incoming() : layout.outgoing();
+        return kernel.isShapedByFirewall(name, comesIn) ? queued.then(Range.UNKNOWN) : queued;
     }
 
     private String remedy(@Nullable Boolean comesIn) {

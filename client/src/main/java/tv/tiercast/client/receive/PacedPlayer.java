@@ -66,12 +66,11 @@ public final class PacedPlayer {
     /**
      * Ends the present tier. The slate follows what is left of it, until the tier last given to {@link #play} has a key frame.
      *
-     * @param example a tier whose codecs the channel is likely to have, in case nothing has been played yet
+     * @param likely the program that the channel is likely to have, in case nothing has been played yet
      */
-    public void showSlate(Slate slate, @Nullable TierCache example, long nowMs) {
+    public void showSlate(Slate slate, @Nullable TsProgram likely, long nowMs) {
         outlet.setTime(nowMs);
-        splicer.showSlate(
-                slate, example == null ? null : example.program(), nowMs + outlet.backlogMs() - LEAST_DELAY_MS);
+        splicer.showSlate(slate, likely, nowMs + outlet.backlogMs() - LEAST_DELAY_MS);
     }
 
     public boolean showsSlate() {
@@ -81,6 +80,11 @@ public final class PacedPlayer {
     /** When the newest picture that it has played arrived. */
     public long pictureMs() {
         return playout.pictureMs();
+    }
+
+    /** The same for its sound. */
+    public long soundMs() {
+        return playout.soundMs();
     }
 
     /** Call it at least every 20 ms. Writes the packets that are due, as far as there is room, and returns their bytes. */

@@ -27,6 +27,7 @@ final class Playout {
     private int streamId;
     private int programNumber;
     private long tablesMs;
+    private long soundMs;
     private ServiceInformation information = new ServiceInformation(0, 0);
     private boolean hasEntered;
     private @Nullable H264Restart restart;
@@ -53,6 +54,10 @@ final class Playout {
 
     long pictureMs() {
         return time.shownMs();
+    }
+
+    long soundMs() {
+        return soundMs;
     }
 
     /** Whether this frame of another tier comes just after what has been played. */
@@ -154,6 +159,7 @@ final class Playout {
         entry = frame.leads() ? null : entry;
         int pid = pids.of(frame.track.pid());
         if (!frame.hasPts() || time.place(frame, pid)) {
+            soundMs = frame.track.isSound() ? frame.arrivedMs() : soundMs;
             boolean renumbered = frame.isOfLead() && frame.track.syntax() == VideoSyntax.H264;
             outlet.setSpan(ticksAt(frame.beganMs()), ticksAt(frame.arrivedMs()));
             muxer.writeFrame(

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,16 @@ record ProgramTrack(int type, int pid, ByteBuffer descriptors) {
     private static final int LANGUAGE = 0x0A;
     private static final int TELETEXT = 0x56;
     private static final int SUBTITLES = 0x59;
+
+    private static final Map<String, Integer> TYPES_BY_NAME = Map.of(
+            "h264", 0x1B, "hevc", 0x24, "mpeg2", 0x02, "aac", 0x0F, "mp2", 0x03, "mp3", 0x03, "ac3", 0x81, "eac3",
+            0x87);
+
+    /** By the catalog's name for a codec. Empty if the slate has no such codec. */
+    static Optional<ProgramTrack> inCodec(String name, int pid) {
+        return Optional.ofNullable(TYPES_BY_NAME.get(name))
+                .map(type -> new ProgramTrack(type, pid, ByteBuffer.allocate(0)));
+    }
 
     boolean isVideo() {
         return VIDEO_TYPES.contains(type) || (type == PRIVATE_FRAMES && "AV01".equals(startOf(REGISTRATION)));

@@ -94,6 +94,22 @@ public final class Slate {
         }
     }
 
+    /** A guess at the program of a tier of which only the catalog's codec is known. MPEG-2 mostly comes with MPEG audio. */
+    public TsProgram programIn(String codec) {
+        List<ProgramTrack> tracks = ownProgram.tracks().stream()
+                .map(own -> ProgramTrack.inCodec(own.isSound() && codec.equals("mpeg2") ? "mp2" : codec, own.pid())
+                        .filter(named -> named.isVideo() == own.isVideo())
+                        .orElse(own))
+                .toList();
+        return new TsProgram(
+                ownProgram.streamId(),
+                ownProgram.number(),
+                ownProgram.clockPid(),
+                ownProgram.descriptors(),
+                tracks,
+                tracks.get(0));
+    }
+
     @Nullable
     TrackLoop loopFor(ProgramTrack track) {
         return byCodec.get(track.coding());

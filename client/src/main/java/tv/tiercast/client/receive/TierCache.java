@@ -67,14 +67,8 @@ public final class TierCache {
         return demuxer.obstacle();
     }
 
-    /** Whether its tables have been read, and list a picture. */
-    public boolean hasPictures() {
-        TsProgram program = program();
-        return program != null && program.lead().isVideo();
-    }
-
-    @Nullable
-    TsProgram program() {
+    /** Null until its tables have been read. */
+    public @Nullable TsProgram program() {
         StreamPiece last = newest.piece;
         return last == null ? null : last.program();
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockPid where the sender's clock is
  * @param lead the track that decides where to splice: the picture, or else the sound
  */
-record TsProgram(
+public record TsProgram(
         int streamId, int number, int clockPid, ByteBuffer descriptors, List<ProgramTrack> tracks, ProgramTrack lead) {
     static final int ASSOCIATION_TABLE = 0;
     static final int MAP_TABLE = 2;
@@ -45,6 +45,17 @@ record TsProgram(
                         .thenComparing(track -> !track.isSound())
                         .thenComparing(track -> track.type() != ProgramTrack.PRIVATE_FRAMES));
         return new TsProgram(streamId, Sections.subjectOf(map), clockPid, descriptors, List.copyOf(tracks), lead);
+    }
+
+    public boolean hasPictures() {
+        return lead.isVideo();
+    }
+
+    /** Whether a tier that has this codec in the catalog could be such a program. */
+    public boolean mayBeIn(String codec) {
+        return ProgramTrack.inCodec(codec, 0)
+                .map(named -> tracks.stream().anyMatch(track -> track.coding().equals(named.coding())))
+                .orElse(true);
     }
 
     TsProgram ledBy(ProgramTrack other) {

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.client.receive.StreamPiece.ClockReading;
 import tv.tiercast.protocol.ts.TsPackets;
+import tv.tiercast.testing.OpenBug;
 
 class PacedPlayerTest {
     /** The 33 bits of a timestamp run out after 3 s. */
@@ -182,6 +183,19 @@ class PacedPlayerTest {
 
             assertThat(letters()).endsWith("L".repeat(20));
         }
+    }
+
+    @Test
+    void theClockStaysWithinThirtyInAMillion() {
+        OutputClock clock = new OutputClock();
+        clock.set(0, 0);
+        for (long atMs = 0; atMs <= 10_000; atMs += 40) {
+            assertThat(clock.follow((atMs + 50) * TICKS_PER_MS, atMs)).isFalse();
+        }
+
+        OpenBug.breaks(
+                "A relayed stream's clock is slewed by more than MPEG-TS allows.",
+                () -> assertThat(clock.ticksAt(10_000) - 10_000 * TICKS_PER_MS).isBetween(-28L, 28L));
     }
 
     private TierCache send(Broadcast broadcast) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.client.Measurement;
 import tv.tiercast.client.receive.Broadcast.Datagram;
 import tv.tiercast.protocol.ts.PacketReader;
+import tv.tiercast.testing.OpenBug;
 
 class PacketReaderTest {
     private final List<Datagram> sent = Broadcast.lettered('A', 0).datagrams();
@@ -118,6 +119,22 @@ class PacketReaderTest {
                         Arrays.copyOfRange(stream, 8 * 188, 23 * 188),
                         Arrays.copyOfRange(stream, 32 * 188, 100 * 188)));
         assertThat(meter.take(1000).lossPpm()).isEqualTo(9 * 1_000_000 / 92);
+    }
+
+    @Test
+    void oneStaleDatagramIsNeitherPlayedNorARestartButTwoInARowAre() {
+        assertThat(List.of(rtp(500), rtp(350), rtp(501), rtp(7), rtp(8), rtp(9)))
+                .containsExactly(true, false, true, false, true, true);
+        assertThat(meter.take(1000).lossPpm()).isZero();
+    }
+
+    @Test
+    void aDatagramThatIsOvertakenIsNoLoss() {
+        List.of(1, 3, 2, 4).forEach(this::rtp);
+
+        OpenBug.breaks(
+                "An RTP datagram that is overtaken is dropped, and counts as lost.",
+                () -> assertThat(meter.take(1000).lossPpm()).isZero());
     }
 
     private boolean rtp(int sequence) {

@@ -9,7 +9,12 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LossSpells;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.forwarder.PortList;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.TicketTerm;
+import tv.tiercast.protocol.ticket.MasterKeys;
+import tv.tiercast.protocol.ticket.SiteKey;
+import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.LossSpell;
@@ -123,10 +128,14 @@ class SiteConcernsTest {
         RealVideo plane = new RealVideo();
         plane.ports = PortList.getDefaultInstance();
         rig = new AgentRig(1, (site, loop, clockUs) -> plane);
-        Player phone = rig.player(2);
-        phone.relayed = true;
-
-        assertThat(phone.tune(119).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+        Ticket onALine = SiteKey.derive(
+                        MasterKeys.newest(rig.controllers.masters),
+                        rig.ticket(3).site())
+                .issue(3, Priority.STANDARD, TicketTerm.getDefaultInstance(), "home3");
+        for (Player phone : List.of(rig.player(2), new Player(rig, onALine))) {
+            phone.relayed = true;
+            assertThat(phone.tune(119).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+        }
         rig.run(3_000);
         assertThat(concerns("no_port")).isEmpty();
     }

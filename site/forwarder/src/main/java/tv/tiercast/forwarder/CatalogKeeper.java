@@ -62,16 +62,15 @@ final class CatalogKeeper {
     private ChannelGuide readGuide() {
         ChannelGuide.Builder read = ChannelGuide.newBuilder();
         for (ChannelConfig channel : newest().getChannelsList()) {
-            int topKbps = channel.getTiersList().stream()
-                    .mapToInt(TierConfig::getKbps)
-                    .max()
-                    .orElse(0);
-            read.putChannels(
-                    channel.getNumber(),
-                    ChannelGuide.Entry.newBuilder()
-                            .setName(channel.getName())
-                            .setTopKbps(topKbps)
-                            .build());
+            ChannelGuide.Entry.Builder entry = ChannelGuide.Entry.newBuilder()
+                    .setName(channel.getName())
+                    .setRadio(channel.getTiersList().stream().allMatch(tier -> tier.getHeight() == 0));
+            channel.getTiersList().stream()
+                    .sorted(Comparator.comparingInt(TierConfig::getKbps))
+                    .forEach(tier -> entry.setTopKbps(tier.getKbps())
+                            .setCodec(entry.getCodec().isEmpty() ? tier.getCodec() : entry.getCodec())
+                            .addAddresses(tier.getAddress()));
+            read.putChannels(channel.getNumber(), entry.build());
         }
         return read.build();
     }

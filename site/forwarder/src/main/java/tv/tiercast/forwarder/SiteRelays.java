@@ -70,6 +70,7 @@ final class SiteRelays {
     private long backedUs;
     private ByteString notes = ByteString.EMPTY;
     private String faults = "";
+    private List<Long> darkViewers = List.of();
 
     /** @param agentsNote it holds the site's ticket keys */
     SiteRelays(
@@ -106,6 +107,8 @@ final class SiteRelays {
         } else if (beat.getServing()) {
             servedUs = nowUs;
             takesPhones = beat.getTakesPhones();
+            darkViewers =
+                    beat.getDarkViewersList().stream().limit(Concerns.MOST_DARK).toList();
             faults = Ascii.truncate(String.join("; ", beat.getFaultsList()), MAX_FAULT_CHARS, "...");
             notes = beat.hasNotes() && beat.getNotes().size() <= MAX_NOTE_BYTES ? beat.getNotes() : notes;
         } else {
@@ -116,7 +119,7 @@ final class SiteRelays {
             relay.told = boxes;
             orders.setBoxes(boxes);
         }
-        if (beat.getTakesPhones() && !guide.get().equals(relay.toldGuide)) {
+        if (!guide.get().equals(relay.toldGuide)) {
             relay.toldGuide = guide.get();
             orders.setGuide(relay.toldGuide);
         }
@@ -162,7 +165,7 @@ final class SiteRelays {
                     .setDetail("the ports table gives the site " + table.get().size() + " boxes, and only "
                             + BoxTickets.MOST_BOXES + " are served");
         } else if (!faults.isEmpty()) {
-            concern.setDetail(faults);
+            concern.setDetail(faults).setCritical(!darkViewers.isEmpty()).addAllDarkViewers(darkViewers);
         } else if (nowUs - backedUs > ALARM_AFTER_US) {
             concern.setAdvice(true).setDetail("no relay stands by: run a second 'tiercast relay'");
         }

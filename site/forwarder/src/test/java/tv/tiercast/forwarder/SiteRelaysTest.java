@@ -153,6 +153,26 @@ class SiteRelaysTest {
         assertThat(alarms()).singleElement().matches(alarm -> alarm.getDetail().contains("serves the phones"));
     }
 
+    @Test
+    void boxesToWhichTheRelayCannotSendAreDark() {
+        agent.open(0);
+        for (int beats = 0; beats < 70; beats++) {
+            first.call(
+                    0,
+                    ForwarderCall.newBuilder()
+                            .setRelayBeat(RelayBeat.newBuilder()
+                                    .setServing(true)
+                                    .addFaults("no address")
+                                    .addDarkViewers(7)));
+            rig.world.runFor(ofMillis(100));
+        }
+
+        assertThat(alarms())
+                .singleElement()
+                .matches(alarm ->
+                        alarm.getCritical() && alarm.getDarkViewersList().equals(List.of(7L)));
+    }
+
     private DataPlane planeOf(int site, Loop loop, LongSupplier clockUs) {
         return new MulticastPlane(new FakeSwitch(rig.world), Duration.ZERO, Map::of, loop, clockUs)
                 .withBoxes(() -> site == 0 ? boxes : List.of());

@@ -2,6 +2,7 @@ package tv.tiercast.relay;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,7 @@ import tv.tiercast.relay.box.IgmpRecord;
 import tv.tiercast.relay.box.LinePorts;
 import tv.tiercast.relay.phone.PhoneDoor;
 import tv.tiercast.relay.phone.Phones;
+import tv.tiercast.relay.play.ChannelSlates;
 import tv.tiercast.relay.play.Showings;
 import tv.tiercast.relay.play.UplinkTiers;
 import tv.tiercast.runtime.Identity;
@@ -70,6 +72,7 @@ public final class RelayNode implements LinkHandler {
     private ChannelGuide guide = ChannelGuide.getDefaultInstance();
     private BoxList boxes = BoxList.getDefaultInstance();
     private List<String> faults = List.of();
+    private List<Long> darkViewers = List.of();
     private long beats;
     private long skips;
     private long behindUntilMs = Long.MIN_VALUE;
@@ -82,7 +85,7 @@ public final class RelayNode implements LinkHandler {
         loop = platform.newLoop("relay");
         run = platform.randomLong();
         tiers = new UplinkTiers(loop::nowMs, settings.cacheBytes());
-        showings = new Showings(platform, loop, tiers, settings.slate());
+        showings = new Showings(platform, loop, tiers, new ChannelSlates(settings.slate(), () -> guide, tiers));
         agent = new ViewerPort(platform, loop, settings.agent(), settings.standby());
         ports.tapUplink(tiers);
         ports.listen((port, records) -> loop.execute(() -> onReport(port, records)));
@@ -187,14 +190,18 @@ public final class RelayNode implements LinkHandler {
             }
         }
         if (forwarder != null) {
-            ForwarderCall.Builder call =
-                    ForwarderCall.newBuilder().setSite(settings.site()).setRelayBeat(beat.addAllFaults(faults));
+            ForwarderCall.Builder call = ForwarderCall.newBuilder()
+                    .setSite(settings.site())
+                    .setRelayBeat(beat.addAllFaults(faults).addAllDarkViewers(darkViewers));
             forwarder.send(ToForwarder.newBuilder().addCalls(call).build().toByteArray());
         }
     }
 
     private void reviewFaults() {
         List<String> found = new ArrayList<>(platform.refusedFiles());
+        ListMultimap<String, Long> dark = showings.dark();
+        darkViewers = List.copyOf(dark.values());
+        dark.keySet().forEach(cause -> found.add("boxes get nothing, since the relay's machine cannot send: " + cause));
         MulticastSwitch.name(found, "boxes get the slate in place of", showings.obstacles());
         MulticastSwitch.name(
                 found,

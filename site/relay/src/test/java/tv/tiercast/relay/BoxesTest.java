@@ -272,7 +272,7 @@ class BoxesTest {
         rig.run(100);
         first.kill();
         rig.forgetNotes();
-        rig.joined.remove("two", new IgmpRecord(BOX, 2, true));
+        rig.joined.remove("two", new IgmpRecord(BOX, 2, true, 3));
         agent.refusal = Reason.CUT_OFF;
         rig.serving = "second";
         rig.startRelay("second");

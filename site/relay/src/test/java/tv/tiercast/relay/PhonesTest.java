@@ -26,6 +26,7 @@ import tv.tiercast.relay.phone.PhoneCall;
 import tv.tiercast.relay.phone.PhoneConnection;
 import tv.tiercast.relay.phone.TcpGauge;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.OpenBug;
 
 class PhonesTest {
     private static final Ticket TICKET = ticket(7);
@@ -230,6 +231,63 @@ class PhonesTest {
                         "#EXTM3U",
                         "#EXTINF:-1 tvg-chno=\"1\",'Télé' 1",
                         "https://relay/channels/1.m3u8?ticket=" + TICKET.toText());
+    }
+
+    @Test
+    void aSessionThatAnotherPlayerHasTunedIsLeftToIt() {
+        call(HLS_START, 2, TICKET);
+        rig.agent.tune(7, 3);
+        rig.run(2_000);
+
+        assertThat(call(HLS_PLAYLIST, 2, TICKET).status).isEqualTo(409);
+        rig.run(30_000);
+        assertThat(rig.agent.requests).containsExactly("7:2");
+    }
+
+    @Test
+    void soIsOneThatItHasTunedToTheSameChannel() {
+        call(TS, 2, TICKET).open = false;
+        rig.agent.tune(7, 2);
+        rig.run(30_000);
+
+        OpenBug.breaks(
+                "The relay ends a stopped phone's session though another player has joined its channel.",
+                () -> assertThat(rig.agent.channelOf(7)).isEqualTo(2));
+    }
+
+    @Test
+    void neitherAnExpiredTicketNorARefusedOneEndsAnotherPlayersSession() {
+        Ticket expired = ScriptedAgent.KEY.issue(7, Priority.STANDARD, 1);
+        rig.agent.lapsedClaims = expired.claimBytes();
+        rig.agent.tune(7, 3);
+        rig.agent.refusal = Reason.NOT_ENTITLED;
+
+        assertThat(call(TS, 3, expired).status).isEqualTo(403);
+        assertThat(call(TS, 2, TICKET).status).isEqualTo(403);
+        rig.run(30_000);
+        assertThat(rig.agent.channelOf(7)).isEqualTo(3);
+    }
+
+    @Test
+    void aPhoneThatIsRefusedAChannelKeepsItsLastForAWhile() {
+        call(TS, 2, TICKET);
+        rig.agent.refusal = Reason.NOT_ENTITLED;
+        assertThat(call(TS, 3, TICKET).status).isEqualTo(403);
+
+        rig.run(12_000);
+        assertThat(rig.agent.channelOf(7)).isEqualTo(2);
+        rig.run(5_000);
+        assertThat(rig.agent.channelOf(7)).isZero();
+    }
+
+    @Test
+    void aKnownTicketThatTheAgentNoLongerTakesIsAnError() {
+        call(LIST_OF_TS, 0, TICKET);
+        rig.agent.keyRetired = true;
+        Reply stream = call(TS, 2, TICKET);
+        rig.run(5_000);
+
+        assertThat(stream.status).isEqualTo(403);
     }
 
     private static Ticket ticket(long viewer) {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -22,6 +23,8 @@ import java.util.stream.IntStream;
 import tv.tiercast.client.Measurement;
 import tv.tiercast.client.receive.PacedPlayer;
 import tv.tiercast.client.receive.Slate;
+import tv.tiercast.client.receive.TierCache;
+import tv.tiercast.client.receive.TsProgram;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.protocol.BoxAddress;
 import tv.tiercast.protocol.GroupAddress;
@@ -61,6 +64,8 @@ final class RelayRig {
 
     /** A relay has the memory for one HLS stream of it. */
     static final int HUGE_CHANNEL = 4;
+    /** It is off the air at first. The others are in H.264 and AAC. */
+    static final int MPEG2_CHANNEL = 30;
 
     private static final Address FORWARDER = Address.loopback(7600);
     private static final int ON_AIR = 4;
@@ -69,6 +74,10 @@ final class RelayRig {
     final World world = new World(1);
     final ScriptedAgent agent = new ScriptedAgent(world);
     final BoxList.Builder rows = BoxList.newBuilder();
+    final ChannelGuide.Builder guide = ChannelGuide.newBuilder();
+    /** The channels that the head-end does not send at present. */
+    final Set<Integer> offAir = new HashSet<>(Set.of(MPEG2_CHANNEL));
+
     final Set<String> flooding = new HashSet<>();
     final Set<String> unplugged = new HashSet<>();
 
@@ -80,7 +89,13 @@ final class RelayRig {
 
     String serving = "first";
     List<String> faults = List.of();
+    List<Long> dark = List.of();
+    String sendFailure;
     int streamsOpened;
+    /** Of the boxes that join from now on. One of version 2 ignores later queries, and one of version 1 takes 9 s to answer. */
+    int igmpVersion = 3;
+    /** One for each time that a stream has sent. */
+    final List<Integer> rtpNumbersSent = new ArrayList<>();
 
     /** That of the relay which has opened it last. */
     Consumer<PhoneCall> door;
@@ -89,7 +104,7 @@ final class RelayRig {
     private final List<BiConsumer<String, List<IgmpRecord>>> hearers = new ArrayList<>();
     private final List<MulticastSwitch.Tap> taps = new ArrayList<>();
     private final List<WatchedSink> sinks = new ArrayList<>();
-    private final ChannelGuide.Builder guide = ChannelGuide.newBuilder();
+
     private ByteString notes = ByteString.EMPTY;
 
     RelayRig() {
@@ -99,6 +114,7 @@ final class RelayRig {
                     channel,
                     ChannelGuide.Entry.newBuilder()
                             .setName("\"Télé\"\n" + channel)
+                            .addAddresses(channel)
                             .setTopKbps(channel == HUGE_CHANNEL ? 500_000 : 1_000)
                             .build());
         }
@@ -106,6 +122,7 @@ final class RelayRig {
         Loop loop = forwarder.newLoop("forwarder");
         forwarder.network().listen(FORWARDER, () -> loop, new ScriptedForwarder());
         IntStream.rangeClosed(1, ON_AIR).forEach(channel -> broadcast(channel, loop));
+        broadcast(MPEG2_CHANNEL, loop);
     }
 
     Machine startRelay(String name) {
@@ -123,13 +140,13 @@ final class RelayRig {
     }
 
     void join(String port, int host, int channel) {
-        joined.put(port, new IgmpRecord(host, channel, true));
-        say(port, new IgmpRecord(host, channel, true));
+        joined.put(port, new IgmpRecord(host, channel, true, igmpVersion));
+        say(port, new IgmpRecord(host, channel, true, igmpVersion));
     }
 
     void leave(String port, int host, int channel) {
-        joined.remove(port, new IgmpRecord(host, channel, true));
-        say(port, new IgmpRecord(host, channel, false));
+        joined.remove(port, new IgmpRecord(host, channel, true, igmpVersion));
+        say(port, new IgmpRecord(host, channel, false, igmpVersion));
     }
 
     void forgetNotes() {
@@ -147,6 +164,11 @@ final class RelayRig {
                 .filter(sink -> sink.port.equals(port) && world.nowMs() - sink.frameMs < 100)
                 .map(sink -> world.nowMs() - sink.markMs < 100 ? sink.mark : SLATE)
                 .toList();
+    }
+
+    /** As a decoder reads it from the stream that was opened last. */
+    TsProgram lastProgram() {
+        return sinks.get(sinks.size() - 1).decoder.program();
     }
 
     /** The channel that a piece of a stream shows last, or {@link #SLATE}. */
@@ -171,7 +193,8 @@ final class RelayRig {
     /** The slate's loop serves as an endless programme. */
     private void broadcast(int channel, Loop loop) {
         PacedPlayer encoder = new PacedPlayer(channel);
-        encoder.showSlate(Slate.builtIn(), null, world.nowMs());
+        encoder.showSlate(
+                Slate.builtIn(), channel == MPEG2_CHANNEL ? Slate.builtIn().programIn("mpeg2") : null, world.nowMs());
         byte[] data = new byte[100 * TsPackets.BYTES];
         loop.every(10, MILLISECONDS, () -> {
             int length = encoder.take(data, world.nowMs());
@@ -181,24 +204,31 @@ final class RelayRig {
             for (int at = 0; at < length && damage.containsKey(channel); at += TsPackets.BYTES) {
                 damage.get(channel).accept(data, at);
             }
-            taps.forEach(tap -> tap.onDatagram(channel, 1, data, length + TsPackets.BYTES, true, 0));
+            if (!offAir.contains(channel)) {
+                taps.forEach(tap -> tap.onDatagram(channel, 1, data, length + TsPackets.BYTES, true, 0));
+            }
         });
     }
 
     private final class WatchedSink implements StreamSink {
         final String port;
         final IntSupplier lineKbps;
+        final IntSupplier rtpNumbers;
+        final TierCache decoder = new TierCache(0);
         long frameMs = -1_000;
         long markMs = -1_000;
         int mark;
 
-        WatchedSink(String port, IntSupplier lineKbps) {
+        WatchedSink(String port, IntSupplier lineKbps, IntSupplier rtpNumbers) {
+            this.rtpNumbers = rtpNumbers;
             this.port = port;
             this.lineKbps = lineKbps;
         }
 
         @Override
         public void send(byte[] packets, int length) {
+            rtpNumbersSent.add(rtpNumbers.getAsInt());
+            decoder.onDatagram(packets, length, world.nowMs(), 0);
             for (int at = 0; at < length; at += TsPackets.BYTES) {
                 if (TsPackets.pid(packets, at) == MARK_PID) {
                     mark = packets[at + 4];
@@ -212,6 +242,11 @@ final class RelayRig {
         @Override
         public Measurement measure() {
             return Measurement.ofBandwidth(lineKbps.getAsInt());
+        }
+
+        @Override
+        public Optional<String> fault() {
+            return Optional.ofNullable(sendFailure);
         }
 
         @Override
@@ -235,18 +270,22 @@ final class RelayRig {
         }
 
         @Override
-        public void query(String port, int group, int answerWithinMs) {
-            world.after(
-                    Duration.ofMillis(answerWithinMs),
-                    () -> joined.get(port).stream()
-                            .filter(record -> group == 0 || record.group() == group)
-                            .forEach(record -> say(port, record)));
+        public void query(String port, int group, int answerWithinMs, int version) {
+            for (IgmpRecord record : joined.get(port)) {
+                if ((group == 0 || record.group() == group) && (record.version() != 2 || version == 2)) {
+                    world.after(Duration.ofMillis(record.version() == 1 ? 9_000 : answerWithinMs), () -> {
+                        if (joined.containsEntry(port, record)) {
+                            say(port, record);
+                        }
+                    });
+                }
+            }
         }
 
         @Override
-        public StreamSink open(String port, BoxAddress address, IntSupplier lineKbps) {
+        public StreamSink open(String port, BoxAddress address, IntSupplier lineKbps, IntSupplier rtpNumbers) {
             streamsOpened++;
-            sinks.add(new WatchedSink(port, lineKbps));
+            sinks.add(new WatchedSink(port, lineKbps, rtpNumbers));
             return sinks.get(sinks.size() - 1);
         }
 
@@ -279,6 +318,7 @@ final class RelayRig {
             if (serves && beat.hasNotes()) {
                 notes = beat.getNotes();
                 faults = beat.getFaultsList();
+                dark = beat.getDarkViewersList();
             }
             RelayOrders.Builder orders = RelayOrders.newBuilder()
                     .setServe(serves)

@@ -39,6 +39,7 @@ final class ScriptedAgent {
     final Machine machine;
     Reason refusal;
     ByteString lapsedClaims;
+    boolean keyRetired;
 
     private final World world;
     private final DatagramPort port;
@@ -62,13 +63,22 @@ final class ScriptedAgent {
         send(viewer, ToViewer.newBuilder());
     }
 
+    /** As if another player had asked. */
+    void tune(long viewer, int channel) {
+        place(viewer, channel, 1_000);
+        if (claims.containsKey(viewer)) {
+            send(viewer, ToViewer.newBuilder());
+        }
+    }
+
     private void onDatagram(InetSocketAddress from, byte[] data, int length) {
         long viewer = Datagrams.viewer(data);
         FromViewer message = Datagrams.readFromViewer(data, length);
         relay = from;
-        if (message.hasHello()
-                && !Datagrams.verify(
-                        DatagramKey.of(KEY.secretFor(message.getHello().getClaims())), data, length)) {
+        if (keyRetired
+                || (message.hasHello()
+                        && !Datagrams.verify(
+                                DatagramKey.of(KEY.secretFor(message.getHello().getClaims())), data, length))) {
             byte[] hint = new byte[Datagrams.MAX_BYTES];
             port.send(from, hint, Datagrams.writeIdentify(hint, 0, viewer, Identify.Cause.BAD_TICKET));
         } else if (message.hasHello()) {

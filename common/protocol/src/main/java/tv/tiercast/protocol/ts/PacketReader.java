@@ -57,6 +57,7 @@ public final class PacketReader {
 
     private int straddled;
     private int sequence = -1;
+    private int afterStray = -1;
     private int sender;
     private int counted;
     private int missing;
@@ -94,6 +95,11 @@ public final class PacketReader {
         if (gap < 0 && gap >= -MOST_LATE) {
             return; // repeated or overtaken
         }
+        if (gap < 0 && TsDatagrams.rtpSequence(data) != afterStray) {
+            afterStray = (TsDatagrams.rtpSequence(data) + 1) & 0xFFFF;
+            return; // stale, unless the next follows on from it
+        }
+        afterStray = -1;
         sequence = TsDatagrams.rtpSequence(data);
         sender = TsDatagrams.rtpSender(data);
         straddled = 0;

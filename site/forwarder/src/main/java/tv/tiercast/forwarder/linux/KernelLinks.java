@@ -44,6 +44,7 @@ public final class KernelLinks implements AutoCloseable {
     public record State(int index, boolean up, OptionalLong speedKbps, boolean isBridgesUplink) {}
 
     private final Netlink netlink = new Netlink(Netlink.ROUTE);
+    private final NftShapers firewall = new NftShapers();
     private final KernelSocket ioctls = new KernelSocket(AF_INET, SOCK_DGRAM, 0);
     private final KernelSocket events = new KernelSocket(AF_NETLINK, SOCK_DGRAM, Netlink.ROUTE);
     private final ByteBuffer event = ByteBuffer.allocateDirect(64);
@@ -92,8 +93,14 @@ public final class KernelLinks implements AutoCloseable {
         return new KernelTrafficControl(netlink);
     }
 
+    /** Whether nftables may limit or divert the video that comes in by this interface, or else goes out. Only CAP_NET_ADMIN shows that. */
+    public boolean isShapedByFirewall(String name, boolean incoming) {
+        return firewall.shapes(name, incoming);
+    }
+
     @Override
     public void close() {
+        firewall.close();
         netlink.close();
         ioctls.close();
         events.close();

@@ -47,6 +47,10 @@ public final class KernelSocket implements AutoCloseable {
         static native NativeLong sendto(int fd, ByteBuffer data, NativeLong size, int flags, byte[] to, int length)
                 throws LastErrorException;
 
+        static native int getsockname(int fd, byte[] address, int[] length) throws LastErrorException;
+
+        static native String strerror(int errno);
+
         static native int connect(int fd, byte[] address, int length) throws LastErrorException;
 
         // Plain longs, which need a 64-bit machine, spare JNA a conversion that costs more than the call.
@@ -85,11 +89,19 @@ public final class KernelSocket implements AutoCloseable {
         LibC.connect(fd, address.array(), address.capacity());
     }
 
+    public void getOwnAddress(ByteBuffer address) {
+        LibC.getsockname(fd, address.array(), new int[] {address.capacity()});
+    }
+
+    public static String describe(int errno) {
+        return LibC.strerror(errno);
+    }
+
     public void setOption(int level, int name, ByteBuffer value) {
         LibC.setsockopt(fd, level, name, value.array(), value.capacity());
     }
 
-    void getOption(int level, int name, ByteBuffer result) {
+    public void getOption(int level, int name, ByteBuffer result) {
         LibC.getsockopt(fd, level, name, result.array(), new int[] {result.capacity()});
     }
 

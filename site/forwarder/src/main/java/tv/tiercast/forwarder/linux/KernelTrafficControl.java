@@ -3,6 +3,7 @@ package tv.tiercast.forwarder.linux;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,6 +18,10 @@ final class KernelTrafficControl implements TrafficControl {
     private static final int HEADER_BYTES = 20;
     private static final int KIND = 1;
     private static final int OPTIONS = 2;
+    private static final int STATISTICS = 3;
+    /** In place of an interface's index, on the filters of a block that several may share. */
+    private static final int SHARED_BLOCK = -1;
+
     private static final int CHAIN = 11;
     private static final int NETEM_FIXED_BYTES = 24;
     private static final int U32_SELECTOR = 5;
@@ -80,6 +85,22 @@ final class KernelTrafficControl implements TrafficControl {
     @Override
     public List<Filter> filters(int index, int parent) {
         return dump(RTM_GETTFILTER, index, parent, KernelTrafficControl::filter);
+    }
+
+    /** Of each interface's top qdisc, by the interface's index. */
+    Map<Integer, QueueDrops.Counts> queueCounts() {
+        Map<Integer, QueueDrops.Counts> counts = new HashMap<>();
+        netlink.request(RTM_GETQDISC, Netlink.DUMP).put(new byte[HEADER_BYTES]);
+        netlink.send(answer -> {
+            ByteBuffer statistics = new NetlinkAttributes(answer)
+                    .after(HEADER_BYTES)
+                    .get(STATISTICS)
+                    .bytes();
+            if (Entry.of(answer).parent == ROOT && statistics.limit() > 0) {
+                counts.put(answer.getInt(4), new QueueDrops.Counts(statistics.getInt(8), statistics.getInt(12)));
+            }
+        });
+        return counts;
     }
 
     static Qdisc qdisc(Entry entry) {
@@ -168,7 +189,9 @@ final class KernelTrafficControl implements TrafficControl {
                 .putInt(parent)
                 .putInt(0);
         netlink.send(answer -> {
-            T read = answer.getInt(4) == index ? reader.apply(Entry.of(answer)) : null;
+            T read = answer.getInt(4) == index || answer.getInt(4) == SHARED_BLOCK
+                    ? reader.apply(Entry.of(answer))
+                    : null;
             if (read != null) {
                 found.add(read);
             }

@@ -27,11 +27,11 @@ final class NftSets implements AutoCloseable {
     static final int NAME_BYTES = 16;
 
     private static final int GET_TABLE = 10 << 8 | 1;
-    private static final int GET_CHAINS = 10 << 8 | 4;
-    private static final int GET_RULES = 10 << 8 | 7;
+    static final int GET_CHAINS = 10 << 8 | 4;
+    static final int GET_RULES = 10 << 8 | 7;
     private static final int GET_SET_ELEMENTS = 10 << 8 | 13;
-    private static final int NFGEN_BYTES = 4;
-    private static final int RULE_CHAIN = 2;
+    static final int NFGEN_BYTES = 4;
+    static final int RULE_CHAIN = 2;
     private static final int ELEMENT_EXPR = 7;
     private static final int EXPR_DATA = 2;
     private static final int COUNTER_BYTES = 1;

@@ -6,8 +6,14 @@ import tv.tiercast.protocol.ts.TsPackets;
 
 /** A classic BPF program over IP packets, so that the kernel copies out only the few that matter. */
 public final class PacketFilter {
+    /** All that {@link #igmpExceptFrom} keeps of a packet with a VLAN tag. */
+    public static final int TAGGED_BYTES = 1;
+
     private static final int PACKET_TYPE = -0x1000 + 4;
     private static final int INTERFACE = -0x1000 + 8;
+    private static final int VLAN_TAG = -0x1000 + 44;
+    private static final int HAS_VLAN_TAG = -0x1000 + 48;
+    private static final int VLAN_NUMBER = 0xFFF;
     private static final int LOAD_WORD = 0x20;
     private static final int OUTGOING = 4;
     private static final int PIM = 103;
@@ -60,16 +66,16 @@ public final class PacketFilter {
         interfaces.stream()
                 .limit(1_024)
                 .forEach(index -> filter.skipUnless(IF_EQUAL, index, 1).op(KEEP, 0));
-        return filter.op(KEEP, WHOLE);
+        return filter.cutTagged(TAGGED_BYTES).op(KEEP, WHOLE);
     }
 
     public static PacketFilter wholeDatagrams() {
         return udp().op(KEEP, WHOLE);
     }
 
-    /** Without the fragments that have no header. */
+    /** Without the fragments that have no header, and without other VLANs. */
     private static PacketFilter udp() {
-        PacketFilter filter = new PacketFilter();
+        PacketFilter filter = new PacketFilter().cutTagged(0);
         filter.op(LOAD_BYTE, 9).dropUnless(17);
         filter.op(LOAD_HALF, 6).op(AND, 0x1FFF).dropUnless(0);
         return filter;
@@ -132,6 +138,12 @@ public final class PacketFilter {
 
     private PacketFilter skipUnless(int test, int value, int steps) {
         return add(test, 0, steps, value);
+    }
+
+    /** The kernel has taken the tag off, and keeps it beside the packet. One of VLAN 0 gives only a priority. */
+    private PacketFilter cutTagged(int keptBytes) {
+        op(LOAD_WORD, HAS_VLAN_TAG).skipUnless(IF_EQUAL, 1, 3);
+        return op(LOAD_WORD, VLAN_TAG).skipUnless(IF_ANY_BIT, VLAN_NUMBER, 1).op(KEEP, keptBytes);
     }
 
     private PacketFilter keepIf(int value) {

@@ -37,21 +37,23 @@ public final class PacketRing implements AutoCloseable {
     private static final int PACKET_SECONDS = 4;
     private static final int PACKET_NANOS = 8;
     private static final int PACKET_BYTES = 12;
+    private static final int PACKET_STATUS = 20;
     private static final int PACKET_IP = 26;
     private static final int STATUS_KERNEL = 0;
     private static final int STATUS_USER = 1;
 
-    private static final int UDP_HEADER_BYTES = 8;
+    /** It was made on this machine and has no checksum yet, or that has been found right. */
+    private static final int STATUS_VERIFIED = 0x08 | 0x80;
+
     private static final VarHandle STATUS = MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
     private final PacketSocket packets;
     private final KernelSocket socket;
     private final ByteBuffer ring;
-    /** The same memory, in the network's byte order. */
-    private final ByteBuffer wire;
+    private final UdpUnpacker unpacker;
 
     private final ByteBuffer statistics = KernelSocket.struct(12);
-    private final byte[] payload = new byte[1 << 16];
+
     private volatile @Nullable Tap tap;
     private volatile boolean closed;
     private int block;
@@ -84,7 +86,7 @@ public final class PacketRing implements AutoCloseable {
             throw new OperationFailedException(
                     "cannot get 32 MiB from the kernel to read the uplink: " + e.getMessage(), e);
         }
-        wire = ring.duplicate().order(ByteOrder.BIG_ENDIAN);
+        unpacker = new UdpUnpacker(ring.duplicate().order(ByteOrder.BIG_ENDIAN));
         Thread thread = new Thread(this::read, "uplink-ring");
         thread.setDaemon(true);
         thread.start();
@@ -147,21 +149,14 @@ public final class PacketRing implements AutoCloseable {
         for (int left = ring.getInt(start + BLOCK_PACKETS); left > 0; left--) {
             long atUs = Integer.toUnsignedLong(ring.getInt(at + PACKET_SECONDS)) * 1_000_000
                     + ring.getInt(at + PACKET_NANOS) / 1_000;
-            show(to, at + Short.toUnsignedInt(ring.getShort(at + PACKET_IP)), ring.getInt(at + PACKET_BYTES), atUs);
+            boolean verified = (ring.getInt(at + PACKET_STATUS) & STATUS_VERIFIED) != 0;
+            unpacker.show(
+                    to,
+                    at + Short.toUnsignedInt(ring.getShort(at + PACKET_IP)),
+                    ring.getInt(at + PACKET_BYTES),
+                    verified,
+                    atUs);
             at += ring.getInt(at + PACKET_NEXT);
-        }
-    }
-
-    private void show(Tap to, int ip, int bytes, long atUs) {
-        int udp = ip + (wire.get(ip) & 0xF) * 4;
-        int present = ip + bytes - udp - UDP_HEADER_BYTES;
-        if (present > 0) {
-            int stated = Short.toUnsignedInt(wire.getShort(udp + 4)) - UDP_HEADER_BYTES;
-            int length = Math.max(0, Math.min(present, stated));
-            wire.get(udp + UDP_HEADER_BYTES, payload, 0, length);
-            long address =
-                    Integer.toUnsignedLong(wire.getInt(ip + 16)) << 16 | Short.toUnsignedInt(wire.getShort(udp + 2));
-            to.onDatagram(address, wire.getInt(ip + 12), payload, length, length == stated, atUs);
         }
     }
 }

@@ -1,7 +1,7 @@
 package tv.tiercast.forwarder.linux;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tv.tiercast.forwarder.linux.TestBridge.run;
+import static tv.tiercast.testing.TestNamespace.run;
 
 import com.google.common.primitives.Longs;
 import java.io.IOException;

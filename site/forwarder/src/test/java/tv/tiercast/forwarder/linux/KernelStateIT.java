@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.testing.TestNamespace;
 
 /** What lines, switches, operators and the kernel itself do to a steered bridge. Each story has a network of its own. */
 @Tag("linux")
@@ -28,12 +29,13 @@ class KernelStateIT {
                 "theKernelsOwnEntriesAreSeenAndReplaced",
                 "oneLineCannotTurnSnoopingOff",
                 "changedRulesAreMended",
+                "sharedFiltersAndTheFirewallsShapersAreSeen",
                 "aSavedFirewallsCountsAreNotTakenForTraffic",
                 "theKernelEndsAHandoffOnceTheNewGroupFlows",
                 "queriesAboutOneGroupAreAnsweredAndChangeNoVersion"
             })
     void holds(String story) throws Exception {
-        assertThat(TestBridge.runInside(Stories.class, story)).contains("all checked");
+        assertThat(TestNamespace.runInside(Stories.class, story)).contains("all checked");
     }
 
     static final class Stories {
@@ -123,6 +125,36 @@ class KernelStateIT {
                     assertThat(bridge.receivedBytes().values()).allMatch(bytes -> bytes < savedBytes);
                 }
                 await("counts again", () -> bridge.receivedBytes().getOrDefault(TIER, savedBytes) < savedBytes);
+            }
+        }
+
+        static void sharedFiltersAndTheFirewallsShapersAreSeen(BridgedSite site) throws Exception {
+            site.plugLine(2);
+            sh("tc qdisc add dev p2 ingress_block 7 ingress; tc filter add block 7 protocol all u32 match u32 0 0"
+                    + " action mirred egress redirect dev p0");
+            sh("nft 'table netdev own { chain in { type filter hook ingress device p2 priority 0; }; }'");
+            try (KernelLinks kernel = new KernelLinks()) {
+                assertThat(kernel.trafficControl().filters(kernel.read("p2").index(), TrafficControl.INGRESS))
+                        .extracting(TrafficControl.Filter::fate)
+                        .containsExactly(TrafficControl.Fate.REDIRECTED);
+                String limit = "limit rate over 99 kbytes/second drop";
+                Map<String, Boolean> rules = Map.of(
+                        "fwd to p0",
+                        true,
+                        limit,
+                        true,
+                        "udp dport 5000 " + limit,
+                        true,
+                        "tcp dport 22 " + limit,
+                        false,
+                        "ip protocol icmp " + limit,
+                        false);
+                for (String rule : rules.keySet()) {
+                    sh("nft 'flush chain netdev own in; add rule netdev own in " + rule + "'");
+                    assertThat(kernel.isShapedByFirewall("p2", true)).as(rule).isEqualTo(rules.get(rule));
+                    assertThat(kernel.isShapedByFirewall("p2", false) || kernel.isShapedByFirewall("p1", true))
+                            .isFalse();
+                }
             }
         }
 

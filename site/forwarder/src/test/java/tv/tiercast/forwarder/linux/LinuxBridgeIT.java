@@ -3,7 +3,7 @@ package tv.tiercast.forwarder.linux;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static tv.tiercast.forwarder.linux.TestBridge.run;
+import static tv.tiercast.testing.TestNamespace.run;
 
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
@@ -30,6 +30,7 @@ import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.forwarder.plane.UplinkLossMeter;
 import tv.tiercast.forwarder.plane.UplinkLossMeter.Membership;
 import tv.tiercast.protocol.forwarder.GroupLoss;
+import tv.tiercast.testing.TestNamespace;
 
 /** The driver against the real kernel. Its checks run in a second JVM, which has a network of its own. */
 @Tag("linux")
@@ -40,7 +41,7 @@ class LinuxBridgeIT {
 
     @Test
     void steersCountsAndGuardsARealBridge() throws Exception {
-        assertThat(TestBridge.runInside(Inside.class, "")).contains("all checked");
+        assertThat(TestNamespace.runInside(Inside.class, "")).contains("all checked");
     }
 
     static final class Inside implements MulticastSwitch.Listener {

@@ -17,6 +17,7 @@ import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.forwarder.plane.UplinkLossMeter;
 import tv.tiercast.forwarder.plane.UplinkLossMeter.Membership;
+import tv.tiercast.testing.TestNamespace;
 
 /**
  * What counting upstream loss costs, in a namespace of its own. One thread sends 500 groups as fast as it can, and
@@ -38,7 +39,7 @@ public final class LossMeterBenchmark implements MulticastSwitch.Tap {
     public static void main(String[] args) throws Exception {
         if (TestBridge.isInside(LossMeterBenchmark.class, args)) {
             TestBridge.build(0);
-            TestBridge.run("ip", "link", "set", "up0", "nomaster");
+            TestNamespace.run("ip", "link", "set", "up0", "nomaster");
             for (int i = 0; i < 3; i++) {
                 new LossMeterBenchmark().play("no ring", TestStreams::bare);
                 new LossMeterBenchmark().playTapped("bare", TestStreams::bare);
@@ -49,7 +50,7 @@ public final class LossMeterBenchmark implements MulticastSwitch.Tap {
 
     private void playTapped(String name, IntFunction<byte[]> stream) throws Exception {
         try (PacketRing ring = new PacketRing(Integer.parseInt(
-                TestBridge.run("ip", "-o", "link", "show", "up0").split(":", 2)[0]))) {
+                TestNamespace.run("ip", "-o", "link", "show", "up0").split(":", 2)[0]))) {
             meter.take(JOINED);
             ring.showTo(this);
             play(name, stream);

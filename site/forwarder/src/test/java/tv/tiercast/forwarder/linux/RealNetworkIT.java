@@ -21,6 +21,7 @@ import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.testing.OpenBug;
+import tv.tiercast.testing.TestNamespace;
 
 /** The driver behind a real upstream switch. Each story runs in a second JVM, which has a network of its own. */
 @Tag("linux")
@@ -54,7 +55,7 @@ class RealNetworkIT {
                 "aReleasedBridgeIsPlain"
             })
     void holds(String story) throws Exception {
-        assertThat(TestBridge.runInside(Stories.class, story)).contains("all checked");
+        assertThat(TestNamespace.runInside(Stories.class, story)).contains("all checked");
     }
 
     @Test

@@ -1,8 +1,9 @@
 package tv.tiercast.forwarder.linux;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static tv.tiercast.testing.TestNamespace.INSIDE;
+import static tv.tiercast.testing.TestNamespace.run;
+import static tv.tiercast.testing.TestNamespace.runInside;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,7 +11,6 @@ import java.util.List;
 
 /** A bridge br0 with the uplink up0 and ports p0 and on, in a namespace of its own. Their far ends are feed and v0 and on. */
 final class TestBridge {
-    private static final String INSIDE = "inside-own-network";
 
     private TestBridge() {}
 
@@ -21,22 +21,6 @@ final class TestBridge {
         }
         System.out.print(runInside(main, ""));
         return false;
-    }
-
-    /** The main method gets the argument as its second. */
-    static String runInside(Class<?> main, String argument) throws Exception {
-        return run(
-                "timeout",
-                "240",
-                "unshare",
-                "--map-root-user",
-                "--net",
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                main.getName(),
-                INSIDE,
-                argument);
     }
 
     static void build(int ports) throws Exception {
@@ -54,14 +38,5 @@ final class TestBridge {
         Path batch = Files.write(Files.createTempFile("bridge", ".ip"), lines);
         run("ip", "-batch", batch.toString());
         Files.delete(batch);
-    }
-
-    static String run(String... command) throws IOException, InterruptedException {
-        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-        String said = new String(process.getInputStream().readAllBytes(), UTF_8);
-        if (process.waitFor() != 0) {
-            throw new AssertionError(command[0] + " failed: " + said);
-        }
-        return said;
     }
 }

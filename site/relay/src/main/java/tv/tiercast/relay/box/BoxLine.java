@@ -28,10 +28,13 @@ final class BoxLine {
     private static final Logger LOG = LoggerFactory.getLogger(BoxLine.class);
     private static final int ANSWER_WITHIN_MS = 2_000;
     private static final int QUICK_ANSWER_MS = 200;
-    private static final int MOST_WAITING = 2;
+    /** Each is sent a slate that no budget covers. */
+    private static final int MOST_WAITING = 8;
 
     /** Nobody changes channel faster. A join beyond this is found by the next query, a second later. */
     private static final int JOINS_PER_S = 10;
+
+    final RtpNumbers numbers = new RtpNumbers();
 
     private final String port;
     private final LinePorts ports;
@@ -43,6 +46,9 @@ final class BoxLine {
     private int index;
     private long queryAtMs = Long.MIN_VALUE;
     private int quickQueries;
+    /** It outlasts the streams, so that a box is found again after its line has flapped. */
+    private int queryVersion = 3;
+
     private long joinSecond;
     private int joinsInSecond;
 
@@ -64,16 +70,16 @@ final class BoxLine {
         }
     }
 
-    void onJoin(int host, BoxAddress address, long nowMs) {
+    void onJoin(IgmpRecord join, BoxAddress address, long nowMs) {
         LineMembership known = byGroup.get(address.address().group());
         if (known != null) {
-            known.onReport(host, nowMs);
+            known.onReport(join.host(), join.version(), nowMs);
         } else if (mayJoin(nowMs)) {
             // A lost leave, or none at all, may be why there is no room.
             if (byGroup.size() >= screens.size() && abandoned().isEmpty()) {
                 byGroup.values().forEach(each -> each.doubt(nowMs));
             }
-            open(address, nowMs).ifPresent(opened -> opened.onReport(host, nowMs));
+            open(address, nowMs).ifPresent(opened -> opened.onReport(join.host(), join.version(), nowMs));
             seatWaiting();
             List<LineMembership> waiting = waiting();
             waiting.subList(0, Math.max(0, waiting.size() - MOST_WAITING)).forEach(this::end);
@@ -94,7 +100,8 @@ final class BoxLine {
     void resume(StreamNote note, BoxAddress address, ProxyViewer screen, long nowMs) {
         followPort(nowMs);
         open(address, nowMs).ifPresent(resumed -> {
-            note.getHostsList().forEach(host -> resumed.onReport(host, nowMs));
+            int version = note.getIgmpVersion() == 0 ? 3 : note.getIgmpVersion();
+            note.getHostsList().forEach(host -> resumed.onReport(host, version, nowMs));
             resumed.showing.setViewer(screen);
             screen.inherit(note.getAssignment());
             if (note.hasPosition()) {
@@ -105,6 +112,7 @@ final class BoxLine {
     }
 
     void writeNotes(RelayNotes.Builder notes) {
+        numbers.writeNotes(port, notes);
         byGroup.forEach((group, each) -> {
             ProxyViewer screen = each.showing.viewer();
             if (screen != null) {
@@ -112,6 +120,7 @@ final class BoxLine {
                         .setViewer(screen.number())
                         .setGroup(group)
                         .addAllHosts(each.hosts)
+                        .setIgmpVersion(each.version())
                         .setAssignment(screen.assignment());
                 Optional.ofNullable(each.showing.position()).ifPresent(note::setPosition);
                 notes.addStreams(note);
@@ -122,6 +131,11 @@ final class BoxLine {
     /** Call it ten times a second. */
     void tend(Map<Integer, BoxAddress> addresses, long nowMs) {
         followPort(nowMs);
+        queryVersion = byGroup.values().stream()
+                .mapToInt(LineMembership::queryVersion)
+                .min()
+                .orElse(queryVersion);
+        numbers.keep(byGroup.keySet(), screens.size() + MOST_WAITING);
         if (ports.flooding().contains(port)) {
             // Its answers would not be heard, so it keeps what it has, and is asked when the flood is over.
             byGroup.values().forEach(each -> each.believe(nowMs));
@@ -129,7 +143,7 @@ final class BoxLine {
             return;
         }
         if (index != 0 && nowMs >= queryAtMs) {
-            ports.query(port, 0, quickQueries > 0 ? QUICK_ANSWER_MS : ANSWER_WITHIN_MS);
+            ports.query(port, 0, quickQueries > 0 ? QUICK_ANSWER_MS : ANSWER_WITHIN_MS, queryVersion);
             quickQueries = Math.max(0, quickQueries - 1);
             queryAtMs = nowMs + (quickQueries > 0 ? 1_000 : QUERY_EVERY_MS);
         }
@@ -191,7 +205,13 @@ final class BoxLine {
 
     private Optional<LineMembership> open(BoxAddress address, long nowMs) {
         try {
-            Showing showing = showings.open(address.channel(), ports.open(port, address, () -> lineKbps));
+            Showing showing = showings.open(
+                    address.channel(),
+                    ports.open(
+                            port,
+                            address,
+                            () -> lineKbps,
+                            numbers.of(address.address().group())));
             LineMembership opened = new LineMembership(address, showing, nowMs);
             byGroup.put(address.address().group(), opened);
             return Optional.of(opened);
@@ -220,13 +240,14 @@ final class BoxLine {
         }
     }
 
-    /** One that has the channel already, or else one whose session goes on, or else the first. */
+    /** One that has the channel already, or else the first. One like it whose session goes on may stand in for that. */
     private Optional<ProxyViewer> freeScreenFor(int channel) {
         List<ProxyViewer> free = new ArrayList<>(screens);
         byGroup.values().forEach(each -> free.remove(each.showing.viewer()));
         return free.stream()
                 .min(Comparator.comparing(
                                 (ProxyViewer screen) -> screen.assignment().getChannel() != channel)
+                        .thenComparing(screen -> !screen.isLike(free.get(0)))
                         .thenComparing(screen -> screen.assignment().getChannel() == 0));
     }
 

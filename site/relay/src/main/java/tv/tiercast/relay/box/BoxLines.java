@@ -17,6 +17,7 @@ import tv.tiercast.protocol.BoxAddress;
 import tv.tiercast.protocol.relay.BoxList;
 import tv.tiercast.protocol.relay.BoxRow;
 import tv.tiercast.protocol.relay.RelayNotes;
+import tv.tiercast.protocol.relay.RtpNote;
 import tv.tiercast.protocol.relay.StreamNote;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.relay.play.ProxyViewer;
@@ -74,6 +75,12 @@ public final class BoxLines {
 
     /** Goes on with the last relay's streams. What has changed since its notes, the first queries find. */
     public void resume(RelayNotes notes) {
+        for (RtpNote note : notes.getRtpList()) {
+            BoxLine line = lines.get(note.getPort());
+            if (line != null) {
+                line.numbers.resume(note);
+            }
+        }
         for (StreamNote note : notes.getStreamsList()) {
             BoxLine line = lineOfViewer.get(note.getViewer());
             BoxAddress address = addresses.get().get(note.getGroup());
@@ -102,7 +109,7 @@ public final class BoxLines {
                 continue;
             }
             if (line != null && record.joins()) {
-                line.onJoin(record.host(), address, loop.nowMs());
+                line.onJoin(record, address, loop.nowMs());
             } else if (line != null) {
                 line.onLeave(record.host(), record.group(), loop.nowMs());
             } else if (record.joins() && logged.admit("unlisted " + port, loop.nowMs())) {

@@ -11,7 +11,7 @@ import tv.tiercast.forwarder.linux.IgmpPackets;
  *
  * @param joins false if it leaves, or gives up a source
  */
-public record IgmpRecord(int host, int group, boolean joins) {
+public record IgmpRecord(int host, int group, boolean joins, int version) {
     private static final int HEADER_BYTES = 8;
     private static final int LEAST_IP_BYTES = 20;
     private static final int V1_REPORT = 0x12;
@@ -35,8 +35,9 @@ public record IgmpRecord(int host, int group, boolean joins) {
         }
         int host = packet.getInt(12);
         return switch (packet.get(at)) {
-            case V1_REPORT, V2_REPORT -> List.of(new IgmpRecord(host, packet.getInt(at + 4), true));
-            case V2_LEAVE -> List.of(new IgmpRecord(host, packet.getInt(at + 4), false));
+            case V1_REPORT -> List.of(new IgmpRecord(host, packet.getInt(at + 4), true, 1));
+            case V2_REPORT -> List.of(new IgmpRecord(host, packet.getInt(at + 4), true, 2));
+            case V2_LEAVE -> List.of(new IgmpRecord(host, packet.getInt(at + 4), false, 2));
             case V3_REPORT -> ofVersion3(host, packet.slice(at, end - at));
             default -> List.of();
         };
@@ -50,7 +51,7 @@ public record IgmpRecord(int host, int group, boolean joins) {
             int sources = report.getChar(at + 2);
             if (type >= IS_INCLUDE && type <= BLOCK) {
                 boolean joins = type == IS_EXCLUDE || type == TO_EXCLUDE || (type != BLOCK && sources > 0);
-                records.add(new IgmpRecord(host, report.getInt(at + 4), joins));
+                records.add(new IgmpRecord(host, report.getInt(at + 4), joins, 3));
             }
             at += HEADER_BYTES + 4 * (sources + (report.get(at + 1) & 0xFF));
         }

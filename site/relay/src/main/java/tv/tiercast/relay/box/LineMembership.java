@@ -14,6 +14,8 @@ final class LineMembership {
     private static final int DOUBT_QUERIES = 3;
     private static final int DOUBT_QUERY_MS = 300;
     private static final int MOST_HOSTS = 16;
+    /** A host of IGMPv1 takes up to 10 s to answer, whatever a query asks for. */
+    private static final long SLOW_HOST_MS = 10_000;
 
     final BoxAddress address;
     final Showing showing;
@@ -24,6 +26,8 @@ final class LineMembership {
     private long endsMs;
     private long queryAtMs;
     private boolean doubted;
+    private int version = 3;
+    private long versionUntilMs;
 
     LineMembership(BoxAddress address, Showing showing, long nowMs) {
         this.address = address;
@@ -31,7 +35,21 @@ final class LineMembership {
         this.endsMs = nowMs + EXPIRY_MS;
     }
 
-    void onReport(int host, long nowMs) {
+    /** The oldest version of IGMP in which it has lately been reported. */
+    int version() {
+        return version;
+    }
+
+    /** Some older hosts ignore a query of version 3. One of version 2 stops the others from joining a source. */
+    int queryVersion() {
+        return version < 3 && address.address().source() == 0 ? 2 : 3;
+    }
+
+    void onReport(int host, int itsVersion, long nowMs) {
+        if (itsVersion <= version || nowMs >= versionUntilMs) {
+            version = itsVersion;
+            versionUntilMs = nowMs + EXPIRY_MS;
+        }
         if (hosts.size() < MOST_HOSTS) {
             hosts.add(host);
         }
@@ -45,7 +63,7 @@ final class LineMembership {
 
     /** It is from notes that may be old, and ends unless a host answers the first general queries. */
     void awaitRollCall(long nowMs) {
-        endsMs = nowMs + ROLL_CALL_MS;
+        endsMs = nowMs + ROLL_CALL_MS + slownessMs();
     }
 
     /** It ends in about a second, unless a host answers a query. */
@@ -53,18 +71,22 @@ final class LineMembership {
         if (!doubted) {
             doubted = true;
             queryAtMs = nowMs;
-            endsMs = nowMs + (long) DOUBT_QUERIES * DOUBT_QUERY_MS;
+            endsMs = nowMs + (long) DOUBT_QUERIES * DOUBT_QUERY_MS + slownessMs();
         }
     }
 
     void queryIfDue(LinePorts ports, String port, long nowMs) {
         if (doubted && nowMs >= queryAtMs) {
-            ports.query(port, address.address().group(), DOUBT_QUERY_MS - 100);
+            ports.query(port, address.address().group(), DOUBT_QUERY_MS - 100, queryVersion());
             queryAtMs = nowMs + DOUBT_QUERY_MS;
         }
     }
 
     boolean hasEnded(long nowMs) {
         return nowMs >= endsMs;
+    }
+
+    private long slownessMs() {
+        return version == 1 ? SLOW_HOST_MS : 0;
     }
 }

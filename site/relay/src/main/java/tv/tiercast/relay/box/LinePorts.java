@@ -19,14 +19,15 @@ public interface LinePorts {
     int indexOf(String port);
 
     /** Asks who on the line wants this group or, for 0, which groups are wanted. */
-    void query(String port, int group, int answerWithinMs);
+    void query(String port, int group, int answerWithinMs, int igmpVersion);
 
     /**
      * Throws {@link tv.tiercast.runtime.OperationFailedException} if the port cannot be sent to.
      *
      * @param lineKbps the line's rate, or 0 while that is not known
+     * @param rtpNumbers asked once for each datagram in RTP
      */
-    StreamSink open(String port, BoxAddress address, IntSupplier lineKbps);
+    StreamSink open(String port, BoxAddress address, IntSupplier lineKbps, IntSupplier rtpNumbers);
 
     /** The ports whose IGMP is dropped at present, because there is too much of it. */
     Set<String> flooding();

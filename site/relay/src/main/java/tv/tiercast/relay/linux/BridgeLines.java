@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.Maps;
 import com.sun.jna.LastErrorException;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -14,6 +15,7 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.linux.BridgeView;
 import tv.tiercast.forwarder.linux.PacketFilter;
 import tv.tiercast.forwarder.linux.PacketRing;
+import tv.tiercast.forwarder.linux.QueueDrops;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.protocol.BoxAddress;
 import tv.tiercast.relay.box.IgmpRecord;
@@ -29,6 +31,7 @@ public final class BridgeLines implements LinePorts {
     private final BridgeView view;
     private final PacketRing ring;
     private final IgmpSocket igmp;
+    private final QueueDrops queues = new QueueDrops();
     private final ByteBuffer scratch = ByteBuffer.allocateDirect(1 << 16);
     private volatile BridgeView.Indexes indexes;
 
@@ -46,10 +49,25 @@ public final class BridgeLines implements LinePorts {
 
     @Override
     public void listen(BiConsumer<String, List<IgmpRecord>> listener) {
-        igmp.listen((index, records) -> {
-            String port = indexes.lines().inverse().get(index);
-            if (port != null) {
-                listener.accept(port, records);
+        igmp.listen(new IgmpSocket.Hearer() {
+            private final Set<String> toldOfTags = new HashSet<>();
+
+            @Override
+            public void onReport(int index, List<IgmpRecord> records) {
+                String port = indexes.lines().inverse().get(index);
+                if (port != null) {
+                    listener.accept(port, records);
+                }
+            }
+
+            @Override
+            public void onTagged(int index) {
+                String port = indexes.lines().inverse().get(index);
+                if (port != null && toldOfTags.add(port)) {
+                    LOG.warn(
+                            "{} sends IGMP with a VLAN tag, which is refused. For boxes there, make the VLAN's own interface the bridge's port",
+                            port);
+                }
             }
         });
     }
@@ -65,22 +83,22 @@ public final class BridgeLines implements LinePorts {
     }
 
     @Override
-    public void query(String port, int group, int answerWithinMs) {
-        igmp.query(indexOf(port), group, answerWithinMs);
+    public void query(String port, int group, int answerWithinMs, int igmpVersion) {
+        igmp.query(indexOf(port), group, answerWithinMs, igmpVersion);
     }
 
     @Override
-    public StreamSink open(String port, BoxAddress address, IntSupplier lineKbps) {
-        String failure = "cannot send " + address.address() + " to " + port + ": ";
+    public StreamSink open(String port, BoxAddress address, IntSupplier lineKbps, IntSupplier rtpNumbers) {
         int index = indexOf(port);
         if (index == 0) {
-            throw new OperationFailedException(failure + "it has no carrier");
+            throw new OperationFailedException(
+                    "cannot send " + address.address() + " to " + port + ": it has no carrier");
         }
-        try {
-            return new LineSocket(index, address, lineKbps, scratch);
-        } catch (LastErrorException e) {
-            throw new OperationFailedException(failure + e.getMessage(), e);
-        }
+        // The group names the sender, so that every relay is the same one to a box.
+        DatagramPacker packer =
+                new DatagramPacker(address.rtp(), address.address().group(), rtpNumbers);
+        return new LineStream(
+                () -> new LineSocket(index, address.address()), packer, lineKbps, () -> queues.lossPpm(index), scratch);
     }
 
     @Override
@@ -93,6 +111,7 @@ public final class BridgeLines implements LinePorts {
 
     private void survey() {
         try {
+            queues.read();
             indexes = view.look();
             if (indexes.uplink() != 0) {
                 ring.bindTo(indexes.uplink());

@@ -1,10 +1,12 @@
 package tv.tiercast.relay.linux;
 
 import java.nio.ByteBuffer;
+import java.util.function.IntSupplier;
 import tv.tiercast.protocol.ts.PacketReader;
 import tv.tiercast.protocol.ts.TsPackets;
+import tv.tiercast.runtime.OperationFailedException;
 
-/** Puts one stream's packets into datagrams of seven, bare or in RTP (RFC 2250). */
+/** Puts one stream's packets into datagrams of up to seven, bare or in RTP (RFC 2250). */
 final class DatagramPacker {
     private static final int FULL_PAYLOAD_BYTES = PacketReader.PACKETS_PER_DATAGRAM * TsPackets.BYTES;
     private static final int RTP_HEADER_BYTES = 12;
@@ -12,18 +14,30 @@ final class DatagramPacker {
 
     private final boolean rtp;
     private final int rtpSender;
+    private final IntSupplier rtpNumbers;
     private final byte[] held = new byte[FULL_PAYLOAD_BYTES];
     private int heldBytes;
-    private short sequence;
+    private int payloadBytes = FULL_PAYLOAD_BYTES;
     private int clockTicks;
 
-    DatagramPacker(boolean rtp, int rtpSender) {
+    DatagramPacker(boolean rtp, int rtpSender, IntSupplier rtpNumbers) {
+        this.rtpNumbers = rtpNumbers;
         this.rtp = rtp;
         this.rtpSender = rtpSender;
     }
 
+    /** Makes no larger datagram from now on. Packets that wait are dropped. */
+    void fitInto(int roomBytes) {
+        int packets = (roomBytes - (rtp ? RTP_HEADER_BYTES : 0)) / TsPackets.BYTES;
+        if (packets < 1) {
+            throw new OperationFailedException("the port's MTU is too small for MPEG-TS");
+        }
+        payloadBytes = Math.min(FULL_PAYLOAD_BYTES, packets * TsPackets.BYTES);
+        heldBytes = 0;
+    }
+
     int fullBytes() {
-        return FULL_PAYLOAD_BYTES + (rtp ? RTP_HEADER_BYTES : 0);
+        return payloadBytes + (rtp ? RTP_HEADER_BYTES : 0);
     }
 
     /**
@@ -35,14 +49,14 @@ final class DatagramPacker {
         clockTicks = clock == TsPackets.NO_TIME ? clockTicks : (int) clock;
         into.clear();
         int at = 0;
-        while (heldBytes + length - at >= FULL_PAYLOAD_BYTES || (at == 0 && clock != TsPackets.NO_TIME)) {
+        while (heldBytes + length - at >= payloadBytes || (at == 0 && clock != TsPackets.NO_TIME)) {
             if (rtp) {
                 into.putShort(RTP_OF_MPEG_TS)
-                        .putShort(sequence++)
+                        .putShort((short) rtpNumbers.getAsInt())
                         .putInt(clockTicks)
                         .putInt(rtpSender);
             }
-            int taken = Math.min(length - at, FULL_PAYLOAD_BYTES - heldBytes);
+            int taken = Math.min(length - at, payloadBytes - heldBytes);
             into.put(held, 0, heldBytes).put(packets, at, taken);
             heldBytes = 0;
             at += taken;

@@ -36,6 +36,9 @@ final class IgmpSocket {
 
     interface Hearer {
         void onReport(int interfaceIndex, List<IgmpRecord> records);
+
+        /** IGMP of a VLAN has come, and is not read. */
+        void onTagged(int interfaceIndex);
     }
 
     private final PacketSocket socket = new PacketSocket(0, PacketFilter.igmpExceptFrom(Set.of()));
@@ -56,14 +59,16 @@ final class IgmpSocket {
         return muted;
     }
 
-    /** In version 3, which a host of version 2 reads as its own. One thread calls it. */
-    void query(int interfaceIndex, int group, int answerWithinMs) {
-        int to = group == 0 ? ALL_HOSTS : group;
+    /** To all hosts even if it is about one group, since older Linux takes nothing else from 0.0.0.0. One thread calls it. */
+    void query(int interfaceIndex, int group, int answerWithinMs, int version) {
         query.clear().position(IP_HEADER_BYTES);
-        query.putInt(QUERY << 24 | (answerWithinMs / 100) << 16).putInt(group).putInt(QUERIER_SETTINGS);
-        IgmpPackets.seal(query, 0, to);
+        query.putInt(QUERY << 24 | (answerWithinMs / 100) << 16).putInt(group);
+        if (version == 3) {
+            query.putInt(QUERIER_SETTINGS);
+        }
+        IgmpPackets.seal(query, 0, ALL_HOSTS);
         try {
-            socket.send(query, to, interfaceIndex);
+            socket.send(query, ALL_HOSTS, interfaceIndex);
         } catch (LastErrorException e) {
             LOG.debug("cannot send a query, which is as if it were lost", e);
         }
@@ -87,6 +92,8 @@ final class IgmpSocket {
             if (inPeriod.merge(index, 1 + records.size(), Integer::sum) > MOST_IN_PERIOD) {
                 mutedPeriods.put(index, MUTED_PERIODS);
                 mute();
+            } else if (heard.limit() == PacketFilter.TAGGED_BYTES) {
+                hearer.onTagged(index);
             } else if (!records.isEmpty()) {
                 hearer.onReport(index, records);
             }

@@ -3,35 +3,38 @@ package tv.tiercast.relay.linux;
 import static tv.tiercast.forwarder.linux.KernelSocket.struct;
 
 import com.sun.jna.LastErrorException;
-import com.sun.jna.Native;
-import com.sun.jna.Pointer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.IntSupplier;
-import tv.tiercast.client.Measurement;
 import tv.tiercast.forwarder.linux.KernelSocket;
-import tv.tiercast.protocol.BoxAddress;
-import tv.tiercast.relay.play.StreamSink;
+import tv.tiercast.protocol.GroupAddress;
+import tv.tiercast.runtime.OperationFailedException;
 
 /**
- * Sends one stream out of one port, past the bridge. A tick's datagrams cross the kernel as one packet, which the network
- * card or its driver cuts up. Each stream has its own socket, so that a blocked line fills no buffer but its own.
+ * Sends to one group out of one port, past the bridge. Several datagrams cross the kernel as one packet, which the network card or
+ * its driver cuts up. It keeps the source address and the MTU that it was opened with.
  */
-final class LineSocket implements StreamSink {
+final class LineSocket implements AutoCloseable {
     private static final int AF_INET = 2;
     private static final int SOCK_DGRAM = 2;
     private static final int SOL_IP = 0;
     private static final int SOL_UDP = 17;
+    private static final int SO_SNDBUF = 7;
     private static final int SO_RCVBUF = 8;
     private static final int IP_TOS = 1;
     private static final int IP_RECVERR = 11;
+    private static final int IP_MTU = 14;
     private static final int IP_TRANSPARENT = 19;
     private static final int IP_MULTICAST_IF = 32;
     private static final int IP_MULTICAST_TTL = 33;
     private static final int IP_MULTICAST_LOOP = 34;
     private static final int UDP_SEGMENT = 103;
+    private static final int EPERM = 1;
     private static final int EIO = 5;
+    private static final int EAGAIN = 11;
+    private static final int ENOBUFS = 105;
+    // What the kernel takes in one call.
+    private static final int MOST_SEGMENTS = 64;
+    private static final int MOST_BYTES = 65_507;
 
     /** CS3, the class of broadcast video in RFC 4594. */
     private static final int VIDEO_DSCP = 24;
@@ -39,22 +42,21 @@ final class LineSocket implements StreamSink {
     /** Enough for a home's router. */
     private static final int HOPS = 8;
 
-    private final KernelSocket socket = new KernelSocket(AF_INET, SOCK_DGRAM, 0);
-    private final DatagramPacker packer;
-    private final ByteBuffer scratch;
-    private final long scratchAt;
-    private final IntSupplier lineKbps;
-    private boolean segments = true;
-    private long sentBytes;
-    private long droppedBytes;
-    private long measuredMs = nowMs();
+    private static final int IP_AND_UDP_BYTES = 28;
+    /** What waits in the port's queue is charged to the socket, and a large key frame must fit. The kernel caps it at wmem_max. */
+    private static final int QUEUED_BYTES = 2 << 20;
 
-    /** @param scratch a direct buffer, which all sockets of one thread share */
-    LineSocket(int portIndex, BoxAddress to, IntSupplier lineKbps, ByteBuffer scratch) {
-        this.packer = new DatagramPacker(to.rtp(), ThreadLocalRandom.current().nextInt());
-        this.lineKbps = lineKbps;
-        this.scratch = scratch;
-        this.scratchAt = Pointer.nativeValue(Native.getDirectBufferPointer(scratch));
+    private final KernelSocket socket = new KernelSocket(AF_INET, SOCK_DGRAM, 0);
+    /** The most that one datagram can carry. */
+    final int roomBytes;
+
+    private boolean segments = true;
+    private int segmentBytes;
+
+    /** Throws {@link OperationFailedException} with the cause. */
+    LineSocket(int portIndex, GroupAddress to) {
+        ByteBuffer mtu = struct(4);
+        ByteBuffer own = struct(16);
         try {
             socket.setOption(SOL_IP, IP_MULTICAST_IF, struct(12).putInt(8, portIndex));
             set(SOL_IP, IP_MULTICAST_LOOP, 0);
@@ -62,52 +64,54 @@ final class LineSocket implements StreamSink {
             set(SOL_IP, IP_TOS, VIDEO_DSCP << 2);
             set(SOL_IP, IP_RECVERR, 1); // or else the port's queue drops in silence
             set(KernelSocket.SOL_SOCKET, SO_RCVBUF, 0);
-            set(SOL_UDP, UDP_SEGMENT, packer.fullBytes());
-            if (to.address().source() != 0) {
+            set(KernelSocket.SOL_SOCKET, SO_SNDBUF, QUEUED_BYTES);
+            if (to.source() != 0) {
                 set(SOL_IP, IP_TRANSPARENT, 1);
-                socket.bind(socketAddress(to.address().source(), 0));
+                socket.bind(socketAddress(to.source(), 0));
             }
-            socket.connect(
-                    socketAddress(to.address().group(), (int) to.address().packed()));
+            socket.connect(socketAddress(to.group(), (int) to.packed()));
+            socket.getOption(SOL_IP, IP_MTU, mtu);
+            socket.getOwnAddress(own);
         } catch (LastErrorException e) {
             socket.close();
-            throw e;
+            throw new OperationFailedException(KernelSocket.describe(e.getErrorCode()), e);
         }
+        if (own.getInt(4) == 0) {
+            socket.close();
+            throw new OperationFailedException("it has no IPv4 address");
+        }
+        roomBytes = mtu.getInt(0) - IP_AND_UDP_BYTES;
     }
 
-    @Override
-    public void send(byte[] packets, int length) {
-        int bytes = packer.pack(packets, length, scratch);
+    /**
+     * Sends datagrams that lie end to end in native memory. Returns the bytes that the port's queue has taken. For any other failure it
+     * throws {@link OperationFailedException}.
+     */
+    int send(long memory, int bytes, int datagramBytes) {
+        if (segments && segmentBytes != datagramBytes) {
+            segmentBytes = datagramBytes;
+            set(SOL_UDP, UDP_SEGMENT, datagramBytes);
+        }
+        int taken = 0;
         for (int at = 0; at < bytes; ) {
-            int size = segments ? bytes - at : Math.min(bytes - at, packer.fullBytes());
-            int error = socket.trySend(scratchAt + at, size);
+            int size = Math.min(
+                    bytes - at,
+                    segments ? Math.min(MOST_SEGMENTS, MOST_BYTES / datagramBytes) * datagramBytes : datagramBytes);
+            int error = socket.trySend(memory + at, size);
             if (error == EIO && segments) {
                 // Before Linux 6.11, only a port that makes its own checksums can be given several datagrams at once.
                 segments = false;
                 set(SOL_UDP, UDP_SEGMENT, 0);
                 continue;
             }
-            sentBytes += error == 0 ? size : 0;
-            droppedBytes += error == 0 ? 0 : size;
+            if (error != 0 && error != EAGAIN && error != ENOBUFS) {
+                throw new OperationFailedException(
+                        error == EPERM ? "its firewall drops the stream" : KernelSocket.describe(error));
+            }
+            taken += error == 0 ? size : 0;
             at += size;
         }
-    }
-
-    /** A box reports nothing, so its loss is what the port would not take. */
-    @Override
-    public Measurement measure() {
-        long nowMs = nowMs();
-        Measurement seen = new Measurement(
-                lineKbps.getAsInt() == 0 ? Measurement.UNKNOWN : lineKbps.getAsInt(),
-                sentBytes + droppedBytes == 0
-                        ? Measurement.UNKNOWN
-                        : (int) (sentBytes * 8 / Math.max(1, nowMs - measuredMs)),
-                (int) (droppedBytes * 1_000_000 / Math.max(1, sentBytes + droppedBytes)),
-                0);
-        measuredMs = nowMs;
-        sentBytes = 0;
-        droppedBytes = 0;
-        return seen;
+        return taken;
     }
 
     @Override
@@ -117,10 +121,6 @@ final class LineSocket implements StreamSink {
 
     private void set(int level, int name, int value) {
         socket.setOption(level, name, struct(4).putInt(value));
-    }
-
-    private static long nowMs() {
-        return System.nanoTime() / 1_000_000;
     }
 
     private static ByteBuffer socketAddress(int ipv4, int port) {

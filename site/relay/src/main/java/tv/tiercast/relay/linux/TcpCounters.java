@@ -16,7 +16,9 @@ final class TcpCounters {
     /** Netty's own reading of {@code struct tcp_info} ends before these fields. */
     private static final RawUnixChannelOption TCP_INFO = new RawUnixChannelOption("TCP_INFO_WHOLE", 6, 11, 184);
 
+    private static final int CONGESTION_STATE_AT = 1;
     private static final int UNACKED_AT = 24;
+    private static final int RTT_AT = 68;
     private static final int BYTES_ACKED_AT = 120;
     private static final int NOTSENT_BYTES_AT = 144;
     private static final int MIN_RTT_AT = 148;
@@ -61,7 +63,7 @@ final class TcpCounters {
         long acked = info.getLong(BYTES_ACKED_AT);
         long busy = info.getLong(BUSY_TIME_AT) - info.getLong(RWND_LIMITED_AT);
         // After a pause of this thread, nobody can tell when those bytes were sent.
-        if (System.nanoTime() - readNanos < SECONDS.toNanos(1)) {
+        if (System.nanoTime() - readNanos < SECONDS.toNanos(1) && !waitsOnlyForDistance(info)) {
             gauge.add(acked - ackedBytes, busy - busyUs, beganIdle ? Math.max(0, info.getInt(MIN_RTT_AT)) : 0);
         }
         readNanos = System.nanoTime();
@@ -72,6 +74,17 @@ final class TcpCounters {
         if (!idle) {
             readSoon();
         }
+    }
+
+    /**
+     * On a long round trip something is always on its way, however fast the link is. That says nothing of its rate, unless bytes wait to
+     * be sent, are lost, or queue up on the way.
+     */
+    static boolean waitsOnlyForDistance(ByteBuffer info) {
+        return info.getInt(UNACKED_AT) > 0
+                && info.getInt(NOTSENT_BYTES_AT) == 0
+                && info.get(CONGESTION_STATE_AT) == 0
+                && 2L * info.getInt(RTT_AT) < 3L * info.getInt(MIN_RTT_AT);
     }
 
     private void readSoon() {

@@ -161,11 +161,18 @@ final class Phone {
 
     /** Call it ten times a second. */
     void tend() {
+        if (viewer.isReplaced()) {
+            stop();
+            viewer.close();
+        }
         if (playing != null) {
             heardMs = playing.outlet.isRead() ? loop.nowMs() : heardMs;
             Reason refusal = playing.finalRefusal();
             if (refusal != null) {
                 stop(FINAL_REFUSALS.getOrDefault(refusal, HTTP_FORBIDDEN), Reasons.describe(refusal));
+                viewer.keepPlaceFor(LINGER_MS);
+            } else if (viewer.isUnrecognised() && viewer.assignment().getChannel() != playing.channel) {
+                stop(HTTP_FORBIDDEN, TicketChecks.UNRECOGNISED);
             } else if (isSilent()) {
                 stop();
             }

@@ -64,10 +64,8 @@ public final class Phones {
             serve(call);
         } else {
             checks.check(call, lapsed -> {
-                if (lapsed && byViewer.containsKey(ticket.viewer())) {
-                    call.refuse(
-                            HTTP_FORBIDDEN,
-                            "the ticket has expired or is revoked, and its viewer watches with another");
+                if (lapsed) {
+                    call.refuse(HTTP_FORBIDDEN, "the ticket has expired or is revoked");
                 } else {
                     serve(call);
                 }
@@ -139,7 +137,7 @@ public final class Phones {
             case HLS_PLAYLIST -> {
                 // A player that was left running must not take the stream back. One that was paused may start it again.
                 HlsOutlet outlet = running != null ? running : newHls();
-                if (running == null && phone.channel() != 0) {
+                if (running == null && (phone.channel() != 0 || phone.viewer.isReplaced())) {
                     call.refuse(HTTP_CONFLICT, REPLACED);
                 } else if (running != null || start(call, phone, outlet)) {
                     outlet.sendPlaylist(call);

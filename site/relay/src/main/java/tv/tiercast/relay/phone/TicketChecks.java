@@ -16,6 +16,8 @@ import tv.tiercast.runtime.Loop;
 
 /** A relay has no key, so it says Hello with each new ticket. The agent welcomes only a genuine one. */
 final class TicketChecks {
+    static final String UNRECOGNISED = "the ticket is not genuine, or its key has been retired";
+
     private static final long ANSWER_MS = 2_000;
 
     /** The agent's hint may be about another ticket that names the same viewer, so a welcome may still come. */
@@ -71,7 +73,7 @@ final class TicketChecks {
         @Override
         public void onHint(Identify.Cause cause) {
             if (cause == Identify.Cause.BAD_TICKET) {
-                failAfter(AFTER_HINT_MS, HTTP_FORBIDDEN, "the ticket is not genuine, or its key has been retired");
+                failAfter(AFTER_HINT_MS, HTTP_FORBIDDEN, UNRECOGNISED);
             }
         }
 

@@ -13,6 +13,7 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
+import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.runtime.Loop;
 
 /**
@@ -39,6 +40,9 @@ public final class ProxyViewer implements ViewerListener {
     /** After a refused change it keeps the last channel this long, so that the device can go back to it. */
     private static final long KEEP_LAST_MS = 10_000;
 
+    /** An agent that knows the ticket has answered by then, and the slate has not yet begun. */
+    private static final long UNRECOGNISED_MS = 2_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final ViewerPort port;
@@ -55,8 +59,15 @@ public final class ProxyViewer implements ViewerListener {
     /** Its place may be one that was given to another device. */
     private boolean deviceChanged;
 
+    /** Whether the session is this relay's to end. Its viewer may also watch in another player. */
+    private boolean owner;
+
+    private boolean replaced;
+    private long unrecognisedAtMs = NEVER;
+
     private @Nullable Reason refusal;
     private int wanted;
+    private int asked;
     private boolean asking;
     private boolean reportedNothing;
     private long askAtMs = Long.MIN_VALUE;
@@ -83,6 +94,11 @@ public final class ProxyViewer implements ViewerListener {
         return device;
     }
 
+    /** Whether the two have the same priority and device. */
+    public boolean isLike(ProxyViewer other) {
+        return ticket.claims().getPriority() == other.ticket.claims().getPriority() && device.equals(other.device);
+    }
+
     /** Whether that is its ticket. The time that this takes gives no secret away. */
     public boolean holds(Ticket other) {
         return ticket.claimBytes().equals(other.claimBytes()) && ticket.key().matches(other.key());
@@ -98,6 +114,16 @@ public final class ProxyViewer implements ViewerListener {
         return refusal;
     }
 
+    /** Whether another player has changed the viewer's channel since one was last wanted here. */
+    public boolean isReplaced() {
+        return replaced;
+    }
+
+    /** Whether the agent has for a while said nothing but that the ticket is bad. */
+    public boolean isUnrecognised() {
+        return loop.nowMs() >= unrecognisedAtMs;
+    }
+
     /** Whether it has no session, and needs none. */
     public boolean isIdle() {
         return viewer == null && wanted == 0;
@@ -105,6 +131,11 @@ public final class ProxyViewer implements ViewerListener {
 
     /** Finds out whether an earlier relay has left it a place. That is given up unless it is soon wanted. */
     public void recall() {
+        owner = true;
+        greet();
+    }
+
+    private void greet() {
         connected().greet();
         askAtMs = loop.nowMs() + (wanted == 0 ? ROLL_CALL_MS : GREETING_MS);
     }
@@ -118,6 +149,8 @@ public final class ProxyViewer implements ViewerListener {
     /** Asks for this channel, and reports one of these measurements every second. */
     public void want(int channel, Supplier<Measurement> measurements) {
         link = measurements;
+        replaced = false;
+        unrecognisedAtMs = NEVER;
         if (viewer != null && reportedNothing) {
             viewer.reportNow(); // or the request would be placed by a guess
         }
@@ -129,6 +162,11 @@ public final class ProxyViewer implements ViewerListener {
         setWanted(0, LINGER_MS);
     }
 
+    /** Puts off the leave that {@link #wantNothing} has begun. */
+    public void keepPlaceFor(long ms) {
+        askAtMs = loop.nowMs() + ms;
+    }
+
     /** Takes a new priority or key at once. For a new device it asks for its channel again. */
     public void renew(Ticket newTicket, String newDevice) {
         if (!newTicket.equals(ticket) || !newDevice.equals(device)) {
@@ -137,7 +175,7 @@ public final class ProxyViewer implements ViewerListener {
             device = newDevice;
             if (viewer != null) {
                 fallSilent();
-                recall();
+                greet();
             }
         }
     }
@@ -145,6 +183,8 @@ public final class ProxyViewer implements ViewerListener {
     /** Ends its part without leaving, so that another can go on with the session. */
     public void close() {
         wanted = 0;
+        owner = false;
+        held = Assignment.getDefaultInstance();
         fallSilent();
     }
 
@@ -162,10 +202,11 @@ public final class ProxyViewer implements ViewerListener {
         if (asking || isIdle() || loop.nowMs() < askAtMs) {
             return;
         }
-        if (wanted == 0 && held.getChannel() == 0) {
+        if (wanted == 0 && (held.getChannel() == 0 || !owner)) {
             fallSilent();
         } else if (!hasWhatItWants()) {
-            boolean releases = loop.nowMs() >= releaseAtMs && held.getChannel() != 0 && held.getChannel() != wanted;
+            boolean releases =
+                    owner && loop.nowMs() >= releaseAtMs && held.getChannel() != 0 && held.getChannel() != wanted;
             releaseAtMs = releases ? NEVER : releaseAtMs;
             ask(releases ? 0 : wanted);
         }
@@ -173,8 +214,26 @@ public final class ProxyViewer implements ViewerListener {
 
     @Override
     public void onAssignment(Assignment assignment) {
+        int before = held.getChannel();
         held = assignment;
+        replaced |= confirmed
+                && !asking
+                && held.getChannel() != 0
+                && held.getChannel() != before
+                && held.getChannel() != asked;
         confirmed = true;
+    }
+
+    @Override
+    public void onWelcome(boolean ticketLapsed) {
+        unrecognisedAtMs = NEVER;
+    }
+
+    @Override
+    public void onHint(Identify.Cause cause) {
+        if (cause == Identify.Cause.BAD_TICKET) {
+            unrecognisedAtMs = Math.min(unrecognisedAtMs, loop.nowMs() + UNRECOGNISED_MS);
+        }
     }
 
     @Override
@@ -199,6 +258,7 @@ public final class ProxyViewer implements ViewerListener {
     @SuppressWarnings("FutureReturnValueIgnored") // it fails only if the viewer has been closed
     private void ask(int channel) {
         asking = true;
+        asked = channel;
         Viewer asker = connected();
         (channel == 0 ? asker.leave() : asker.tune(channel)).thenAccept(answer -> onSettled(channel, answer));
     }
@@ -207,6 +267,7 @@ public final class ProxyViewer implements ViewerListener {
         asking = false;
         if (answer.getOutcome() == Answer.Outcome.ADMITTED) {
             deviceChanged = false;
+            owner = true;
             refusal = channel == wanted ? null : refusal;
             held = channel == 0 ? Assignment.getDefaultInstance() : held;
         } else if (channel == wanted) {

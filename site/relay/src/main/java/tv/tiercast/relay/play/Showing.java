@@ -1,11 +1,10 @@
 package tv.tiercast.relay.play;
 
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.client.receive.PacedPlayer;
-import tv.tiercast.client.receive.Slate;
 import tv.tiercast.client.receive.TierCache;
+import tv.tiercast.client.receive.TsProgram;
 import tv.tiercast.protocol.relay.PlayPosition;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.runtime.Loop;
@@ -21,7 +20,7 @@ public final class Showing {
     private final int channel;
     private final StreamSink sink;
     private final UplinkTiers tiers;
-    private final Supplier<Slate> slate;
+    private final ChannelSlates slates;
     private final Loop loop;
     private PacedPlayer player;
     private @Nullable ProxyViewer viewer;
@@ -29,14 +28,15 @@ public final class Showing {
     private @Nullable TierCache tier;
     private long followedMs;
     private long pictureMs;
+    private long soundMs;
     private long slateAtMs;
 
-    Showing(int channel, StreamSink sink, UplinkTiers tiers, Supplier<Slate> slate, Loop loop) {
+    Showing(int channel, StreamSink sink, UplinkTiers tiers, ChannelSlates slates, Loop loop) {
         this.loop = loop;
         this.channel = channel;
         this.sink = sink;
         this.tiers = tiers;
-        this.slate = slate;
+        this.slates = slates;
         this.player = new PacedPlayer(channel);
         this.slateAtMs = loop.nowMs() + FIRST_PICTURE_MS;
     }
@@ -77,6 +77,10 @@ public final class Showing {
                 : Optional.empty();
     }
 
+    Optional<String> fault() {
+        return sink.fault();
+    }
+
     void sendDue(byte[] scratch, long nowMs) {
         follow(nowMs);
         for (int length = scratch.length; length == scratch.length; ) {
@@ -85,8 +89,9 @@ public final class Showing {
                 sink.send(scratch, length);
             }
         }
-        if (player.pictureMs() != pictureMs) {
+        if (player.pictureMs() != pictureMs || (player.soundMs() != soundMs && slates.isRadio(channel))) {
             pictureMs = player.pictureMs();
+            soundMs = player.soundMs();
             slateAtMs = nowMs + STILL_MS;
         }
     }
@@ -116,7 +121,8 @@ public final class Showing {
         }
         boolean denied = place.getKbps() == 0 && (admitted || hadTier || (viewer != null && viewer.refusal() != null));
         if ((denied || nowMs >= slateAtMs) && !player.showsSlate()) {
-            player.showSlate(slate.get(), tier != null ? tier : tiers.example(), nowMs);
+            TsProgram own = tier == null ? null : tier.program();
+            player.showSlate(slates.loop(), own != null ? own : slates.likelyProgram(channel), nowMs);
             tier = null;
         }
         if (place.getKbps() > 0 && (tier == null || nowMs - tier.heardMs() >= UplinkTiers.GONE_MS)) {

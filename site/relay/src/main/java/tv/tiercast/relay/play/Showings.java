@@ -2,11 +2,11 @@ package tv.tiercast.relay.play;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
-import tv.tiercast.client.receive.Slate;
 import tv.tiercast.protocol.ts.TsPackets;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
@@ -28,25 +28,25 @@ public final class Showings {
     private final Platform platform;
     private final Loop loop;
     private final UplinkTiers tiers;
-    private final Supplier<Slate> slate;
+    private final ChannelSlates slates;
     private final Set<Showing> all = new LinkedHashSet<>();
     private final byte[] scratch = new byte[MOST_PACKETS * TsPackets.BYTES];
     private final RecentLines failures = new RecentLines();
     private long tickedMs;
     private long ticks;
 
-    public Showings(Platform platform, Loop loop, UplinkTiers tiers, Supplier<Slate> slate) {
+    public Showings(Platform platform, Loop loop, UplinkTiers tiers, ChannelSlates slates) {
         this.platform = platform;
         this.loop = loop;
         this.tiers = tiers;
-        this.slate = slate;
+        this.slates = slates;
         tickedMs = loop.nowMs();
         loop.execute(this::tick);
     }
 
     /** It shows the slate after a while, unless it is given a viewer. */
     public Showing open(int channel, StreamSink sink) {
-        Showing showing = new Showing(channel, sink, tiers, slate, loop);
+        Showing showing = new Showing(channel, sink, tiers, slates, loop);
         all.add(showing);
         return showing;
     }
@@ -66,6 +66,18 @@ public final class Showings {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** The viewers to which this machine cannot send, by the cause. */
+    public ListMultimap<String, Long> dark() {
+        ListMultimap<String, Long> dark = LinkedListMultimap.create();
+        for (Showing each : all) {
+            ProxyViewer viewer = each.viewer();
+            if (viewer != null) {
+                each.fault().ifPresent(cause -> dark.put(cause, viewer.number()));
+            }
+        }
+        return dark;
     }
 
     /** Whether it has had fewer than half of its ticks since the last call, which was this long ago. */

@@ -1,5 +1,6 @@
 package tv.tiercast.relay.play;
 
+import java.util.Optional;
 import tv.tiercast.client.Measurement;
 
 /** Where one viewer's stream goes. Only the relay's loop calls it, and no call may block. */
@@ -12,6 +13,11 @@ public interface StreamSink {
 
     /** What it has seen of the viewer's link since the last call, a second ago. */
     Measurement measure();
+
+    /** Why this machine has for some time been unable to send it, if that is so. */
+    default Optional<String> fault() {
+        return Optional.empty();
+    }
 
     void close();
 }

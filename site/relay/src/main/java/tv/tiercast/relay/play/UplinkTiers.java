@@ -1,8 +1,10 @@
 package tv.tiercast.relay.play;
 
+import com.google.common.cache.CacheBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.client.receive.TierCache;
+import tv.tiercast.client.receive.TsProgram;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.protocol.viewer.Assignment;
@@ -52,6 +55,11 @@ public final class UplinkTiers implements MulticastSwitch.Tap {
 
     /** By address and port. The lists are replaced, and never changed. */
     private final Map<Long, List<Inflow>> groups = new ConcurrentHashMap<>();
+
+    private final Map<Long, TsProgram> programs = CacheBuilder.newBuilder()
+            .maximumSize(MOST_GROUPS)
+            .<Long, TsProgram>build()
+            .asMap();
 
     private long keepMs = TierCache.KEEP_MS;
     private long periodMs;
@@ -110,14 +118,9 @@ public final class UplinkTiers implements MulticastSwitch.Tap {
         return null;
     }
 
-    /** Any tier whose program is known. An operator's channels mostly have the same codecs. */
-    @Nullable
-    TierCache example() {
-        return groups.values().stream()
-                .map(senders -> senders.get(0).cache)
-                .filter(TierCache::hasPictures)
-                .findFirst()
-                .orElse(null);
+    /** The program that each group had when it was last seen, by address and port. */
+    Map<Long, TsProgram> programs() {
+        return programs;
     }
 
     private @Nullable Inflow inflowOf(long address, int source, long nowMs) {
@@ -139,6 +142,8 @@ public final class UplinkTiers implements MulticastSwitch.Tap {
         long bytes = 0;
         for (Map.Entry<Long, List<Inflow>> group : groups.entrySet()) {
             List<Inflow> live = new ArrayList<>(group.getValue());
+            Optional.ofNullable(live.get(0).cache.program())
+                    .ifPresent(program -> programs.put(group.getKey(), program));
             if (live.removeIf(inflow -> nowMs - inflow.cache.heardMs() >= GONE_MS)) {
                 groups.compute(group.getKey(), (address, all) -> live.isEmpty() ? null : List.copyOf(live));
             }

@@ -15,24 +15,24 @@ class IgmpRecordTest {
 
     @ParameterizedTest
     @CsvSource({
-        "12000000 ef090001, true",
-        "16000000 ef090001, true",
-        "17000000 ef090001, false",
-        "22000000 00000001 04000000 ef090001, true",
-        "22000000 00000001 02000000 ef090001, true",
-        "22000000 00000001 03000000 ef090001, false",
-        "22000000 00000001 01000001 ef090001 c0000201, true",
-        "22000000 00000001 05000001 ef090001 c0000201, true",
-        "22000000 00000001 06000001 ef090001 c0000201, false"
+        "12000000 ef090001, true, 1",
+        "16000000 ef090001, true, 2",
+        "17000000 ef090001, false, 2",
+        "22000000 00000001 04000000 ef090001, true, 3",
+        "22000000 00000001 02000000 ef090001, true, 3",
+        "22000000 00000001 03000000 ef090001, false, 3",
+        "22000000 00000001 01000001 ef090001 c0000201, true, 3",
+        "22000000 00000001 05000001 ef090001 c0000201, true, 3",
+        "22000000 00000001 06000001 ef090001 c0000201, false, 3"
     })
-    void eachVersionsJoinsAndLeavesAreRead(String message, boolean joins) {
-        assertThat(IgmpRecord.allIn(packet(message))).containsExactly(new IgmpRecord(HOST, GROUP, joins));
+    void eachVersionsJoinsAndLeavesAreRead(String message, boolean joins, int version) {
+        assertThat(IgmpRecord.allIn(packet(message))).containsExactly(new IgmpRecord(HOST, GROUP, joins, version));
     }
 
     @Test
     void aReportsLeavesComeBeforeItsJoins() {
         assertThat(IgmpRecord.allIn(packet("22000000 00000002 05010001 ef090002 c0000201 aaaaaaaa 03000000 ef090001")))
-                .containsExactly(new IgmpRecord(HOST, GROUP, false), new IgmpRecord(HOST, GROUP + 1, true));
+                .containsExactly(new IgmpRecord(HOST, GROUP, false, 3), new IgmpRecord(HOST, GROUP + 1, true, 3));
     }
 
     @Test

@@ -5,6 +5,7 @@ import static tv.tiercast.protocol.ts.TsPackets.BYTES;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.ts.TsDatagrams;
@@ -17,7 +18,7 @@ class DatagramPackerTest {
 
     @Test
     void packetsWaitForAFullDatagramUnlessTheClockIsAmongThem() {
-        DatagramPacker packer = new DatagramPacker(false, 0);
+        DatagramPacker packer = new DatagramPacker(false, 0, () -> 0);
 
         assertThat(pack(packer, 5, false)).isZero();
         assertThat(pack(packer, 11, true)).isEqualTo(14 * BYTES);
@@ -28,7 +29,7 @@ class DatagramPackerTest {
 
     @Test
     void rtpNumbersEachDatagramAndTheLargestTickFitsOneCall() {
-        DatagramPacker packer = new DatagramPacker(true, 77);
+        DatagramPacker packer = new DatagramPacker(true, 77, new AtomicInteger()::getAndIncrement);
         pack(packer, 13, false);
 
         assertThat(pack(packer, Showings.MOST_PACKETS, true))

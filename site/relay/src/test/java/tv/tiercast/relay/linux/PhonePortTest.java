@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -15,6 +16,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +34,7 @@ import tv.tiercast.relay.phone.PhoneCall;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.real.RealPlatform;
 import tv.tiercast.runtime.real.WebSettings;
+import tv.tiercast.testing.OpenBug;
 
 @EnabledOnOs(OS.LINUX)
 @Timeout(120)
@@ -40,6 +45,7 @@ class PhonePortTest {
 
     private final RealPlatform platform = RealPlatform.withoutLinks();
     private final byte[] segment = new byte[20 << 20];
+    private final BlockingQueue<PhoneCall> unanswered = new LinkedBlockingQueue<>();
     private int port;
 
     @BeforeEach
@@ -101,7 +107,28 @@ class PhonePortTest {
                 .hasMessageContaining("--tls-cert");
     }
 
+    @Test
+    void aPlayerThatWaitsAtAHungRelayIsLetGoWhenAnotherTakesOver() throws Exception {
+        BlockingQueue<PhoneCall> taken = new LinkedBlockingQueue<>();
+        try (Closer phones = Closer.create()) {
+            phones.register(ask("GET /channels/5/live.m3u8?ticket=$"));
+            PhoneCall waiting = unanswered.take();
+            new PhonePort(platform, Address.loopback(port), WebSettings.PLAIN).open(taken::add);
+            while (taken.poll(50, TimeUnit.MILLISECONDS) == null) {
+                phones.register(ask("GET /channels/5.ts?ticket=$"));
+            }
+
+            OpenBug.breaks(
+                    "A player's connection to a hung relay stays open after the takeover.",
+                    () -> assertThat(waiting.connection().isOpen()).isFalse());
+        }
+    }
+
     private void echo(PhoneCall call) {
+        if (call.kind() == PhoneCall.Kind.HLS_PLAYLIST) {
+            unanswered.add(call);
+            return;
+        }
         String read = call.kind() + " " + call.channel() + " " + call.device() + " " + call.origin();
         call.connection()
                 .answer(

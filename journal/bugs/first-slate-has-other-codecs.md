@@ -1,0 +1,13 @@
+# A refused box stayed on the slate after its admission
+
+**Found by** the `reports` tester, a model, with `refused-box-stays-on-slate-of-other-codecs.py` and `box-that-began-on-the-slate-has-no-sound.py`.
+
+**How it showed.** ffmpeg decoded nothing of an MPEG-2 channel, after a slate in H.264. At an empty site it had no sound on an AC-3 channel, after a slate in AAC.
+
+**Cause.** A stream that began with the slate borrowed any channel's program, or the slate's own. ffmpeg chooses its decoders once.
+
+**Fix.** `ChannelSlates` takes the program that one of the channel's tiers last had, whoever watched it. Failing that it takes another channel's in the catalog's codec, or makes one up in that codec.
+
+**Still open.** The second script still shows its bug. Until a channel has once arrived, a site where it has AC-3 looks the same as one where it has AAC, since the catalog names only the picture's codec. By reasoning, listing every sound in the slate does not help, as ffmpeg then picks one for good. It takes a new field in the catalog.
+
+**Test.** `UnusualBoxesTest.aFirstSlateHasTheProgramThatItsChannelLastHad` and the two after it, of which the last is an expected failure.

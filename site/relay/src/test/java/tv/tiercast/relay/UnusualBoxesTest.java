@@ -1,0 +1,181 @@
+package tv.tiercast.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.relay.RelayRig.MPEG2_CHANNEL;
+import static tv.tiercast.relay.RelayRig.SLATE;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.client.receive.TsProgram;
+import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.relay.ChannelGuide;
+import tv.tiercast.protocol.ts.TsPackets;
+import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.OpenBug;
+
+/** Older boxes, players that choose their decoders once, and odd channels. */
+class UnusualBoxesTest {
+    private static final String LINE = "one";
+    private static final int BOX = 100;
+    private static final int OTHER_BOX = 101;
+    private static final int PICTURE_PID = 0x100;
+
+    private final RelayRig rig = new RelayRig();
+    private Machine first;
+
+    @BeforeEach
+    void serveALineOfTwoRows() {
+        rig.addRow(1, LINE, Priority.PREMIUM);
+        rig.addRow(2, LINE, Priority.BASIC);
+        first = rig.startRelay("first");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void anOlderBoxKeepsItsStreamThroughAnothersLeaveAndATakeover(int version) {
+        rig.igmpVersion = version;
+        rig.join(LINE, BOX, 1);
+        rig.startRelay("second");
+        rig.leave(LINE, OTHER_BOX, 1);
+        rig.run(90_000);
+        assertThat(rig.seenOn(LINE)).containsExactly(1);
+        assertThat(rig.streamsOpened).isOne();
+
+        takeOver();
+        rig.run(20_000);
+        assertThat(rig.seenOn(LINE)).containsExactly(1);
+        assertThat(rig.streamsOpened).isEqualTo(2);
+    }
+
+    @Test
+    void rtpNumbersGoOnThroughAFlapARejoinAndATakeover() {
+        rig.join(LINE, BOX, 1);
+        rig.startRelay("second");
+        rig.unplugged.add(LINE);
+        rig.run(1_500);
+        rig.unplugged.clear();
+        rig.run(3_000);
+        rig.leave(LINE, BOX, 1);
+        rig.run(3_000);
+        rig.join(LINE, BOX, 1);
+        rig.run(3_000);
+        takeOver();
+
+        assertThat(rig.seenOn(LINE)).containsExactly(1);
+        assertThat(rig.rtpNumbersSent).isSorted().doesNotHaveDuplicates();
+    }
+
+    @Test
+    void rtpNumbersGoOnWithoutTheLastRelaysNotes() {
+        rig.join(LINE, BOX, 1);
+        rig.startRelay("second");
+        first.pause();
+        rig.forgetNotes();
+        takeOver();
+
+        assertThat(rig.seenOn(LINE)).containsExactly(1);
+        OpenBug.breaks(
+                "If the relay and the forwarder fail together, RTP numbers start again.",
+                () -> assertThat(rig.rtpNumbersSent).isSorted());
+    }
+
+    @Test
+    void aChannelChangeTakesAFreeRowThatComesFirst() {
+        rig.join(LINE, BOX, 1);
+        rig.join(LINE, OTHER_BOX, 2);
+        rig.run(1_000);
+        rig.leave(LINE, BOX, 1);
+        rig.run(5_000);
+        rig.leave(LINE, OTHER_BOX, 2);
+        rig.join(LINE, OTHER_BOX, 3);
+        rig.run(3_000);
+
+        assertThat(List.of(rig.agent.channelOf(1), rig.agent.channelOf(2))).containsExactly(3, 0);
+    }
+
+    @Test
+    void severalBoxesThatWaitForARowAllGetTheSlate() {
+        IntStream.rangeClosed(1, 6).forEach(box -> rig.join(LINE, BOX + box, box));
+        rig.run(5_000);
+
+        assertThat(rig.seenOn(LINE)).containsExactly(1, 2, SLATE, SLATE, SLATE, SLATE);
+    }
+
+    @Test
+    void aBoxToWhichNothingCanBeSentIsDarkWithTheCause() {
+        rig.join(LINE, BOX, 1);
+        rig.sendFailure = "it has no IPv4 address";
+        rig.run(1_000);
+
+        assertThat(rig.dark).containsExactly(1L);
+        assertThat(rig.faults).singleElement().asString().contains(rig.sendFailure);
+    }
+
+    @Test
+    void aFirstSlateHasTheProgramThatItsChannelLastHad() {
+        rig.offAir.clear();
+        rig.run(3_000);
+        rig.offAir.add(MPEG2_CHANNEL);
+        rig.run(60_000);
+
+        assertThat(refusedProgram()).isEqualTo(admittedProgram());
+    }
+
+    @Test
+    void orElseTheCatalogsCodec() {
+        rig.guide.putChannels(
+                MPEG2_CHANNEL, ChannelGuide.Entry.newBuilder().setCodec("mpeg2").build());
+        rig.run(1_000);
+
+        assertThat(refusedProgram()).isEqualTo(admittedProgram());
+    }
+
+    @Test
+    void orElseTheCodecsThatTheChannelTurnsOutToHave() {
+        TsProgram slate = refusedProgram();
+        TsProgram own = admittedProgram();
+
+        OpenBug.breaks(
+                "A first slate must guess the codecs that neither the relay has seen nor the catalog names.",
+                () -> assertThat(slate).isEqualTo(own));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soundHoldsTheSlateOffOnlyOnRadio(boolean radio) {
+        rig.guide.putChannels(1, ChannelGuide.Entry.newBuilder().setRadio(radio).build());
+        rig.join(LINE, BOX, 1);
+        rig.run(1_000);
+        rig.damage.put(1, (data, at) -> data[at + 1] |= (byte) (TsPackets.pid(data, at) == PICTURE_PID ? 0x80 : 0));
+        rig.run(15_000);
+
+        assertThat(rig.seenOn(LINE)).containsExactly(radio ? 1 : SLATE);
+    }
+
+    private TsProgram refusedProgram() {
+        rig.agent.refusal = Reason.BUDGET;
+        rig.join(LINE, BOX, MPEG2_CHANNEL);
+        rig.run(2_000);
+        assertThat(rig.seenOn(LINE)).containsExactly(SLATE);
+        return rig.lastProgram();
+    }
+
+    private TsProgram admittedProgram() {
+        rig.agent.refusal = null;
+        rig.offAir.clear();
+        rig.run(8_000);
+        assertThat(rig.seenOn(LINE)).containsExactly(MPEG2_CHANNEL);
+        return rig.lastProgram();
+    }
+
+    private void takeOver() {
+        first.kill();
+        rig.serving = "second";
+        rig.run(2_000);
+    }
+}
