@@ -61,6 +61,7 @@ Read these first. They shaped the product most.
 - [one-order-for-a-source](one-order-for-a-source.md): A source's withdrawals and readings share one order.
 - [dead-tiers](dead-tiers.md): A dead lowest tier stays an option, so leaving it is an ordinary raise.
 - [lines-as-a-constraint](lines-as-a-constraint.md): The planner keeps to a line's rate, in place of dividing it beforehand.
+- [who-owns-a-lines-load](who-owns-a-lines-load.md): The planner judges every request and move on a line, and giving way is no failure.
 - [planning-on-cohorts](planning-on-cohorts.md): Viewers that no rule tells apart are planned as one.
 - [priced-rides](priced-rides.md): A little uplink buys riders their own groups, which closed half of the gap in lost picture.
 - [channel-priority-and-reserve](channel-priority-and-reserve.md): A channel's rules are part of the catalog, and each site writes their sum into its ledger.

@@ -66,6 +66,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [dashboard-doubles-at-change-of-leader](dashboard-doubles-at-change-of-leader.md): The dashboard doubled viewers and budgets when a leader changed.
 - [data-folders-are-world-readable](data-folders-are-world-readable.md): Any local user could read the master ticket key.
 - [dead-forwarder-darkens-its-sites](dead-forwarder-darkens-its-sites.md): A dead forwarder darkens its sites.
+- [dearer-ladder-drops-a-divided-line](dearer-ladder-drops-a-divided-line.md): A slightly dearer ladder dropped every screen of a divided line.
 - [departed-viewers-fill-the-site](departed-viewers-fill-the-site.md): Viewers that had left filled the site.
 - [directories-queue-behind-a-slow-disk](directories-queue-behind-a-slow-disk.md): Directories queued without bound behind a slow disk.
 - [disk-of-earlier-restore](disk-of-earlier-restore.md): A disk from an earlier restore of the same backup replaced the cluster's settings.
@@ -98,10 +99,13 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [founding-file-is-refused-by-the-last-release](founding-file-is-refused-by-the-last-release.md): The last release refused a new key folder.
 - [full-site-calls-new-joins-too-old](full-site-calls-new-joins-too-old.md): A full site called new joins `TOO_OLD`.
 - [full-site-keeps-reading](full-site-keeps-reading.md): At a full site, a link reading could not be withdrawn.
+- [full-site-stays-on-a-dead-tier](full-site-stays-on-a-dead-tier.md): A full site left its viewers on a dead tier for a minute.
+- [giving-way-starts-a-hold-down](giving-way-starts-a-hold-down.md): Giving way to a mate started a hold-down.
 - [gone-stops-a-serving-controller](gone-stops-a-serving-controller.md): `gone` put out controllers that were serving.
 - [grant-loses-its-token](grant-loses-its-token.md): `access grant --profile` made a token and then lost it.
 - [grouped-number-read-as-fraction](grouped-number-read-as-fraction.md): `25.000` in a viewer table was read as 25 kbit/s.
 - [half-emoji-kills-every-controller](half-emoji-kills-every-controller.md): Half an emoji stopped every controller for good.
+- [handoffs-overfill-a-port](handoffs-overfill-a-port.md): Handoffs ignored a port's rate.
 - [history-keeps-a-full-disk](history-keeps-a-full-disk.md): On a full disk, the history never gave way to the log.
 - [hls-example-leaves-its-tier](hls-example-leaves-its-tier.md): The hls example left its tier after one failed segment.
 - [hls-example-measures-the-pace](hls-example-measures-the-pace.md): The hls example took a low-latency stream's pace for its link.
@@ -113,6 +117,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [invented-addresses-at-a-bridge](invented-addresses-at-a-bridge.md): Invented addresses at a site that steers video.
 - [jitter-never-raises](jitter-never-raises.md): Readings that wobbled kept a recovered site low, and later rises put off earlier ones.
 - [join-after-a-pause-ignores-report](join-after-a-pause-ignores-report.md): A join after a minute's pause ignored its own report.
+- [join-beside-a-raise-overfills-a-line](join-beside-a-raise-overfills-a-line.md): A join and a neighbour's raise together overfilled their line.
 - [join-commits-an-invalid-network](join-commits-an-invalid-network.md): A join commits a network that no operator could apply.
 - [large-agent-on-the-default-heap](large-agent-on-the-default-heap.md): An agent with many sites and the default heap stalls.
 - [large-backup-cannot-be-restored](large-backup-cannot-be-restored.md): A large backup could not be restored.
@@ -134,6 +139,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [lone-restored-founder-ignores-peers](lone-restored-founder-ignores-peers.md): A controller that was restored alone trusted an old disk, whatever its `--peer`.
 - [long-bursts-look-drained](long-bursts-look-drained.md): A group with long bursts was learnt to have no gaps.
 - [look-ups-strand-and-stall-viewers](look-ups-strand-and-stall-viewers.md): A name server's fault stranded viewers, or stalled them.
+- [loss-splits-a-group-on-a-full-line](loss-splits-a-group-on-a-full-line.md): A basic screen's loss split a group, and lowered its critical mate.
 - [lost-answer-sends-change-twice](lost-answer-sends-change-twice.md): A command sent a change twice, and reported the second copy's refusal.
 - [lost-disk-drops-stopped-monitors-reading](lost-disk-drops-stopped-monitors-reading.md): An empty forwarder disk ended a stopped monitor's reading.
 - [lost-fallback-number-reused](lost-fallback-number-reused.md): A record reused the number of a lost fallback.
@@ -142,6 +148,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [lowered-share-commits-for-ever](lowered-share-commits-for-ever.md): A lowered share committed records for ever.
 - [m3u-entry-dropped-unnamed](m3u-entry-dropped-unnamed.md): An M3U entry without an address was dropped unnamed.
 - [many-shards-lose-quorum-to-reads](many-shards-lose-quorum-to-reads.md): With many shards, reads raised a false `no_quorum`.
+- [mate-ends-patience-with-an-outage](mate-ends-patience-with-an-outage.md): A basic mate made a critical screen follow a short outage.
 - [mean-stands-in-for-budget](mean-stands-in-for-budget.md): A minute's mean stood in for the budget.
 - [mend-guesses-after-a-lost-table](mend-guesses-after-a-lost-table.md): A mend guesses what a lost table held.
 - [mend-takes-back-a-last-raise](mend-takes-back-a-last-raise.md): A mend takes back a raise of the forwarder's last 100 ms.
@@ -184,6 +191,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [own-loss-under-the-peak-strands-viewers](own-loss-under-the-peak-strands-viewers.md): Own loss just above a shared one strands viewers on the lowest tier.
 - [own-overflow-under-the-peak-is-never-lowered](own-overflow-under-the-peak-is-never-lowered.md): An overflow that a quarter of the viewers have is never lowered.
 - [owner-cut-from-viewers-drops-them](owner-cut-from-viewers-drops-them.md): An owner that its viewers could not reach dropped them all.
+- [paced-screen-is-lowered-out-of-turn](paced-screen-is-lowered-out-of-turn.md): When a mixed line shrank, the paced critical screen was lowered first.
 - [paced-viewers-climb-into-an-overflow](paced-viewers-climb-into-an-overflow.md): Paced viewers are tried ever higher into an overflow.
 - [paced-viewers-still-climb](paced-viewers-still-climb.md): Paced viewers still climb after a quiet second or a restart.
 - [parked-beside-a-recovered-link](parked-beside-a-recovered-link.md): Viewers were parked though one whose link had recovered could share their group.
@@ -235,6 +243,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [replaced-owners-mend-is-judged](replaced-owners-mend-is-judged.md): The checker reports a lowering that no viewer was given.
 - [replacing-controllers-loses-history](replacing-controllers-loses-history.md): Replacing controllers in turn lost the history.
 - [report-blames-a-sound-link](report-blames-a-sound-link.md): The report blamed a cut of a link that had never changed.
+- [request-shields-a-basic-screen](request-shields-a-basic-screen.md): A basic screen that waited for an answer had its critical mate lowered.
 - [request-that-fits-expires-an-audience](request-that-fits-expires-an-audience.md): A request that fitted ended an absent audience's sessions.
 - [restart-ends-a-slow-viewers-claim](restart-ends-a-slow-viewers-claim.md): A restart of the agent ends the claim of a viewer that reports seldom.
 - [restless-site-refuses-for-an-unmet-claim](restless-site-refuses-for-an-unmet-claim.md): A restless site refused joins for a claim that it never met.
@@ -283,6 +292,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [second-upgrade-revives-reading](second-upgrade-revives-reading.md): An upgrade after a roll-back brought back a withdrawn reading.
 - [second-upgrade-undoes-an-apply](second-upgrade-undoes-an-apply.md): A second upgrade takes a stale `catalog` file for lost history (open).
 - [seldom-old-ticket-demotes-a-viewer](seldom-old-ticket-demotes-a-viewer.md): A second player that seldom shows an old ticket demotes the viewer.
+- [seldom-reporter-makes-a-mate-flap](seldom-reporter-makes-a-mate-flap.md): A mate that reported every 6 s made a critical screen flap.
 - [shaka-that-catches-up-is-lowered](shaka-that-catches-up-is-lowered.md): A healthy player that caught up with the live edge was lowered.
 - [shared-loss-blamed-on-viewers](shared-loss-blamed-on-viewers.md): Loss that every viewer shared was blamed on each one's line.
 - [shared-loss-lowers-a-stream-below-its-peak](shared-loss-lowers-a-stream-below-its-peak.md): Shared loss drove a stream below its peak to the lowest tier.
@@ -357,6 +367,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [unnumbered-withdrawal-misses-a-cut](unnumbered-withdrawal-misses-a-cut.md): A withdrawal without a sequence does not stop a cut that is on its way.
 - [unplanned-requests-are-never-refused](unplanned-requests-are-never-refused.md): A request that waited seconds to be planned was not refused.
 - [unplayable-for-max-groups](unplayable-for-max-groups.md): A playable channel was refused as `UNPLAYABLE`.
+- [unreported-join-takes-a-mates-room](unreported-join-takes-a-mates-room.md): A join without a report took a critical mate's room.
 - [unsaved-forwarder-called-safe](unsaved-forwarder-called-safe.md): A forwarder that could not save was called safe to restart.
 - [unsettled-join-is-never-called-off](unsettled-join-is-never-called-off.md): The example viewers left an unsettled join behind.
 - [unspent-claim-blocks-all](unspent-claim-blocks-all.md): A claim in the last 1% was never met, yet blocked all lower priorities.
@@ -367,10 +378,13 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [viewer-ignores-the-redirect-back](viewer-ignores-the-redirect-back.md): A viewer that followed its agent's name away from the owner never came back.
 - [viewer-message-stops-agent](viewer-message-stops-agent.md): An exception over a viewer's message stopped the agent.
 - [viewers-cannot-reach-their-agent](viewers-cannot-reach-their-agent.md): Viewers that could not reach their agent expired, or heard of no move.
+- [waiting-joins-pass-a-lines-limit](waiting-joins-pass-a-lines-limit.md): Joins that waited passed a line's limit of 64 screens.
+- [weak-phone-pins-a-paced-tv](weak-phone-pins-a-paced-tv.md): A phone's weak Wi-Fi pinned a paced critical TV to its lowest tier.
 - [web-players-use-up-the-descriptors](web-players-use-up-the-descriptors.md): Two lanes of web players took all the files.
 - [weeks-peak-below-the-hours](weeks-peak-below-the-hours.md): A channel's peak over a week was below its peak over an hour.
 - [what-players-still-suffer](what-players-still-suffer.md): Faults of players and their clocks that stay.
 - [why-blames-a-line-without-evidence](why-blames-a-line-without-evidence.md): `why` blamed a viewer's line where the site could not know.
+- [why-blames-the-player-for-a-full-port](why-blames-the-player-for-a-full-port.md): `why` blamed the player for a full port.
 - [why-calls-web-viewer-untold](why-calls-web-viewer-untold.md): `why` called a web player untold, though every answer told it.
 - [why-hides-a-viewer-that-cannot-be-told](why-hides-a-viewer-that-cannot-be-told.md): After an agent's restart, `why` hid that a viewer had not been told.
 - [why-shows-a-move-that-was-never-made](why-shows-a-move-that-was-never-made.md): While the forwarder was down, `why` showed moves that were never made.

@@ -15,6 +15,7 @@ public final class Reasons {
         return switch (reason) {
             case REQUESTED -> "it asked for this channel";
             case OWN_LINK -> "its own link";
+            case SHARED_PORT -> "the room that other screens leave on its port";
             case LOSS -> "packet loss on its link";
             case BUDGET -> "no room in the site's budget";
             case PRIORITY -> "the room goes to a higher priority";

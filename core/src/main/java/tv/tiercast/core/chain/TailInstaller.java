@@ -5,6 +5,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.Tenure.Outcome;
 import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
@@ -233,6 +234,10 @@ final class TailInstaller {
         long version = install.getRecords(install.getRecordsCount() - 1).getVersion();
         underWay++;
         install.setEpoch(appender.owner().getEpoch()).setChained(true);
+        Lineup catalog = parts.world().lastCatalog();
+        if (catalog != null) {
+            install.putAllPortKbps(catalog.config().getPolicy().getPortKbpsMap());
+        }
         parts.calls().install(install, answer -> onAnswer(answer, version, early));
     }
 

@@ -359,6 +359,11 @@ public final class Ledger {
         return members.tickets.get(slot);
     }
 
+    /** That of its {@link #ticket}; empty if it names none. */
+    public String port(int slot) {
+        return members.tickets.portAt(slot);
+    }
+
     public Priority priority(int slot) {
         return Priorities.ofRank(rank(slot));
     }

@@ -112,7 +112,7 @@ final class TicketTerms {
         }
     }
 
-    private String portAt(int slot) {
+    String portAt(int slot) {
         return slot < ports.length ? Objects.requireNonNullElse(ports[slot], "") : "";
     }
 

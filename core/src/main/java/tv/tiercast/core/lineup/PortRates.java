@@ -1,5 +1,6 @@
 package tv.tiercast.core.lineup;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -17,13 +18,29 @@ public final class PortRates {
     private static final int MAX_PATTERNS = 64;
     private static final Pattern FORM = Pattern.compile("(?!.*\\*[^/])\\p{Graph}{1,32}(?<!/)");
 
+    public static final PortRates NONE = new PortRates(List.of());
+
     private record Rate(String pattern, int kbps) {}
 
     private final List<Rate> mostExactFirst;
 
     PortRates(Map<String, Integer> kbpsByPattern) {
+        this(sorted(kbpsByPattern));
         check(kbpsByPattern);
-        mostExactFirst = kbpsByPattern.entrySet().stream()
+    }
+
+    private PortRates(List<Rate> mostExactFirst) {
+        this.mostExactFirst = mostExactFirst;
+    }
+
+    /** For those that an agent passes on. A bad one can cost only handoffs, so it is no error. */
+    public static PortRates unchecked(Map<String, Integer> kbpsByPattern) {
+        return kbpsByPattern.isEmpty() ? NONE : new PortRates(sorted(kbpsByPattern));
+    }
+
+    private static List<Rate> sorted(Map<String, Integer> kbpsByPattern) {
+        return kbpsByPattern.entrySet().stream()
+                .limit(MAX_PATTERNS)
                 .map(entry -> new Rate(entry.getKey(), entry.getValue()))
                 .sorted(Comparator.<Rate>comparingInt(
                                 rate -> -rate.pattern.replace("*", "").length())
@@ -40,6 +57,10 @@ public final class PortRates {
         kbpsByPattern.forEach(PortRates::checkOne);
     }
 
+    public boolean isEmpty() {
+        return mostExactFirst.isEmpty();
+    }
+
     /** 0 for a port without a rate. */
     public int kbps(String port) {
         for (Rate rate : mostExactFirst) {
@@ -48,6 +69,18 @@ public final class PortRates {
             }
         }
         return 0;
+    }
+
+    /** Of a port and those that it is inside, as {@code pon3/home17} is inside {@code pon3}, the ones with a rate. */
+    public List<String> around(String port) {
+        List<String> rated = new ArrayList<>(1);
+        for (int end = port.length(); end > 0; end = port.lastIndexOf('/', end - 1)) {
+            String name = port.substring(0, end);
+            if (kbps(name) > 0) {
+                rated.add(name);
+            }
+        }
+        return rated;
     }
 
     private static void checkOne(String pattern, int kbps) {

@@ -64,9 +64,13 @@ public final class LineScreen {
         return state;
     }
 
-    /** The tier that it is likely to be given with this state; 0 if it can play none. */
-    public int likelyKbps(int withState) {
-        return canPlay() ? goalKbps(LinkState.ceilingKbps(withState)) : 0;
+    boolean isAboveItsCeiling() {
+        return isMeasured() && LinkState.ceilingKbps(state) < heldKbps;
+    }
+
+    /** Whether it is paced, and would try a higher tier than it holds, which its due does not reach. */
+    boolean needsTrial() {
+        return LinkState.has(state, LinkState.TRIAL) && wantedKbps > heldKbps && kbpsUpTo(dueKbps) == heldKbps;
     }
 
     /** The most that it may come to hold. */
@@ -83,7 +87,7 @@ public final class LineScreen {
         return LinkState.isFresh(state) && canPlay();
     }
 
-    boolean canPlay() {
+    private boolean canPlay() {
         return device >= 0 && ladder.playable(device) != 0;
     }
 

@@ -89,6 +89,9 @@ public final class LinkFilter extends LossWindow {
     /** The last move was for a request. */
     private static final Column GUESSED = LAYOUT.add(1);
 
+    /** The newest report shows loss, even if that is put down to a narrow link and so not kept. */
+    private static final Column LOSES_PACKETS = LAYOUT.add(1);
+
     private static final Column TIER_KBPS = LAYOUT.add(Integer.SIZE);
 
     /** What all the screens of its {@link SharedLine} held at the last survey; 0 on a line of its own. */
@@ -129,6 +132,15 @@ public final class LinkFilter extends LossWindow {
         set(LINE_LOAD_KBPS, kbps);
     }
 
+    boolean losesPackets() {
+        return is(LOSES_PACKETS);
+    }
+
+    /** When it was last lowered for its link. */
+    long droppedMs() {
+        return cell(DROPPED_MS);
+    }
+
     private int tierKbps() {
         return get(TIER_KBPS);
     }
@@ -147,6 +159,13 @@ public final class LinkFilter extends LossWindow {
             return false;
         }
         int lostPpm = Math.min(1_000_000, Math.max(0, lossPpm));
+        boolean taken = take(measuredMs, nowMs, bandwidthKbps, receivedKbps, lostPpm, burstPackets);
+        set(LOSES_PACKETS, taken ? lostPpm > 0 : is(LOSES_PACKETS));
+        return taken;
+    }
+
+    private boolean take(
+            long measuredMs, long nowMs, int bandwidthKbps, int receivedKbps, int lostPpm, int burstPackets) {
         if (bandwidthKbps >= 0) {
             // Loss on a link that it knows to be too narrow says nothing of a lower tier, nor of what is upstream.
             boolean narrow = bandwidthKbps < Math.max(tierKbps(), get(LINE_LOAD_KBPS));
@@ -387,9 +406,14 @@ public final class LinkFilter extends LossWindow {
 
     /** Whether every fresh report is below the present tier, and a move down would help. */
     private boolean isStarved(int count, int lowestTierKbps, long nowMs) {
+        return isBelowTier(count) && !sitsOutOutage(count, lowestTierKbps, nowMs);
+    }
+
+    /** Whether the reports are of an erratic outage, and this is not the second in which one is followed. */
+    boolean sitsOutOutage(int count, int lowestTierKbps, long nowMs) {
         int least = leastKbps(count, 0);
         boolean outage = least < lowestTierKbps && 2 * least <= mostKbps(count);
-        return isBelowTier(count) && (!outage || isSlow() || nowMs / 1000 % PATIENCE_S == 0);
+        return outage && !isSlow() && nowMs / 1000 % PATIENCE_S != 0;
     }
 
     /** Whether the newest two reports agree on a rate below the present tier. In a passing fade they seldom do. */

@@ -3,7 +3,7 @@ package tv.tiercast.core.link;
 /**
  * What the planner knows of one viewer's link, packed into a non-negative int.
  *
- * <p>From the lowest bit: fresh (1), flags (4), loss level (5), ceiling in kbit/s (21; 0 when none is known). Headroom
+ * <p>From the lowest bit: fresh (1), flags (4), loss level (5), ceiling in kbit/s (20; 0 when none is known), {@link #CROWDED}. Headroom
  * and hold-downs are already in the ceiling: a tier is an option if its rate is at most the ceiling, or it is the
  * lowest.
  */
@@ -41,6 +41,9 @@ public final class LinkState {
      */
     public static final int THIN = TRIAL | LOSSY;
 
+    /** The ceiling is what the viewer's port has room for. Its own link would carry more, and has not failed. */
+    public static final int CROWDED = 1 << 30;
+
     /** Less loss than this counts as none. */
     static final int LEAST_LOSS_PPM = 20;
 
@@ -48,7 +51,7 @@ public final class LinkState {
     private static final int FLAGS = TRIAL | HELD_DOWN | LOSSY | UNPROVEN;
     private static final int LOSS_SHIFT = 5;
     private static final int CEILING_SHIFT = 10;
-    private static final int MAX_CEILING_KBPS = (1 << 21) - 1;
+    private static final int MAX_CEILING_KBPS = (1 << 20) - 1;
 
     /** Loss is rounded to the nearest of these, on a logarithmic scale. */
     private static final int[] LOSS_PPM = {
@@ -81,9 +84,13 @@ public final class LinkState {
         return isFresh(state) && ceilingKbps(state) > kbps ? withCeiling(state, kbps) : state;
     }
 
-    /** A fresh state with a lower ceiling. */
-    static int withCeiling(int state, int ceilingKbps) {
-        return (state & ((1 << CEILING_SHIFT) - 1)) | ceilingKbps << CEILING_SHIFT;
+    /** The same, and {@link #CROWDED} if that lowers it. */
+    public static int crowdedTo(int state, int kbps) {
+        return atMost(state, kbps) == state ? state : withCeiling(state, kbps) | CROWDED;
+    }
+
+    private static int withCeiling(int state, int ceilingKbps) {
+        return (state & ~(MAX_CEILING_KBPS << CEILING_SHIFT)) | ceilingKbps << CEILING_SHIFT;
     }
 
     public static boolean isFresh(int state) {
@@ -97,7 +104,7 @@ public final class LinkState {
 
     /** {@link #NO_CEILING} if none is known, as for {@link #NONE}. */
     public static int ceilingKbps(int state) {
-        int ceiling = state >>> CEILING_SHIFT;
+        int ceiling = state >>> CEILING_SHIFT & MAX_CEILING_KBPS;
         return ceiling == 0 ? NO_CEILING : ceiling;
     }
 
@@ -124,7 +131,8 @@ public final class LinkState {
                 + (lossLevel(state) == 0 ? "" : ", " + lossPpm(state) + " loss events per million packets")
                 + (has(state, TRIAL) ? ", on trial" : "")
                 + (has(state, HELD_DOWN) ? ", held down" : "")
-                + (has(state, LOSSY) ? ", lossy" : "");
+                + (has(state, LOSSY) ? ", lossy" : "")
+                + (has(state, CROWDED) ? ", for lack of room on its port" : "");
     }
 
     /** 0 for no loss. Each further level is about twice the one before. */

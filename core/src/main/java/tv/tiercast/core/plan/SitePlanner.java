@@ -245,7 +245,7 @@ public final class SitePlanner {
             return null;
         }
         if (!holds.isReviewDue(draft.ledger) && shortcuts != Shortcuts.NONE) {
-            return new Decision(draft, new MoveReasons(Priorities.COUNT, false), settled);
+            return draft.misusesLine() ? null : new Decision(draft, new MoveReasons(Priorities.COUNT, false), settled);
         }
         Rationing rationing = rationing(now, draft, holds);
         rationing.settle(false);

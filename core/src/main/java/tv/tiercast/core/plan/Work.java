@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.plan.draft.RequestReports;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.SiteRequest;
@@ -48,13 +49,7 @@ public record Work(
 
     /** The same, without what its requests say of their viewers' links. */
     public Work unmeasured() {
-        List<SiteRequest> bare = requests.stream()
-                .map(request -> request.toBuilder()
-                        .clearLink()
-                        .clearOldestMeasurementMs()
-                        .build())
-                .toList();
-        return new Work(bare, budget, opening, frugal);
+        return new Work(requests.stream().map(RequestReports::leftOutOf).toList(), budget, opening, frugal);
     }
 
     boolean isEmpty() {

@@ -3,6 +3,7 @@ package tv.tiercast.core.link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
@@ -18,6 +19,7 @@ import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.LineLimit;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.Survey;
 
@@ -25,6 +27,8 @@ import tv.tiercast.protocol.site.Survey;
 final class ScriptedSite {
     /** What a viewer reports of one second. */
     record Reading(int bandwidthKbps, int receivedKbps, int lossPpm) {
+        static final Reading NONE = new Reading(LinkFilter.ABSENT, LinkFilter.ABSENT, 0);
+
         static Reading of(double bandwidthKbps, double lossPercent) {
             return new Reading((int) bandwidthKbps, LinkFilter.ABSENT, (int) (lossPercent * 10_000));
         }
@@ -50,11 +54,10 @@ final class ScriptedSite {
         Priority priority = Priority.STANDARD;
 
         private final LinkFilter filter = new LinkFilter();
-        private final int channel;
+        private int channel;
         private final Line line;
 
-        private Tv(int channel, Line line) {
-            this.channel = channel;
+        private Tv(Line line) {
             this.line = line;
         }
     }
@@ -72,6 +75,8 @@ final class ScriptedSite {
     boolean oneLine;
     /** That of the port, if it has one. */
     int ratedKbps;
+    /** The highest load after any record. */
+    int peakKbps;
 
     /** What its forwarder measures in each second. The lines' readings must include it. */
     IntFunction<MeasuredLoss> upstreamLoss = second -> MeasuredLoss.getDefaultInstance();
@@ -86,6 +91,15 @@ final class ScriptedSite {
                 .build());
     }
 
+    /** A line that all its TVs share, and on which each loses its part of what overflows. */
+    Line sharedLine(IntUnaryOperator kbpsAt, boolean paced) {
+        return (second, tier) -> {
+            double carried = Math.min(1, kbpsAt.applyAsInt(second) / Math.max(1.0, loadKbps()));
+            int lossPpm = tier == 0 ? 0 : (int) (1e6 * (1 - carried));
+            return new Reading(paced ? LinkFilter.ABSENT : kbpsAt.applyAsInt(second), (int) (tier * carried), lossPpm);
+        };
+    }
+
     Tv join(int channel, Line line) {
         return join(channel, Priority.STANDARD, line);
     }
@@ -96,23 +110,38 @@ final class ScriptedSite {
     }
 
     Tv join(int channel, Priority priority, Line line) {
-        SharedLine others = new SharedLine(oneLine ? screens() : List.of(), ratedKbps, nowMs);
-        Tv tv = new Tv(channel, line);
+        Tv tv = new Tv(line);
         tv.priority = priority;
         tvs.add(tv);
         report(tv);
-        tv.state = survey.forRequest(tv.filter, 0, rates(tv), 0, nowMs);
-        plan(Work.of(List.of(SiteRequest.newBuilder()
-                .setSeq(tvs.size())
-                .setViewer(tvs.size())
-                .setRequestKey(tvs.size())
-                .setChannel(channel)
-                .setPriority(priority)
-                .setDevice("tv")
-                .setLink(others.forRequest(screen(tv)))
-                .setOldestMeasurementMs(nowMs)
-                .build())));
+        tune(tv, channel);
         return tv;
+    }
+
+    void tune(Tv tv, int channel) {
+        SiteRequest.Builder request = SiteRequest.newBuilder()
+                .setSeq(ledger.throughSeq() + 1)
+                .setViewer(tvs.indexOf(tv) + 1L)
+                .setRequestKey(ledger.throughSeq() + 1)
+                .setChannel(channel)
+                .setPriority(tv.priority)
+                .setDevice("tv")
+                .setOldestMeasurementMs(nowMs);
+        if (oneLine && (tvs.size() > 1 || ratedKbps > 0)) {
+            request.addLines(limitFor(tv));
+        }
+        int former = tv.channel;
+        tv.channel = channel;
+        tv.state = survey.forRequest(tv.filter, former, rates(tv), tv.kbps, nowMs);
+        plan(Work.of(List.of(request.setLink(tv.state).build())));
+    }
+
+    private LineLimit limitFor(Tv asker) {
+        LineLimit.Builder limit = ratedKbps > 0
+                ? LineLimit.newBuilder().setKbps(ratedKbps)
+                : SharedLine.limitByReports(screens(), asker.filter, nowMs);
+        IntStream.rangeClosed(1, tvs.size()).forEach(limit::addViewer);
+        return limit.build();
     }
 
     /** Plans at once, with link states that were made for the former ladders, as a controller and a preview do. */
@@ -162,6 +191,7 @@ final class ScriptedSite {
             return;
         }
         ledger.apply(record.build());
+        peakKbps = Math.max(peakKbps, loadKbps());
         for (Change change : record.getChangesList()) {
             Tv tv = tvs.get((int) change.getViewer() - 1);
             tv.filter.moved(tv.kbps, change.getKbps(), change.getReason(), nowMs);
@@ -173,7 +203,7 @@ final class ScriptedSite {
     }
 
     private List<LineScreen> screens() {
-        return tvs.stream().map(this::screen).toList();
+        return tvs.stream().filter(tv -> tv.channel != 0).map(this::screen).toList();
     }
 
     private LineScreen screen(Tv tv) {

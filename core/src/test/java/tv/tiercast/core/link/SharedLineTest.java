@@ -8,7 +8,6 @@ import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,7 +30,7 @@ class SharedLineTest {
 
     @Test
     void aNarrowLineIsDividedByPriorityAndNeverOverflows() {
-        Line line = line(second -> 10_000, false);
+        Line line = site.sharedLine(second -> 10_000, false);
         List<Tv> tvs = List.of(site.join(1, BASIC, line), site.join(2, STANDARD, line), site.join(3, CRITICAL, line));
 
         for (int second = 0; second <= 120; second++) {
@@ -45,7 +44,7 @@ class SharedLineTest {
 
     @Test
     void equalsGetAboutTheSamePicture() {
-        Line line = line(second -> 9_000, false);
+        Line line = site.sharedLine(second -> 9_000, false);
         List<Tv> tvs = List.of(site.join(1, line), site.join(2, line), site.join(3, line));
 
         site.runUntil(120);
@@ -77,7 +76,7 @@ class SharedLineTest {
         new SharedLine(screens, 7_200, 2000).divide(limit -> {});
 
         assertThat(screens)
-                .extracting(screen -> LinkState.ceilingKbps(screen.state()))
+                .extracting(screen -> screen.kbpsUpTo(LinkState.ceilingKbps(screen.state())))
                 .containsExactly(4500, heldKbps);
     }
 
@@ -110,20 +109,16 @@ class SharedLineTest {
 
     @Test
     void aJoinWithoutAReportGetsWhatAPortHasLeft() {
-        Lineup lineup = threeLikeChannels();
-        LineScreen asker = new LineScreen(
-                2, new LinkFilter(), lineup, lineup.ladder(2), lineup.device("tv"), 0, 0, LinkState.NONE);
-        List<LineScreen> others = List.of(thin(lineup, 1, 0, 4500));
+        site.ratedKbps = 6_500;
 
-        assertThat(LinkState.ceilingKbps(new SharedLine(others, 6_500, 2000).forRequest(asker)))
-                .isEqualTo(1500);
-        assertThat(new SharedLine(others, 100_000, 2000).forRequest(asker)).isEqualTo(LinkState.NONE);
+        assertThat(site.join(1, (second, tier) -> Reading.NONE).kbps).isEqualTo(4500);
+        assertThat(site.join(2, (second, tier) -> Reading.NONE).kbps).isEqualTo(1500);
     }
 
     /** Its worst second has room for 4,500 twice, with the headroom of a screen on its own. */
     @Test
     void aLineThatSwingsIsFilledLessFar() {
-        Line line = line(second -> second < 10 ? 4_000 : second % 2 == 0 ? 12_000 : 24_000, false);
+        Line line = site.sharedLine(second -> second < 10 ? 4_000 : second % 2 == 0 ? 12_000 : 24_000, false);
         site.join(1, line);
         site.join(2, line);
         site.runUntil(90);
@@ -150,7 +145,7 @@ class SharedLineTest {
 
     @Test
     void aSharedGroupCountsOnce() {
-        Line line = line(second -> 6_000, false);
+        Line line = site.sharedLine(second -> 6_000, false);
         List<Tv> tvs = List.of(site.join(1, line), site.join(1, BASIC, line), site.join(1, line));
 
         site.runUntil(120);
@@ -172,17 +167,17 @@ class SharedLineTest {
                 .containsExactly(2500, 2500, 800);
     }
 
-    /** A screen with a request under way counts as of the highest priority, and has no device. */
     @Test
-    void aScreenThatIsChangingChannelTakesNoStepWithItsGroup() {
+    void anUnmeasuredScreenTakesNoStepWithItsGroup() {
         Lineup lineup = threeLikeChannels();
-        LineScreen asker = new LineScreen(1, new LinkFilter(), lineup, lineup.ladder(1), -1, 0, 1500, LinkState.NONE);
+        LineScreen silent = new LineScreen(1, new LinkFilter(), lineup, lineup.ladder(1), -1, 0, 1500, LinkState.NONE);
         LineScreen premium = holding1500(lineup, 1, 1, 2500);
         LineScreen basic = holding1500(lineup, 1, 3, 1500);
 
-        new LineDivision(List.of(asker, premium, basic), true).divide(new LineDivision.Room(4_000, 4_000, 4_000));
+        new LineDivision(List.of(silent, premium, basic), true).divide(new LineDivision.Room(4_000, 4_000, 4_000));
 
-        assertThat(List.of(asker.shareKbps, premium.shareKbps, basic.shareKbps)).containsExactly(1500, 2500, 1500);
+        assertThat(List.of(silent.shareKbps, premium.shareKbps, basic.shareKbps))
+                .containsExactly(1500, 2500, 1500);
     }
 
     private static LineScreen holding1500(Lineup lineup, int channel, int rank, int ceilingKbps) {
@@ -201,7 +196,7 @@ class SharedLineTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aLineThatShrinksLowersTheLowestPriorityAlone(boolean paced) {
-        Line line = line(second -> second >= 30 && second < 90 ? 6_200 : 30_000, paced);
+        Line line = site.sharedLine(second -> second >= 30 && second < 90 ? 6_200 : 30_000, paced);
         Tv critical = site.join(1, CRITICAL, line);
         Tv basic = site.join(2, BASIC, line);
 
@@ -256,13 +251,15 @@ class SharedLineTest {
     /** The line carries both, but without the headroom that a newcomer needs. */
     @Test
     void aScreenThatAsksAgainKeepsWhatItHolds() {
-        Lineup lineup = threeLikeChannels();
-        SharedLine others = new SharedLine(List.of(thin(lineup, 1, 0, 9000)), 0, 2000);
+        Line line = site.sharedLine(second -> second < 5 ? 20_000 : 9_500, false);
+        site.join(1, line);
+        Tv asker = site.join(2, line);
+        site.runUntil(10);
 
-        assertThat(LinkState.ceilingKbps(others.forRequest(thin(lineup, 2, 0, 4500))))
-                .isEqualTo(4500);
-        assertThat(LinkState.ceilingKbps(others.forRequest(thin(lineup, 2, 0, 0))))
-                .isEqualTo(2500);
+        site.tune(asker, 2);
+        assertThat(asker.kbps).isEqualTo(4500);
+        site.tune(asker, 3);
+        assertThat(asker.kbps).isEqualTo(2500);
     }
 
     private static LineScreen thin(Lineup lineup, int channel, int rank, int kbps) {
@@ -276,7 +273,7 @@ class SharedLineTest {
     @Test
     void aScreenOnWeakWifiDoesNotSpeakForTheLine() {
         Tv weak = site.join(1, CRITICAL, (second, tier) -> Reading.of(2_000, 0));
-        Tv wired = site.join(2, BASIC, line(second -> 20_000, false));
+        Tv wired = site.join(2, BASIC, site.sharedLine(second -> 20_000, false));
 
         site.runUntil(60);
 
@@ -285,20 +282,13 @@ class SharedLineTest {
 
     @Test
     void noiseAndShortOutagesMoveHardlyAnyone() {
-        Line line = line(second -> second % 21 >= 18 ? 0 : new SplittableRandom(second).nextInt(10_000, 12_500), false);
+        Line line = site.sharedLine(
+                second -> second % 21 >= 18 ? 0 : new SplittableRandom(second).nextInt(10_000, 12_500), false);
         List<Tv> tvs = List.of(site.join(1, line), site.join(2, line), site.join(3, line));
 
         site.runUntil(1200);
 
         assertThat(tvs).allSatisfy(tv -> assertThat(tv.moves).hasSizeLessThanOrEqualTo(3));
-    }
-
-    private Line line(IntUnaryOperator kbpsAt, boolean paced) {
-        return (second, tier) -> {
-            double carried = Math.min(1, kbpsAt.applyAsInt(second) / Math.max(1.0, site.loadKbps()));
-            int lossPpm = tier == 0 ? 0 : (int) (1e6 * (1 - carried));
-            return new Reading(paced ? LinkFilter.ABSENT : kbpsAt.applyAsInt(second), (int) (tier * carried), lossPpm);
-        };
     }
 
     private static Lineup threeLikeChannels() {

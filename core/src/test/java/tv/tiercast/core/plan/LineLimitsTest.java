@@ -80,6 +80,23 @@ class LineLimitsTest {
         assertThat(tiers()).containsExactly(4_500, 400);
     }
 
+    /** The premium screen's goal would fit the budget, but not beside a new group for its mate. */
+    @Test
+    void nobodyGivesWayToARaiseThatTheBudgetThenDenies() {
+        int[] ladder = {400, 4_500};
+        TestSite tight = new TestSite(SmallLineups.lineup(4, ladder, ladder), 4_950);
+        tight.join(1, 2, CRITICAL, 4_500);
+        tight.join(2, 1, PREMIUM, 4_500);
+        tight.join(3, 2, BASIC, 4_500);
+        tight.lines.addAll(site.lines);
+        tight.run(20_000);
+
+        tight.afterRecord = record -> assertThat(tight.kbps(3)).isEqualTo(4_500);
+        tight.budget(9_200);
+        tight.run(60_000);
+        assertThat(tight.kbps(2)).isEqualTo(400);
+    }
+
     @Test
     void aLimitThatNamesStrangersAndNoDuesStillHolds() {
         site.lines.set(

@@ -5,8 +5,11 @@ import static tv.tiercast.protocol.ledger.Priority.BASIC;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.site.LineLimit;
+import tv.tiercast.testing.OpenBug;
 
 /** Screens 1 and 2 are behind a port with a rate, which no survey has listed. */
 class RatedPortTest {
@@ -45,9 +48,22 @@ class RatedPortTest {
         assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(5_000, 1_000);
     }
 
+    @Test
+    void aStreamAboveItsRateCountsAsWhatItBrings() {
+        site.join(1, 1, BASIC, 1_000);
+        site.find(SiteTiers.newBuilder()
+                .addCharges(TierFacts.charge(1, 1_000, 1_900))
+                .build());
+        ask(2, 5_000);
+
+        OpenBug.breaks(
+                "A port is judged by its streams' declared rates.",
+                () -> assertThat(1_900 + site.kbps(2)).isLessThanOrEqualTo(PORT.getKbps()));
+    }
+
     private void ask(int channel, int ceilingKbps) {
         site.settle(Work.of(List.of(site.request(2, channel, "tv", BASIC, LinkState.of(ceilingKbps, 0)).toBuilder()
-                .addRatedPorts(PORT)
+                .addLines(PORT)
                 .build())));
     }
 }

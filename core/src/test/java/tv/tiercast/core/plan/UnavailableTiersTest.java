@@ -12,6 +12,7 @@ import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.DeadTier;
 import tv.tiercast.protocol.ledger.SiteTiers;
+import tv.tiercast.testing.OpenBug;
 
 class UnavailableTiersTest {
     private static final int[] LADDER = {400, 1_000, 2_000, 5_000};
@@ -56,6 +57,28 @@ class UnavailableTiersTest {
         site.run(10_000);
 
         assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(400, 1_000);
+    }
+
+    @Test
+    void aSilentViewerLeavesADeadLowestTier() {
+        site.join(1, 1, BASIC, 400);
+        stopReports();
+        kill(TierFacts.dead(1, 400));
+
+        OpenBug.breaks(
+                "A viewer without a fresh report stays on a dead lowest tier.",
+                () -> assertThat(site.kbps(1)).isNotEqualTo(400));
+    }
+
+    @Test
+    void aCutPutsNobodyOnADeadLowestTier() {
+        site.join(1, 1, BASIC, 9_000);
+        kill(TierFacts.dead(1, 400));
+        site.cut(900);
+
+        OpenBug.breaks(
+                "A shortage moves a viewer onto a dead lowest tier, and not to the slate.",
+                () -> assertThat(site.kbps(1)).isZero());
     }
 
     @Test

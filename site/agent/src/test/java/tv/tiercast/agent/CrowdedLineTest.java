@@ -2,12 +2,15 @@ package tv.tiercast.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
+import static tv.tiercast.agent.ScriptedControllers.RAISED_KBPS;
 import static tv.tiercast.agent.ScriptedControllers.SITE;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -38,6 +41,59 @@ class CrowdedLineTest {
         assertThat(refused.get(0).tune(5).getOutcome()).isEqualTo(ADMITTED);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 170, 340})
+    void joinsThatWaitThroughASurveyKeepTheirPlaces(int phaseMs) {
+        List<Player> screens = LongStream.rangeClosed(1, 130)
+                .mapToObj(id -> new Player(rig, onThePort(id)))
+                .toList();
+        screens.forEach(screen -> screen.tune(0));
+        rig.run(phaseMs);
+        rig.controllers.served = false;
+        rig.run(260);
+        for (int i = 0; i < screens.size(); i++) {
+            screens.get(i).ask(5);
+            rig.run(i < 64 ? 0 : 4);
+        }
+        rig.controllers.served = true;
+        rig.run(3_000);
+
+        assertThat(screens)
+                .filteredOn(screen -> screen.settled.getOutcome() == ADMITTED)
+                .hasSize(64);
+    }
+
+    @Test
+    void aScreenThatWaitsForAnAnswerHasNoBetterMateLoweredInItsPlace() {
+        Player critical = watching(1, Priority.CRITICAL, 50_000);
+        Player basic = watching(2, Priority.BASIC, 50_000);
+        rig.controllers.commitMs = 300;
+        critical.bandwidthKbps = JOIN_KBPS + 1_200;
+        basic.bandwidthKbps = JOIN_KBPS + 1_200;
+        for (int i = 0; i < 20; i++) {
+            basic.tune(2);
+        }
+        rig.run(2_000);
+
+        assertThat(rig.ratesHeld.get(1L)).containsOnly(JOIN_KBPS);
+        assertThat(basic.assignment.getKbps()).isLessThanOrEqualTo(1_200);
+    }
+
+    @Test
+    void aJoinGetsWhatARaiseOnItsWayLeaves() {
+        Player first = watching(1, Priority.STANDARD, 6_500);
+        rig.controllers.commitMs = 300;
+        rig.controllers.raiseGoals();
+        rig.run(100);
+        Player second = new Player(rig, onThePort(2));
+        second.bandwidthKbps = 6_500;
+        second.tune(2);
+        rig.run(100);
+
+        assertThat(first.assignment.getKbps()).isEqualTo(RAISED_KBPS);
+        assertThat(rig.ratesHeld.get(2L)).allMatch(kbps -> kbps <= 6_500 - RAISED_KBPS);
+    }
+
     /** Half of them are on each of two channels, and the line carries only one of those groups. */
     @Test
     void membersThatComeToItByNewTicketsAllShareItsLine() {
@@ -58,8 +114,20 @@ class CrowdedLineTest {
                 .hasSizeLessThan(2);
     }
 
+    /** It watches the channel with its own number. */
+    private Player watching(int viewer, Priority priority, int lineKbps) {
+        Player screen = new Player(rig, onThePort(viewer, priority));
+        screen.bandwidthKbps = lineKbps;
+        screen.tune(viewer);
+        rig.run(5_000);
+        return screen;
+    }
+
     private Ticket onThePort(long viewer) {
-        return SiteKey.derive(rig.master, SITE)
-                .issue(viewer, Priority.STANDARD, TicketTerm.getDefaultInstance(), "pon1");
+        return onThePort(viewer, Priority.STANDARD);
+    }
+
+    private Ticket onThePort(long viewer, Priority priority) {
+        return SiteKey.derive(rig.master, SITE).issue(viewer, priority, TicketTerm.getDefaultInstance(), "pon1");
     }
 }

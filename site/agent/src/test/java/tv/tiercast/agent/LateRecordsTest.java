@@ -5,7 +5,9 @@ import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 import static tv.tiercast.agent.ScriptedControllers.RAISED_KBPS;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +28,27 @@ class LateRecordsTest extends SiteThatPlans {
 
         awaitTold(RAISED_KBPS, 2_000);
         assertThat(raises()).isOne();
+    }
+
+    /** As a virtual machine may be, when its host suspends it. */
+    @Test
+    void noRaiseOutlivesASleepThatStopsTheWallClockToo() {
+        viewer.reporting = false;
+        storeARaise();
+        long number = controllers.ledger.version();
+
+        rig.forwarder.sleep();
+        rig.agent.sleep();
+        rig.run(6_000);
+        for (Machine machine : List.of(rig.forwarder, rig.agent)) {
+            machine.setWallOffset(Duration.ofSeconds(-6));
+            machine.wake();
+        }
+        rig.run(2_000);
+
+        OpenBug.breaks(
+                "A sleep that stops the wall clock too lets a raise be delivered on old reports.",
+                () -> assertThat(viewer.firstToldFromPort).doesNotContainKey(number));
     }
 
     @ParameterizedTest

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.InstallValidator;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.PortRates;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.protocol.forwarder.Decision;
 import tv.tiercast.protocol.forwarder.Delivery;
@@ -88,6 +89,9 @@ final class DeliveredTable {
 
     /** Returns the viewers for whom something changed. */
     LongList deliver(Install sent, InstallValidator.Accepted install, long nowUs) {
+        if (sent.getRecordsCount() > 0) {
+            fanout.setPortRates(PortRates.unchecked(sent.getPortKbpsMap()));
+        }
         Ledger table = install.table();
         FallbackOverlay next = install.fallback();
         if (table != null) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.PlannedBudgets;
+import tv.tiercast.core.lineup.PortRates;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.forwarder.Handoffs.Handoff;
 import tv.tiercast.forwarder.plane.DataPlane;
@@ -36,6 +37,7 @@ final class Fanout implements Holdings {
     private final DataPlane plane;
     private Ledger ledger;
     private long wallMs;
+    private PortRates portRates = PortRates.NONE;
     private OptionalLong capacityKbps = OptionalLong.empty();
 
     // The budget before the last cut, and until when that cut's handoffs may last.
@@ -46,6 +48,11 @@ final class Fanout implements Holdings {
         this.plane = plane;
         ledger = new Ledger(saved.site());
         replace(saved, nowUs);
+    }
+
+    /** They hold for the handoffs of the records that follow. */
+    void setPortRates(PortRates rates) {
+        portRates = rates;
     }
 
     /** Swaps in a whole table, with no handoffs. */
@@ -100,7 +107,7 @@ final class Fanout implements Holdings {
         }
         noteCut(budgetBeforeKbps, nowUs);
         makeRoom(changed, nowUs);
-        grant(wanted, nowUs);
+        grant(wanted, changed, nowUs);
         return deliver(changed, nowUs);
     }
 
@@ -132,7 +139,7 @@ final class Fanout implements Holdings {
         recountAll();
         noteCut(budgetBeforeKbps, nowUs);
         makeRoom(changed, nowUs);
-        grant(wanted, nowUs);
+        grant(wanted, changed, nowUs);
         return deliver(changed, nowUs);
     }
 
@@ -293,12 +300,19 @@ final class Fanout implements Holdings {
         return group;
     }
 
-    private void grant(List<Handoff> wanted, long nowUs) {
+    /** First ends those whose room on a port the table now needs. */
+    private void grant(List<Handoff> wanted, LongList changed, long nowUs) {
+        PortLoads ports = new PortLoads(portRates, ledger, handoffs);
+        for (Handoff handoff : portRates.isEmpty() ? List.<Handoff>of() : handoffs.all()) {
+            if (ports.evict(handoff)) {
+                end(handoff, changed);
+            }
+        }
         long withinKbps = handoffRoomKbps(nowUs);
         wanted.sort(Comparator.comparingInt(Handoff::rank));
         for (Handoff handoff : wanted) {
             long loadKbps = traffic.loadKbps();
-            grantIfItHelps(handoff, withinKbps);
+            grantIfItHelps(handoff, withinKbps, ports);
             // The room grows if that has opened a reserved group.
             withinKbps = traffic.loadKbps() == loadKbps ? withinKbps : handoffRoomKbps(nowUs);
         }
@@ -317,7 +331,7 @@ final class Fanout implements Holdings {
         return roomKbps() - Math.max(0, limitKbps() - budgetKbps);
     }
 
-    private void grantIfItHelps(Handoff handoff, long withinKbps) {
+    private void grantIfItHelps(Handoff handoff, long withinKbps, PortLoads ports) {
         int slot = ledger.slotOf(handoff.viewer());
         long group = handoff.group();
         if (slot == Ledger.NONE
@@ -326,11 +340,12 @@ final class Fanout implements Holdings {
                 || ledger.kbps(slot) == 0
                 // The viewer's own link is the bottleneck, and two streams would only harm it.
                 || ledger.reason(slot) == Reason.OWN_LINK
+                || ledger.reason(slot) == Reason.SHARED_PORT
                 || ledger.reason(slot) == Reason.LOSS
                 || ledger.reason(slot) == Reason.TRIAL) {
             return;
         }
-        if (traffic.loadKbps() + (traffic.carries(group) ? 0 : costKbps(group)) <= withinKbps) {
+        if (traffic.loadKbps() + (traffic.carries(group) ? 0 : costKbps(group)) <= withinKbps && ports.admit(handoff)) {
             handoffs.begin(handoff);
             traffic.setCarried(group, true);
         }

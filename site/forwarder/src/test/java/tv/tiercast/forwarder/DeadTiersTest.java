@@ -101,6 +101,22 @@ class DeadTiersTest {
     }
 
     @Test
+    void itTakesThatTierBackAtOnceWhenItProvesTheLastOtherOneDead() {
+        commit(2_500, place(1, 7, 800));
+        run(4_000);
+        device.deadKbps = 800;
+        run(1_000);
+        assertThat(dead()).containsExactly(TierFacts.dead(7, 800));
+        commit(2_500, place(1, 7, 2_500));
+        device.deadKbps = 0;
+        run(6_000);
+        device.deadKbps = 2_500;
+        run(3_000);
+
+        assertThat(dead()).containsExactly(TierFacts.dead(7, 2_500));
+    }
+
+    @Test
     void listeningGivesItsRoomToAViewer() {
         killAndLeave(7_000);
         run(6_000);

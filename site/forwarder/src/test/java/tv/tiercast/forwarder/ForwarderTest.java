@@ -25,8 +25,10 @@ import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.Open;
 import tv.tiercast.protocol.forwarder.Rejected.Cause;
 import tv.tiercast.protocol.forwarder.Watch;
+import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.standby.Attendance;
@@ -119,6 +121,24 @@ class ForwarderTest {
         assertThat(handoffOfViewerOne()).isEmpty();
         agent.install(install(5, record(0, 3, 10_000, place(1, 8, 800, REQUESTED))));
         assertThat(handoffOfViewerOne()).isEmpty();
+    }
+
+    @Test
+    void aHandoffNeedsRoomOnItsPortToo() {
+        installOnPorts(2, 1, 7, 4_500, REQUESTED, 6_999);
+        installOnPorts(3, 1, 7, 2_500, BUDGET, 6_999);
+        assertThat(handoffOfViewerOne()).isEmpty();
+
+        installOnPorts(4, 1, 7, 4_500, RECOVERY, 7_000);
+        assertThat(handoffOfViewerOne()).containsExactly(2_500);
+        installOnPorts(5, 2, 8, 400, REQUESTED, 7_000);
+        assertThat(handoffOfViewerOne()).isEmpty();
+    }
+
+    private void installOnPorts(long version, long viewer, int channel, int kbps, Reason reason, int portKbps) {
+        Change.Builder change = place(viewer, channel, kbps, reason).toBuilder();
+        change.getTicketBuilder().setPort("pon1/home" + viewer);
+        agent.install(install(5, record(0, version, 10_000, change.build())).putPortKbps("pon*", portKbps));
     }
 
     @Test

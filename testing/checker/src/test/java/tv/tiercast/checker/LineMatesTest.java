@@ -6,6 +6,7 @@ import static tv.tiercast.protocol.ledger.Reason.OWN_LINK;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.protocol.forwarder.Holding;
 
 /** A critical viewer (1) and a basic one (4) want 4,500 kbit/s each. In each test the first story is allowed. */
 class LineMatesTest {
@@ -48,7 +49,7 @@ class LineMatesTest {
     @Test
     void norAPortAroundItThatHasARate() {
         assertThat(raised("pon1/home", 9_000, 50_000)).isEmpty();
-        assertThat(raised("pon1/home", 8_900, 50_000)).containsExactly("fresh");
+        assertThat(raised("pon1/home", 8_900, 50_000)).containsExactly("budget", "fresh");
         assertThat(raised("eth1/home", 8_900, 50_000)).isEmpty();
     }
 
@@ -58,8 +59,43 @@ class LineMatesTest {
             Story story = pair("pon1/home", 50_000);
             story.header.getNetworkBuilder().getPolicyBuilder().putPortKbps("pon*", ponKbps);
             assertThat(lowers(story, 4, 50_000).broken())
-                    .isEqualTo(ponKbps < 9_000 ? List.of() : List.of("priority", "fresh"));
+                    .isEqualTo(ponKbps < 9_000 ? List.of("budget") : List.of("priority", "fresh"));
         }
+    }
+
+    @Test
+    void aJoinMayOverfillARatedPortOnlyWithItsLowestTier() {
+        assertThat(onAPort(9_000).joins(4, 2, 4_500).broken()).isEmpty();
+        assertThat(onAPort(4_500).joins(4, 1, 4_500).broken()).isEmpty();
+        assertThat(onAPort(4_500).joins(4, 2, 400).broken()).isEmpty();
+        assertThat(onAPort(8_900).joins(4, 2, 4_500).broken()).containsExactly("budget");
+    }
+
+    @Test
+    void norMayAChannelChangeOutOfAGroupThatStaysOpen() {
+        assertThat(onAPort(4_500).joins(1, 2, 4_500).broken()).isEmpty();
+        assertThat(onAPort(4_500).joins(4, 1, 4_500).joins(1, 2, 4_500).broken())
+                .containsExactly("budget");
+    }
+
+    @Test
+    void aHandoffCountsOnAPort() {
+        for (int ponKbps : new int[] {6_000, 5_900}) {
+            Holding.Builder lowered = holds(1, 1, 1_500, OWN_LINK).addHandoffKbps(4_500);
+            assertThat(onAPort(ponKbps)
+                            .reported(1, 2_000)
+                            .delivers(lowered)
+                            .broken()
+                            .contains("budget"))
+                    .isEqualTo(ponKbps < 6_000);
+        }
+    }
+
+    private static Story onAPort(int ponKbps) {
+        Story story = new Story();
+        story.port = "pon1/home";
+        story.header.getNetworkBuilder().getPolicyBuilder().putPortKbps("pon*", ponKbps);
+        return story.at(1).joins(1, 1, 4_500);
     }
 
     private static List<String> raised(String port, int ponKbps, int lineKbps) {

@@ -123,6 +123,10 @@ record PlaceExplanation(
             return "because its channel has no better tier for its device.";
         }
         boolean lossy = ifClean > ifFaster || LinkState.has(link, LinkState.LOSSY);
+        if (!lossy && LinkState.has(link, LinkState.CROWDED)) {
+            return "because its port " + ledger.port(slot)
+                    + " has no room for a higher tier. The screens behind a port share it by priority.";
+        }
         if (!lossy && upstream().isPresent()) {
             return "because of " + upstream().get() + ". It tries higher tiers again by itself.";
         }

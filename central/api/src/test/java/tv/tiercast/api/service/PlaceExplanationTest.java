@@ -40,6 +40,13 @@ class PlaceExplanationTest {
     }
 
     @Test
+    void aFullPortIsNotBlamedOnTheViewer() {
+        assertThat(words(100_000, "tv", 400, LinkState.crowdedTo(LinkState.of(9_000, 0), 400)))
+                .contains("its port", "no room")
+                .doesNotContain("own line", "player");
+    }
+
+    @Test
     void aPoorPictureIsCalledPoorAndItsCauseIsNamed() {
         assertThat(words(100_000, "tv", 400, LinkState.of(400, 0)))
                 .contains("poor", "own line is too slow", "above 400 kbit/s");

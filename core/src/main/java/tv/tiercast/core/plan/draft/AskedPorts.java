@@ -7,14 +7,14 @@ import java.util.Map;
 import tv.tiercast.protocol.site.LineLimit;
 import tv.tiercast.protocol.site.SiteRequest;
 
-/** The ports with a rate at which a request has been planned since the last survey, whose ceilings therefore no longer fit them. */
+/** The ports at which a request has been planned since the last survey, whose ceilings therefore no longer fit them. */
 final class AskedPorts {
     private record Port(LineLimit limit, long version) {}
 
     private final Map<String, Port> byName = new LinkedHashMap<>(0);
 
     void add(SiteRequest request, long version) {
-        request.getRatedPortsList().forEach(limit -> byName.put(limit.getPort(), new Port(limit, version)));
+        request.getLinesList().forEach(limit -> byName.put(limit.getPort(), new Port(limit, version)));
     }
 
     void onSurvey(long surveyedVersion) {

@@ -93,14 +93,21 @@ public final class Draft {
         return overfillsLine;
     }
 
-    void forEachRaised(LongConsumer action) {
+    /** The same for a draft that has made all its raises, which must also be made again if anyone gives way to none. */
+    public boolean misusesLine() {
+        overfillsLine = overfillsLine() || links.lines().spareThoseLoweredInVain(this);
+        return overfillsLine;
+    }
+
+    /** Gives the viewers of the edited seats that pass a test. */
+    void forEachViewer(Predicate<Seat> test, LongConsumer action) {
         for (Seat seat : edited.values()) {
-            if (seat.request == null && seat.kbps > seat.heldKbps) {
+            if (test.test(seat)) {
                 action.accept(seat.viewer);
             }
         }
         for (Cohort cohort : roster.edited()) {
-            int slot = cohort.kbps > cohort.heldKbps ? firstSlotOf(cohort) : Ledger.NONE;
+            int slot = test.test(cohort) ? firstSlotOf(cohort) : Ledger.NONE;
             for (; slot != Ledger.NONE; slot = nextSlotOf(cohort, slot)) {
                 action.accept(ledger.viewer(slot));
             }
@@ -262,7 +269,8 @@ public final class Draft {
     }
 
     /** The seat that a request asks for. One on a new channel is on the slate until it is moved. */
-    public Seat seatFor(SiteRequest request) {
+    public Seat seatFor(SiteRequest given) {
+        SiteRequest request = links.isUsable(given.getOldestMeasurementMs()) ? given : RequestReports.leftOutOf(given);
         Seat seat = request.getChannel() == 0
                 ? Seat.absent(request.getViewer())
                 : keepsPlace(request) ? renewedSeat(request) : askedSeat(request);
@@ -282,10 +290,10 @@ public final class Draft {
 
     /** A viewer that asks for the channel that it has starts on its tier, if that is still an option. */
     private Seat askedSeat(SiteRequest request) {
-        int link = links.isUsable(request.getOldestMeasurementMs()) ? request.getLink() : LinkState.NONE;
+        int link = request.getLink();
         Seat seat = newSeat(request, link, Seat.ARRIVING);
         int ceilingKbps = Math.min(seat.ceilingKbps, mostForAskerKbps(seat));
-        ceilingKbps = Math.min(ceilingKbps, links.lines().mostKbps(this, request));
+        ceilingKbps = links.lines().mostKbps(this, request, seat, ceilingKbps);
         int slot = slotOnChannel(seat);
         Ladder ladder = slot == Ledger.NONE || seat.device < 0 ? null : lineup.ladder(seat.channel);
         if (ladder != null && (ladder.options(seat.device, ceilingKbps) & ladder.bitOf(ledger.kbps(slot))) != 0) {
@@ -293,6 +301,7 @@ public final class Draft {
             seat.slot = slot;
         }
         seat.ceilingKbps = ceilingKbps;
+        seat.asks = true;
         return seat;
     }
 

@@ -30,6 +30,9 @@ public record MoveReasons(int favouredRank, boolean recovering) {
                     ? Reason.REQUESTED
                     : seat.heldKbps == 0 && seat.kbps > 0 ? Reason.RECOVERY : Reason.CATALOG;
         }
+        if (!wish.accepts(held) && LinkState.has(seat.link, LinkState.CROWDED)) {
+            return Reason.SHARED_PORT;
+        }
         if (!wish.accepts(seat.heldTier())) {
             return !seat.isMeasured()
                     ? Reason.HOLD_DOWN
@@ -71,6 +74,6 @@ public record MoveReasons(int favouredRank, boolean recovering) {
                 && ledger.number(seat.slot) > draft.links.surveyedVersion()) {
             return Reason.CONSOLIDATION;
         }
-        return last == Reason.LOSS ? Reason.LOSS : Reason.OWN_LINK;
+        return last == Reason.LOSS || last == Reason.SHARED_PORT ? last : Reason.OWN_LINK;
     }
 }

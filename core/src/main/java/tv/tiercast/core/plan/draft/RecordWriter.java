@@ -57,9 +57,8 @@ public final class RecordWriter {
                     .setRequestKey(request.getRequestKey())
                     .setPriority(request.getPriority())
                     .setDevice(request.getDevice()));
-            if (seat.isMeasured()) {
-                boolean ownLink = !draft.keepsPlace(request);
-                oldestMs = Math.min(oldestMs, ownLink ? request.getOldestMeasurementMs() : draft.links.oldestMs());
+            if (seat.isMeasured() || (seat.asks && RequestReports.limitALineOf(request))) {
+                oldestMs = Math.min(oldestMs, seat.asks ? request.getOldestMeasurementMs() : draft.links.oldestMs());
             }
         } else if (ledger.contains(seat.viewer)) {
             record.addChanges(Change.newBuilder()

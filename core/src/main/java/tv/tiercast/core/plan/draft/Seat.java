@@ -42,6 +42,9 @@ public sealed class Seat permits Cohort {
     @Nullable
     SiteRequest request;
 
+    /** It is a join or a channel change, and has the link state of its request. */
+    boolean asks;
+
     /** The lineup's index; -1 if it does not know the device. */
     final int device;
 
@@ -148,6 +151,21 @@ public sealed class Seat permits Cohort {
     /** Whether the draft has it above both the tier that it holds and any that it has been granted. */
     public boolean ridesUp() {
         return entitledKbps > 0 && kbps > Math.max(heldKbps, entitledKbps);
+    }
+
+    /** Whether the draft raises it, other than by its request. */
+    boolean isRaised() {
+        return !asks && kbps > heldKbps;
+    }
+
+    /** Whether it is put in a group that neither its request nor the budget calls for. */
+    boolean movesUnasked() {
+        return asks ? ridesUp() : kbps > heldKbps || (kbps > 0 && kbps < heldKbps && cause != Cause.BUDGET);
+    }
+
+    /** Whether it is lowered, though it could keep its tier. */
+    boolean stepsDownFreely() {
+        return movesUnasked() && kbps < heldKbps && wish().accepts(heldTier);
     }
 
     /** Whether the draft has it at its goal. */

@@ -258,7 +258,7 @@ public final class Rationing {
             LoneRiders.regroup(site);
         }
         returnTheExempt();
-        if (bar.hasRejected() || draft.overfillsLine()) {
+        if (bar.hasRejected() || draft.misusesLine()) {
             return false;
         }
         for (int ranks = fits > judgedFits ? Openers.ranks(site) : 0; ranks != 0; ranks &= ranks - 1) {

@@ -8,8 +8,8 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import tv.tiercast.agent.link.ShardRoute;
 import tv.tiercast.agent.viewer.Audience;
-import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Measurements;
+import tv.tiercast.core.plan.draft.RequestReports;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.site.LinkStates;
@@ -146,9 +146,7 @@ final class PlannerInputs {
 
     private SiteRequest describe(long seq, long nowMs) {
         SiteRequest request = audience.request(seq, nowMs, aheadMs(nowMs));
-        return request.getLink() == LinkState.NONE || isUsable(request.getOldestMeasurementMs(), nowMs)
-                ? request
-                : request.toBuilder().clearLink().build();
+        return isUsable(request.getOldestMeasurementMs(), nowMs) ? request : RequestReports.leftOutOf(request);
     }
 
     LinkStates linkStates(ToSite question) {

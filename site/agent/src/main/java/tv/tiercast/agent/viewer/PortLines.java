@@ -7,10 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.PortRates;
 import tv.tiercast.core.link.LineScreen;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.link.SharedLine;
@@ -38,6 +39,10 @@ final class PortLines {
 
     /** {@code ratedKbps} is 0 if only reports say what it carries. */
     private record Line(String port, int ratedKbps, List<Member> members) {
+
+        boolean isLimited() {
+            return members.size() > 1 || ratedKbps > 0;
+        }
 
         boolean has(Session session) {
             return members.stream().anyMatch(member -> member.session.equals(session));
@@ -69,7 +74,7 @@ final class PortLines {
 
     /** Takes a session with its state for a line of its own, unless it returns false. */
     boolean add(Session session, int link) {
-        if (session.port == null || !(session.isMember() || session.requestUnderWay())) {
+        if (session.port == null || !takesRoom(session)) {
             return false;
         }
         Member member = new Member(session, link);
@@ -81,7 +86,7 @@ final class PortLines {
     boolean makeRoomFor(Session session) {
         List<Line> lines = linesOf(session);
         for (Line line : lines) {
-            line.members.removeIf(member -> !member.session.isMember() && member.session.requests.idle());
+            line.members.removeIf(member -> !takesRoom(member.session));
             boolean full = line.members.size() >= (line.ratedKbps == 0 ? MAX_SCREENS : MAX_SCREENS_WITH_RATE);
             if (full && !session.isMember() && !line.has(session)) {
                 return false;
@@ -96,45 +101,27 @@ final class PortLines {
         List<Line> innerFirst = new ArrayList<>(byPort.values());
         innerFirst.sort(Comparator.comparingInt(line -> -line.port.length()));
         for (Line line : innerFirst) {
-            if (line.members.size() > 1 || line.ratedKbps > 0) {
+            if (line.isLimited()) {
                 divide(line, nowMs, limits);
             }
         }
         surveyed.forEach(member -> states.accept(member.session, member.link));
     }
 
-    /** The state for a request, given the one for a line of its own. Until it is settled, the room stays taken. */
-    int forRequest(PendingRequest ask, int link, long nowMs) {
-        Session session = ask.session;
-        int heldKbps = ask.channel == session.channel() ? session.kbps() : 0;
-        int shared = link;
-        session.askedKbps = 0;
-        for (Line line : linesOf(session)) {
-            LineScreen asker =
-                    screen(session, ask.channel, ask.device, Priorities.rank(ask.priority), heldKbps, shared);
-            if (asker != null) {
-                List<LineScreen> others = List.copyOf(screensOf(line, session).values());
-                shared = new SharedLine(others, line.ratedKbps, nowMs).forRequest(asker);
-                session.askedChannel = ask.channel;
-                session.askedKbps = asker.likelyKbps(shared);
-                line.enter(session);
+    /** The limits of the session's lines, each with all its screens. Only the planner knows what those are about to hold. */
+    List<LineLimit> limitsFor(Session asker, long nowMs) {
+        List<LineLimit> limits = new ArrayList<>(0);
+        for (Line line : linesOf(asker)) {
+            line.enter(asker);
+            if (line.isLimited()) {
+                LineLimit.Builder limit = line.ratedKbps > 0
+                        ? LineLimit.newBuilder().setKbps(line.ratedKbps)
+                        : SharedLine.limitByReports(List.copyOf(screensOf(line).values()), asker.filter(), nowMs);
+                line.members.forEach(member -> limit.addViewer(member.session.viewer));
+                limits.add(limit.setPort(line.port).build());
             }
         }
-        return shared;
-    }
-
-    /** The session's ports that have a rate, each with all its screens. */
-    List<LineLimit> ratedPorts(Session session) {
-        List<LineLimit> ports = new ArrayList<>(0);
-        for (Line line : linesOf(session)) {
-            if (line.ratedKbps > 0) {
-                LineLimit.Builder port =
-                        LineLimit.newBuilder().setPort(line.port).setKbps(line.ratedKbps);
-                line.members.forEach(member -> port.addViewer(member.session.viewer));
-                ports.add(port.build());
-            }
-        }
-        return ports;
+        return limits;
     }
 
     /** When the oldest report was measured that says what the session's own line carries. */
@@ -149,6 +136,10 @@ final class PortLines {
         return oldestMs;
     }
 
+    private static boolean takesRoom(Session session) {
+        return session.isMember() || !session.requests.idle();
+    }
+
     /** Its own, and then those around it. */
     private List<Line> linesOf(Session session) {
         String port = session.port;
@@ -156,31 +147,26 @@ final class PortLines {
             return List.of();
         }
         Lineup lineup = ladders.lineup();
-        List<Line> lines = new ArrayList<>(2);
-        for (int end = port.length(); end > 0; end = port.lastIndexOf('/', end - 1)) {
-            String name = port.substring(0, end);
-            int ratedKbps = lineup == null ? 0 : lineup.portRates().kbps(name);
-            if (ratedKbps > 0 || lines.isEmpty()) {
-                lines.add(byPort.computeIfAbsent(name, unused -> new Line(name, ratedKbps, new ArrayList<>(2))));
-            }
-        }
-        return lines;
+        PortRates rates = lineup == null ? PortRates.NONE : lineup.portRates();
+        return Stream.concat(Stream.of(port), rates.around(port).stream())
+                .distinct()
+                .map(name ->
+                        byPort.computeIfAbsent(name, unused -> new Line(name, rates.kbps(name), new ArrayList<>(2))))
+                .toList();
     }
 
     private void divide(Line line, long nowMs, Consumer<LineLimit> limits) {
-        Map<Member, LineScreen> screens = screensOf(line, null);
+        Map<Member, LineScreen> screens = screensOf(line);
         new SharedLine(List.copyOf(screens.values()), line.ratedKbps, nowMs).divide(limits);
         screens.forEach((member, screen) -> member.link = screen.state());
     }
 
-    private Map<Member, LineScreen> screensOf(Line line, @Nullable Session leftOut) {
+    private Map<Member, LineScreen> screensOf(Line line) {
         Map<Member, LineScreen> screens = new LinkedHashMap<>();
         for (Member member : line.members) {
             Session session = member.session;
-            LineScreen screen = session.requestUnderWay() && session.askedKbps > session.kbps()
-                    ? screen(session, session.askedChannel, "", 0, session.askedKbps, LinkState.NONE)
-                    : screen(session, session.channel(), session.device, session.rank(), session.kbps(), member.link);
-            if (screen != null && !session.equals(leftOut)) {
+            LineScreen screen = screen(session, member.link);
+            if (screen != null) {
                 if (session.mayHoldUndated()) {
                     screen.doubtReports();
                 }
@@ -190,12 +176,19 @@ final class PortLines {
         return screens;
     }
 
-    private @Nullable LineScreen screen(Session session, int channel, String device, int rank, int kbps, int link) {
+    private @Nullable LineScreen screen(Session session, int link) {
         Lineup lineup = ladders.lineup();
-        Ladder ladder = lineup == null ? null : lineup.ladder(channel);
+        Ladder ladder = lineup == null ? null : lineup.ladder(session.channel());
         return lineup == null || ladder == null
                 ? null
                 : new LineScreen(
-                        session.viewer, session.filter(), lineup, ladder, lineup.device(device), rank, kbps, link);
+                        session.viewer,
+                        session.filter(),
+                        lineup,
+                        ladder,
+                        lineup.device(session.device),
+                        session.rank(),
+                        session.kbps(),
+                        link);
     }
 }

@@ -81,8 +81,6 @@ public final class Session extends SessionRow {
     String port;
 
     String device = "";
-    int askedChannel;
-    int askedKbps;
 
     Session(long viewer, long runningMs, Keyring keyring, Consumer<Session> onNewTicket) {
         super(viewer);
@@ -249,7 +247,7 @@ public final class Session extends SessionRow {
                 .setKbps(kbps())
                 .setAddress(address)
                 .setSource(source)
-                .setReason(reason)
+                .setReason(reason == Reason.SHARED_PORT ? Reason.OWN_LINK : reason)
                 .setPriority(Priorities.ofRank(rank()))
                 .build();
     }

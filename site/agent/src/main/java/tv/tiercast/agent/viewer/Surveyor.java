@@ -107,7 +107,11 @@ final class Surveyor {
             nextPart = 0;
             parts.subList(count, parts.size()).clear();
         }
-        lines.divide(nowMs + aheadMs, (session, link) -> listIfChanged(session, link, listing), listing::addLines);
+        lines.divide(
+                nowMs + aheadMs,
+                (session, link) ->
+                        listIfChanged(session, session.requestUnderWay() ? unsurveyed(session) : link, listing),
+                listing::addLines);
         listing.setOldestMeasurementMs(Long.MAX_VALUE).setSurveyedVersion(version);
         for (Basis part : parts) {
             listing.setOldestMeasurementMs(Math.min(listing.getOldestMeasurementMs(), part.oldestMeasurementMs))
@@ -122,10 +126,9 @@ final class Surveyor {
             setAside.put(sessions.all().get(slot), new SetAside(row.surveyedLink(), nowMs));
         }
         // A state fits one channel's ladder, and we cannot tell which channel a viewer with a request will be on.
-        int[] ladder = row.requestUnderWay() ? null : ladders.stepsOf(row.channel(), sessions, slot);
-        int link = ladder == null
-                ? row.isMember() ? filter.unsurveyedState() : LinkState.NONE
-                : survey.survey(filter, row.channel(), ladder, row.kbps());
+        // Its line is divided with it all the same, or its mates would be lowered in its place.
+        int[] ladder = row.requestUnderWay() && !row.hasPort() ? null : ladders.stepsOf(row.channel(), sessions, slot);
+        int link = ladder == null ? unsurveyed(row) : survey.survey(filter, row.channel(), ladder, row.kbps());
         if (ladder != null && row.mayHoldUndated()) {
             link = sessions.all().get(slot).withoutUndatedRaise(link, ladder, nowMs);
         }
@@ -137,6 +140,10 @@ final class Surveyor {
         if (!row.hasPort() || !lines.add(sessions.all().get(slot), link)) {
             listIfChanged(row, link, listing);
         }
+    }
+
+    private static int unsurveyed(SessionRow row) {
+        return row.isMember() ? row.filter().unsurveyedState() : LinkState.NONE;
     }
 
     private static void listIfChanged(SessionRow session, int link, Survey.Builder listing) {
@@ -188,8 +195,8 @@ final class Surveyor {
             int own = survey.forRequest(
                     session.filter(), session.channel(), same, ladder, session.kbps(), nowMs, aheadMs);
             int link = same ? session.withoutUndatedRaise(own, ladder, nowMs) : own;
-            request.setLink(lines.forRequest(ask, link, nowMs + aheadMs))
-                    .addAllRatedPorts(lines.ratedPorts(session))
+            request.setLink(link)
+                    .addAllLines(lines.limitsFor(session, nowMs + aheadMs))
                     .setOldestMeasurementMs(lines.oldestMeasurementMs(session, nowMs + aheadMs));
         }
         return request.build();

@@ -50,12 +50,23 @@ final class DeadTiers {
             } else if (silence.isTooLong()) {
                 verdict.steadyUs = 0;
                 verdict.unheededUs = 0;
+            } else if (silence.wasHeard && isLastOfItsChannel(feed, silences)) {
+                verdict.dead = false;
             } else if (verdict.steadyUs > 0 || silence.lastedUs == 0) {
                 verdict.steadyUs += UplinkMeter.EVERY_US;
                 verdict.dead = silence.lastedUs > 0 || verdict.steadyUs < STEADY_US << verdict.doublings;
             }
         });
         verdicts.values().removeIf(verdict -> verdict.livedUs >= FORGIVEN_US);
+    }
+
+    /** Whether another of its tiers is silent and none that counts as alive arrives. Viewers then cannot wait for a steady spell. */
+    private boolean isLastOfItsChannel(Feed feed, SilentGroups silences) {
+        List<Silence> joined = silences.all().stream()
+                .filter(silence -> silence.feed.channel() == feed.channel())
+                .toList();
+        return joined.stream().anyMatch(Silence::isDeath)
+                && joined.stream().allMatch(silence -> isDead(silence.feed) || silence.isTooLong());
     }
 
     void forget(Predicate<Feed> which) {

@@ -52,6 +52,7 @@ public enum Check {
     PLANNED_MOVE(Promise.FRESH),
     DELIVERED_MOVE(Promise.FRESH),
     RAISE_ON_A_LINE(Promise.FRESH),
+    LOAD_OF_A_PORT(Promise.BUDGET),
     REFILL(Promise.FRESH),
     UNMEASURED_OPENING(Promise.FRESH),
 

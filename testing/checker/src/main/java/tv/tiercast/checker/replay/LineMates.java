@@ -53,6 +53,19 @@ public final class LineMates {
         return port;
     }
 
+    public List<ReplayedViewer> screens() {
+        return members;
+    }
+
+    /** The highest rate that a catalog which may be in use declares for it, or {@link #ALL}. */
+    public int ratedKbps(long atUs) {
+        return site.catalogsBy(atUs).stream()
+                .map(this::ratesIn)
+                .mapToInt(rates -> rates.getCount() == 0 ? ALL : rates.getMax())
+                .max()
+                .orElse(ALL);
+    }
+
     /** The most that it can have been taken to carry between these times. */
     public int mostKbps(long fromUs, long untilUs) {
         int reportedKbps = 0;

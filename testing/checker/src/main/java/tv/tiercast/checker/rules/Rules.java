@@ -22,6 +22,7 @@ public final class Rules {
                 new TierRule(site),
                 new FavourRule(site),
                 new LineRule(site),
+                new PortRule(site),
                 new CutOffRule(site),
                 new FallbackRule(site),
                 new VoidRule(site),

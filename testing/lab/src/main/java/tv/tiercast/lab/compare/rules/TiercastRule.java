@@ -30,6 +30,7 @@ import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.LineLimit;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.Survey;
 
@@ -44,8 +45,6 @@ final class TiercastRule implements GroupingRule {
         final ComparedViewer viewer;
         final LinkFilter filter = new LinkFilter();
         final @Nullable ProbedLine line;
-        /** What it will probably get, while its request waits. */
-        int askedKbps;
 
         int ownLink;
         int listedLink;
@@ -144,7 +143,8 @@ final class TiercastRule implements GroupingRule {
                 .setChannel(channel)
                 .setPriority(viewer.profile().priority())
                 .setDevice(viewer.profile().device())
-                .setLink(besideItsMates(viewer, link, nowMs))
+                .setLink(link)
+                .addAllLines(linesOf(viewer, nowMs))
                 .setOldestMeasurementMs(filter.oldestMeasurementMs(nowMs))
                 .build());
     }
@@ -174,10 +174,6 @@ final class TiercastRule implements GroupingRule {
         if (budgetKbps != ledger.budgetKbps()) {
             plan(Work.of(Budgets.of(budgetKbps)), nowMs);
         }
-        requests.stream()
-                .map(request -> seats.get(request.getViewer()))
-                .filter(Objects::nonNull)
-                .forEach(seat -> seat.askedKbps = 0);
         while (!requests.isEmpty()) {
             long settled = ledger.throughSeq();
             plan(Work.of(requests), nowMs);
@@ -215,7 +211,7 @@ final class TiercastRule implements GroupingRule {
             if (viewer.line().size() == 1) {
                 list(viewer.profile().id(), seats.get(viewer.profile().id()).ownLink);
             } else if (viewer.equals(viewer.line().get(0))) {
-                divide(screensOn(viewer.line(), null), nowMs);
+                divide(screensOn(viewer.line()), nowMs);
             }
         }
         measurements.accept(
@@ -242,22 +238,22 @@ final class TiercastRule implements GroupingRule {
         }
     }
 
-    private int besideItsMates(ComparedViewer viewer, int link, long nowMs) {
-        Seat seat = seats.get(viewer.profile().id());
-        LineScreen asker = screen(seat, viewer.wanted(), 0, link);
-        int shared = new SharedLine(screensOn(viewer.line(), viewer), 0, nowMs).forRequest(asker);
-        seat.askedKbps = asker.likelyKbps(shared);
-        return shared;
+    private List<LineLimit> linesOf(ComparedViewer asker, long nowMs) {
+        List<ComparedViewer> line = asker.line();
+        if (line.size() == 1) {
+            return List.of();
+        }
+        LineLimit.Builder limit = SharedLine.limitByReports(
+                screensOn(line), seats.get(asker.profile().id()).filter, nowMs);
+        line.forEach(mate -> limit.addViewer(mate.profile().id()));
+        return List.of(limit.setPort("line" + limit.getViewer(0)).build());
     }
 
-    private List<LineScreen> screensOn(List<ComparedViewer> line, @Nullable ComparedViewer leftOut) {
+    private List<LineScreen> screensOn(List<ComparedViewer> line) {
         return line.stream()
-                .filter(viewer -> !viewer.equals(leftOut))
+                .filter(ComparedViewer::isAdmitted)
                 .map(viewer -> seats.get(viewer.profile().id()))
-                .filter(seat -> seat.viewer.isAdmitted() || seat.askedKbps > 0)
-                .map(seat -> seat.askedKbps > seat.viewer.kbps()
-                        ? screen(seat, seat.viewer.wanted(), seat.askedKbps, LinkState.NONE)
-                        : screen(seat, seat.viewer.ladder(), seat.viewer.kbps(), seat.ownLink))
+                .map(seat -> screen(seat, seat.viewer.ladder(), seat.viewer.kbps(), seat.ownLink))
                 .toList();
     }
 

@@ -1,0 +1,141 @@
+package tv.tiercast.core.link;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the screens of a line without a declared rate show of it. Each shows only that the line carries <em>at least</em> so much,
+ * since its own Wi-Fi may be the narrower part. So the best of them counts, whether it reports capacity or is paced.
+ */
+final class LineReports {
+    /**
+     * Several screens fill a line far more exactly than one does, so its swings need more headroom: in proportion to how far they
+     * pass {@link #COVERED_SWING}, up to this many times.
+     */
+    private static final double MAX_EXTRA_HEADROOM = 1.5;
+
+    private static final double COVERED_SWING = 1.15;
+
+    private final List<LineScreen> screens;
+    private final long loadKbps;
+    private final long nowMs;
+
+    LineReports(List<LineScreen> screens, long nowMs) {
+        this.screens = screens;
+        this.loadKbps = LineDivision.loadKbps(screens, screen -> screen.heldKbps);
+        this.nowMs = nowMs;
+    }
+
+    /**
+     * The rate for a survey; null if nothing is known. Where an overflow is the line's, this also takes back the verdicts of the
+     * paced screens on their own links. All lose packets then, but not all need be lowered.
+     */
+    @Nullable
+    LineRate read() {
+        if (screens.size() < 2) {
+            return null;
+        }
+        screens.forEach(screen -> screen.filter.setLineLoad((int) Math.min(Integer.MAX_VALUE, loadKbps)));
+        List<LineScreen> gauges = measured(true);
+        List<LineScreen> paced = measured(false);
+        boolean overflows = paced.stream().allMatch(this::overflows);
+        if (gauges.isEmpty() && (paced.size() < 2 || !overflows)) {
+            return null;
+        }
+        LineRate rate = gauges.isEmpty()
+                ? rateOf(LineDivision.loadKbps(screens, screen -> screen.heldKbps, this::carriedKbps), 0, true)
+                : readCapacity(gauges, paced);
+        boolean narrow = gauges.stream().allMatch(screen -> screen.filter.kbps(0) < loadKbps);
+        for (LineScreen screen : paced) {
+            if ((overflows && narrow) || (overflows(screen) && predatesRelief(screen))) {
+                screen.state = LinkState.of(Math.max(1, screen.heldKbps), 0);
+            }
+        }
+        return rate;
+    }
+
+    /** What the line probably carries, less headroom; 0 if no fresh report says. A load that arrives whole needs none. */
+    long bestGuessKbps(LinkFilter asker) {
+        long kbps = asker.bestGuessKbps(nowMs);
+        for (LineScreen screen : screens) {
+            kbps = Math.max(kbps, screen.showsRoom ? screen.filter.bestGuessKbps(nowMs) : 0);
+        }
+        return kbps > 0 && screens.stream().anyMatch(this::receivesAll) ? Math.max(kbps, loadKbps) : kbps;
+    }
+
+    /** The most that reports of capacity support a raise to. */
+    long riseKbps() {
+        long kbps = 0;
+        for (LineScreen screen : screens) {
+            if (screen.showsRoom && screen.filter.reportsCapacity() && count(screen) > 0) {
+                kbps = Math.max(kbps, offerKbps(screen.filter, count(screen)));
+            }
+        }
+        return kbps;
+    }
+
+    /** As for one viewer: tiers are kept while any report has room for them, and raised when all show headroom. */
+    private LineRate readCapacity(List<LineScreen> gauges, List<LineScreen> paced) {
+        long keepKbps = awaitsAScreen() ? loadKbps : 0;
+        boolean canLower = false;
+        for (LineScreen screen : gauges) {
+            int count = count(screen);
+            keepKbps = Math.max(keepKbps, screen.filter.mostKbps(count));
+            canLower |= screen.filter.isEnough(count)
+                    && !LinkState.has(screen.state, LinkState.UNPROVEN)
+                    && !screen.filter.sitsOutOutage(count, screen.kbpsUpTo(0), nowMs);
+        }
+        for (LineScreen screen : paced) {
+            boolean starved = overflows(screen) && screen.isAboveItsCeiling() && !predatesRelief(screen);
+            if (screen.heldKbps > 0) {
+                keepKbps = Math.max(keepKbps, starved ? loadKbps * carriedKbps(screen) / screen.heldKbps : loadKbps);
+            }
+            canLower |= starved;
+        }
+        return rateOf(keepKbps, riseKbps(), canLower);
+    }
+
+    private LineRate rateOf(long keepKbps, long riseKbps, boolean canLower) {
+        return new LineRate(new LineDivision.Room(keepKbps, riseKbps, riseKbps), canLower, keepKbps < loadKbps);
+    }
+
+    /** A screen that is between two reports may be the one with the best link, and while nothing is lost there is no hurry. */
+    private boolean awaitsAScreen() {
+        return screens.stream().anyMatch(screen -> screen.state == LinkState.NONE && screen.heldKbps > 0)
+                && screens.stream().noneMatch(screen -> screen.isMeasured() && screen.filter.losesPackets());
+    }
+
+    /** Whether its newest report is of a time before a mate was lowered, and so of a greater load. */
+    private boolean predatesRelief(LineScreen screen) {
+        long fromMs = screen.filter.measuredMs(0) - LossWindow.REPORT_COVERS_MS;
+        return screens.stream().anyMatch(mate -> !mate.equals(screen) && mate.filter.droppedMs() > fromMs);
+    }
+
+    private static long offerKbps(LinkFilter filter, int count) {
+        double swing = filter.mostKbps(count) / Math.max(1.0, filter.leastKbps(count, 0));
+        return (long) (filter.offerKbps(count) / Math.max(1, Math.min(MAX_EXTRA_HEADROOM, swing / COVERED_SWING)));
+    }
+
+    private int carriedKbps(LineScreen screen) {
+        int mostKbps = screen.filter.mostKbps(count(screen));
+        return screen.isAboveItsCeiling() ? mostKbps : Math.max(screen.heldKbps, mostKbps);
+    }
+
+    private boolean receivesAll(LineScreen screen) {
+        return count(screen) > 0 && !screen.filter.reportsCapacity() && screen.filter.kbps(0) > 0 && !overflows(screen);
+    }
+
+    private boolean overflows(LineScreen screen) {
+        return screen.heldKbps == 0 || screen.filter.anyOverflowsOwnLine(count(screen));
+    }
+
+    private List<LineScreen> measured(boolean byCapacity) {
+        return screens.stream()
+                .filter(screen -> screen.isMeasured() && screen.filter.reportsCapacity() == byCapacity)
+                .toList();
+    }
+
+    private int count(LineScreen screen) {
+        return screen.filter.count(nowMs);
+    }
+}

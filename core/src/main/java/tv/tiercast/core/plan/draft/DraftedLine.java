@@ -1,0 +1,107 @@
+package tv.tiercast.core.plan.draft;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.core.plan.solve.Preference;
+import tv.tiercast.protocol.site.LineLimit;
+
+/** A line's screens where a draft has them, after every record that is still on its way. */
+final class DraftedLine {
+    final LineLimit limit;
+    /** In the order of the limit's viewers. */
+    final List<Seat> seats;
+
+    private final Draft draft;
+
+    DraftedLine(Draft draft, LineLimit limit) {
+        this.draft = draft;
+        this.limit = limit;
+        this.seats = limit.getViewerList().stream().map(draft::seatOf).toList();
+    }
+
+    /** What a move that cannot wait may bring it to. */
+    int mostKbps() {
+        int kbps = Math.max(limit.getKbps(), limit.getMostKbps());
+        return kbps == 0 ? LinkState.NO_CEILING : kbps;
+    }
+
+    /** Whether the draft adds to its load, and leaves that above a rate. */
+    boolean growsPast(int kbps) {
+        long loadKbps = loadKbps(DraftedLine::groupOf);
+        return loadKbps > kbps && loadKbps > loadKbps(this::formerGroupOf);
+    }
+
+    boolean raisesAnyone() {
+        return seats.stream().anyMatch(Seat::isRaised);
+    }
+
+    /** Whether the line did not carry a seat's group before the draft. */
+    boolean isInNewGroup(Seat seat) {
+        return seats.stream().noneMatch(mate -> formerGroupOf(mate) == groupOf(seat));
+    }
+
+    /** Those that the draft has in the group which a seat leaves. */
+    List<Seat> leftBehindBy(Seat seat) {
+        return seats.stream()
+                .filter(mate -> groupOf(mate) == group(seat.channel, seat.heldKbps))
+                .toList();
+    }
+
+    /**
+     * The tiers that may be an asker's ceiling: those that the others leave room for, and the one that it holds. A mate's group
+     * costs nothing either, but counts only if the asker would take no lower tier in its place.
+     */
+    int ceilingsFor(Seat asker, Ladder ladder) {
+        int tiers = ladder.upTo(mostKbps() - loadKbps(seat -> seat.viewer == asker.viewer ? 0 : groupOf(seat)));
+        for (Seat seat : seats) {
+            if (seat.channel == asker.channel && (ladder.bitOf(seat.kbps) & ~tiers) != 0) {
+                Preference wish = asker.preferenceUpTo(seat.kbps, ladder, draft.cache);
+                boolean takesIt = wish.bestOf(wish.options(), Preference.PARKED) == ladder.tierOf(seat.kbps);
+                tiers |= takesIt || seat.viewer == asker.viewer ? ladder.bitOf(seat.kbps) : 0;
+            }
+        }
+        return tiers;
+    }
+
+    /** Tries a remedy on the index of every seat of the lowest priority, then of the next, until it has worked on any. */
+    boolean tryFromLowestPriority(IntPredicate remedy) {
+        boolean any = false;
+        for (int rank = Priorities.COUNT - 1; rank >= 0 && !any; rank--) {
+            for (int i = 0; i < seats.size(); i++) {
+                any |= seats.get(i).rank == rank && remedy.test(i);
+            }
+        }
+        return any;
+    }
+
+    /** The rates of the seats' groups, each once. */
+    private long loadKbps(ToLongFunction<Seat> groupOf) {
+        LongSet groups = new LongOpenHashSet(seats.size());
+        long loadKbps = 0;
+        for (Seat seat : seats) {
+            long group = groupOf.applyAsLong(seat);
+            loadKbps += groups.add(group) ? (int) group : 0;
+        }
+        return loadKbps;
+    }
+
+    private long formerGroupOf(Seat seat) {
+        int slot = seat.slot != Ledger.NONE ? seat.slot : draft.ledger.slotOf(seat.viewer);
+        return slot == Ledger.NONE ? 0 : group(draft.ledger.channel(slot), draft.ledger.kbps(slot));
+    }
+
+    private static long groupOf(Seat seat) {
+        return group(seat.channel, seat.kbps);
+    }
+
+    private static long group(int channel, int kbps) {
+        return (long) channel << Integer.SIZE | kbps;
+    }
+}

@@ -1,0 +1,96 @@
+package tv.tiercast.core.plan.draft;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.function.LongConsumer;
+import tv.tiercast.core.link.LinkState;
+
+/** What {@link LineLimits} have taken off viewers' link states. It ends with the first survey that has seen its record. */
+final class LineCaps {
+    private enum Kind {
+        GIVES_WAY,
+        /** Its own link lowers it anyway, and stays the reason. */
+        FALLS,
+        /** It has no wish to move, up or down. */
+        STAYS
+    }
+
+    private record Cap(int kbps, Kind kind) {
+        int applyTo(int link) {
+            return switch (kind) {
+                case GIVES_WAY -> LinkState.crowdedTo(link, kbps);
+                case FALLS -> LinkState.atMost(link, kbps);
+                case STAYS -> LinkState.ceilingKbps(link) < kbps ? link : LinkState.of(kbps, 0, LinkState.THIN);
+            };
+        }
+    }
+
+    private final LongConsumer onChange;
+    /** For the record being planned. A request does not go by the survey's states. */
+    private final Long2IntOpenHashMap askersKbps = new Long2IntOpenHashMap(0);
+
+    private Long2ObjectOpenHashMap<Cap> caps = new Long2ObjectOpenHashMap<>(0);
+    private boolean anyNew;
+    private long version;
+
+    LineCaps(LongConsumer onChange) {
+        this.onChange = onChange;
+    }
+
+    void onSurvey(long surveyedVersion) {
+        if (!caps.isEmpty() && surveyedVersion >= version) {
+            caps.keySet().forEach(onChange);
+            caps = new Long2ObjectOpenHashMap<>(0);
+        }
+    }
+
+    void onPlanned(long plannedVersion) {
+        version = anyNew ? plannedVersion : version;
+        anyNew = false;
+        askersKbps.clear();
+    }
+
+    int applyTo(long viewer, int link) {
+        Cap cap = caps.isEmpty() || !LinkState.isFresh(link) ? null : caps.get(viewer);
+        return cap == null ? link : cap.applyTo(link);
+    }
+
+    int ofAskerKbps(long viewer) {
+        return askersKbps.getOrDefault(viewer, LinkState.NO_CEILING);
+    }
+
+    /** Returns whether that will put the seat lower than the draft has it. */
+    boolean cap(Seat seat, int kbps) {
+        int ceilingKbps = Math.max(1, kbps);
+        if (ceilingKbps >= Math.min(seat.kbps, seat.ceilingKbps)) {
+            return false;
+        }
+        if (seat.asks) {
+            return askersKbps.put(seat.viewer, ceilingKbps) != ceilingKbps;
+        }
+        boolean falls = seat.ceilingKbps < seat.heldKbps && !LinkState.has(seat.link, LinkState.CROWDED);
+        return put(seat, new Cap(ceilingKbps, falls ? Kind.FALLS : Kind.GIVES_WAY));
+    }
+
+    /** Takes back a move down that its link does not force. Returns whether that is news. */
+    boolean pin(Seat seat) {
+        return put(seat, new Cap(seat.heldKbps, Kind.STAYS));
+    }
+
+    /** In place of any cap that had it give way: it may keep its tier, and no more. */
+    void capAtHeld(Seat seat) {
+        Cap present = caps.get(seat.viewer);
+        if (!seat.asks && (present == null || present.kind == Kind.GIVES_WAY)) {
+            put(seat, new Cap(Math.max(1, seat.heldKbps), Kind.GIVES_WAY));
+        }
+    }
+
+    private boolean put(Seat seat, Cap cap) {
+        if (!seat.isMeasured() || cap.equals(caps.put(seat.viewer, cap))) {
+            return false;
+        }
+        anyNew = true;
+        onChange.accept(seat.viewer);
+        return true;
+    }
+}

@@ -1,0 +1,207 @@
+package tv.tiercast.core.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.ledger.Priority.BASIC;
+import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
+import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.link.ScriptedSite.Line;
+import tv.tiercast.core.link.ScriptedSite.Move;
+import tv.tiercast.core.link.ScriptedSite.Reading;
+import tv.tiercast.core.link.ScriptedSite.Tv;
+import tv.tiercast.core.plan.SmallLineups;
+import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.testing.OpenBug;
+
+/** The ways in which one TV of a home could harm a better one. A TV's goal is its channel's top tier. */
+class LinePriorityTest {
+    private static final Line SILENT = (second, tier) -> Reading.NONE;
+
+    private ScriptedSite site = home(lineup(1_000, 3_000, 6_000, 10_000));
+
+    @Test
+    void aJoinWithoutAReportGetsWhatItsMatesReportsLeave() {
+        Tv critical = site.join(1, CRITICAL, steady(14_000));
+        site.runUntil(5);
+        Tv basic = site.join(2, BASIC, SILENT);
+        site.runUntil(30);
+
+        assertThat(List.of(critical.kbps, basic.kbps)).containsExactly(10_000, 1_000);
+    }
+
+    @Test
+    void aLowerPrioritysLossSplitsNoGroupOnAFullLine() {
+        site = homeWithTwoTiers();
+        Tv critical = site.join(1, CRITICAL, steady(12_000));
+        site.join(1, BASIC, (second, tier) -> Reading.of(12_000, second < 5 ? 0 : 0.3));
+        site.runUntil(30);
+
+        assertThat(critical.moves).isEmpty();
+        assertThat(site.loadKbps()).isEqualTo(10_000);
+    }
+
+    @Test
+    void aHigherPrioritysLossTakesTheGroupAlong() {
+        site = homeWithTwoTiers();
+        site.join(1, CRITICAL, (second, tier) -> Reading.of(12_000, second < 5 ? 0 : 0.3));
+        site.join(1, BASIC, steady(12_000));
+        site.runUntil(30);
+
+        assertThat(site.loadKbps()).isEqualTo(3_000);
+        assertThat(site.peakKbps).isEqualTo(10_000);
+    }
+
+    @Test
+    void aMatesWeakWifiCostsAPacedScreenNothingInAChannelChange() {
+        Tv critical = site.join(1, CRITICAL, site.sharedLine(second -> 100_000, true));
+        site.join(2, BASIC, wifi(4_000));
+        site.runUntil(8);
+        site.tune(critical, 3);
+
+        assertThat(critical.kbps).isEqualTo(10_000);
+    }
+
+    @Test
+    void norDoesItKeepThatFromATrial() {
+        site.join(2, BASIC, wifi(4_000));
+        Tv critical = site.join(1, CRITICAL, site.sharedLine(second -> 100_000, true));
+        site.runUntil(30);
+
+        assertThat(critical.kbps).isEqualTo(10_000);
+    }
+
+    @Test
+    void trialsPastTrueReportsBackOff() {
+        site.join(2, BASIC, steady(8_000));
+        Tv critical = site.join(1, CRITICAL, site.sharedLine(second -> 8_000, true));
+        site.runUntil(1_500);
+
+        assertThat(critical.moves).filteredOn(move -> move.second() > 500).hasSizeLessThanOrEqualTo(2);
+        assertThat(critical.kbps).isEqualTo(6_000);
+    }
+
+    @Test
+    void aLowerPriorityMakesNone() {
+        site.join(1, CRITICAL, steady(14_000));
+        site.join(2, BASIC, site.sharedLine(second -> 14_000, true));
+        site.runUntil(60);
+
+        assertThat(site.peakKbps).isEqualTo(11_000);
+    }
+
+    @Test
+    void aLineThatShrinksLowersNoPacedScreenOutOfTurn() {
+        Tv critical = site.join(1, CRITICAL, site.sharedLine(second -> second < 20 ? 30_000 : 14_000, true));
+        Tv basic = site.join(2, BASIC, site.sharedLine(second -> second < 20 ? 30_000 : 14_000, false));
+        site.runUntil(50);
+
+        assertThat(critical.moves).isEmpty();
+        assertThat(basic.moves).extracting(Move::reason).containsExactly(Reason.OWN_LINK);
+    }
+
+    @Test
+    void aPacedScreenIsStillLoweredForItsOwnWifi() {
+        Tv critical = site.join(1, CRITICAL, (second, tier) -> Reading.paced(second < 20 ? 50_000 : 7_000, tier));
+        site.join(2, BASIC, wifi(4_000));
+        site.runUntil(30);
+
+        assertThat(critical.kbps).isEqualTo(6_000);
+    }
+
+    @Test
+    void aMateOnALowTierEndsNobodysPatienceWithAnOutage() {
+        int[] outage = {300, 2_500, 200, 1_800, 400};
+        Line line = site.sharedLine(second -> second >= 25 && second < 30 ? outage[second - 25] : 14_000, false);
+        Tv critical = site.join(1, CRITICAL, line);
+        site.join(2, BASIC, line);
+        site.runUntil(50);
+
+        assertThat(critical.moves).isEmpty();
+    }
+
+    @Test
+    void aScreensWifiIsNotTakenForTheLineBetweenItsMatesReports() {
+        site.join(2, BASIC, (second, tier) -> second < 10 || second % 6 == 0 ? Reading.of(100_000, 0) : Reading.NONE);
+        Tv critical = site.join(1, CRITICAL, wifi(13_000));
+        site.runUntil(90);
+
+        assertThat(critical.kbps).isEqualTo(10_000);
+        assertThat(critical.moves).isEmpty();
+    }
+
+    @Test
+    void givingWayStartsNoHoldDown() {
+        Tv premium = site.join(1, PREMIUM, steady(14_000));
+        Tv critical = site.join(2, CRITICAL, steady(14_000));
+        site.runUntil(5);
+        assertThat(List.of(critical.kbps, premium.kbps)).containsExactly(10_000, 1_000);
+        site.tune(critical, 1);
+        site.runUntil(7);
+
+        assertThat(premium.kbps).isEqualTo(10_000);
+        assertThat(premium.moves).extracting(Move::reason).containsOnly(Reason.SHARED_PORT);
+    }
+
+    @Test
+    void aDearerLadderLowersNobodyWhoHasTheRoom() {
+        List<Tv> tvs = List.of(site.join(1, CRITICAL, steady(18_000)), site.join(2, BASIC, steady(18_000)));
+        site.runUntil(10);
+        site.apply(Lineup.of(lineup(1_014, 3_042, 6_084, 10_140).config().toBuilder()
+                .setVersion(9)
+                .build()));
+
+        assertThat(tvs).extracting(tv -> tv.kbps).containsExactly(10_140, 3_042);
+    }
+
+    @Test
+    void aRateOnAHomesOwnPortLeavesItsReportsInForce() {
+        site.ratedKbps = 20_000;
+        site.join(1, CRITICAL, steady(14_000));
+        site.join(2, BASIC, steady(14_000));
+
+        OpenBug.breaks(
+                "Screens that name a port with a rate are taken for different homes, whatever they report.",
+                () -> assertThat(site.loadKbps()).isLessThanOrEqualTo(14_000));
+    }
+
+    @Test
+    void aSilentScreenGivesWayOnAFullPort() {
+        site.ratedKbps = 10_500;
+        site.join(1, BASIC, SILENT);
+        site.join(2, CRITICAL, wifi(100_000));
+        site.runUntil(60);
+
+        OpenBug.breaks(
+                "A screen that sends no reports is never lowered for its port.",
+                () -> assertThat(site.loadKbps()).isLessThanOrEqualTo(10_500));
+    }
+
+    private Line steady(int kbps) {
+        return site.sharedLine(second -> kbps, false);
+    }
+
+    private static Line wifi(int kbps) {
+        return (second, tier) -> Reading.of(kbps, 0);
+    }
+
+    /** Under slight loss, the lower one looks better. */
+    private static ScriptedSite homeWithTwoTiers() {
+        NetworkConfig.Builder network = lineup(3_000, 10_000).config().toBuilder();
+        network.getChannelsBuilder(0).getTiersBuilder(0).putScores("tv", 3.2);
+        return home(Lineup.of(network.build()));
+    }
+
+    private static ScriptedSite home(Lineup lineup) {
+        ScriptedSite home = new ScriptedSite(lineup);
+        home.oneLine = true;
+        return home;
+    }
+
+    private static Lineup lineup(int... ladder) {
+        return SmallLineups.lineup(4, ladder, ladder, ladder);
+    }
+}

@@ -1,0 +1,53 @@
+package tv.tiercast.core.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.protocol.ledger.Priority.BASIC;
+import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
+import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
+import static tv.tiercast.protocol.ledger.Priority.STANDARD;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.core.link.LinkState;
+import tv.tiercast.testing.OpenBug;
+
+/** A channel has all the groups that max_groups allows. */
+class RegroupingTest {
+    private static final int[] LADDER = {400, 800, 1_500, 2_500};
+
+    @Test
+    void aNewcomerThatMadeDoWithALowerGroupGoesUpWhenThatCloses() {
+        TestSite site = new TestSite(SmallLineups.lineup(2, LADDER), 100_000);
+        site.join(1, 1, BASIC, 400);
+        site.join(2, 1, CRITICAL, 800);
+        site.join(3, 1, STANDARD, 1_500);
+        site.run(1_000);
+        assertThat(site.kbps(3)).isEqualTo(800);
+
+        site.afterRecord = record -> assertThat(site.kbps(3)).isGreaterThan(400);
+        site.report(2, LinkState.of(1_500, 0));
+        site.run(500);
+
+        assertThat(List.of(site.kbps(2), site.kbps(3))).containsOnly(1_500);
+    }
+
+    @Test
+    void anUnmeasuredViewerKeepsItsGroupUnderATightBudgetToo() {
+        TestSite site = new TestSite(SmallLineups.lineup(2, LADDER), 100_000);
+        site.join(1, 1, PREMIUM, 2_500);
+        site.join(2, 1, STANDARD, 400);
+        site.join(3, 1, CRITICAL, 1_500);
+        site.budget(2_600);
+        site.report(1, LinkState.NONE);
+        site.run(1_000);
+        assertThat(site.kbps(1)).isEqualTo(1_500);
+
+        site.report(2, LinkState.of(1_500, 0));
+        site.report(3, LinkState.of(800, 0));
+        site.run(6_000);
+
+        OpenBug.breaks(
+                "Under max_groups and a tight budget, an unmeasured viewer loses a group that would have fitted.",
+                () -> assertThat(site.kbps(1)).isEqualTo(1_500));
+    }
+}

@@ -1,0 +1,11 @@
+# Giving way to a mate started a hold-down
+
+**Found by** the `planner` tester, a model (`giving-way-starts-a-hold-down.py`). A premium TV stayed on its lowest tier for 11 s after the critical one had left.
+
+**Cause.** A share of a line was only a ceiling, so the move was `OWN_LINK`, which the filter counts as a failure.
+
+**Fix.** Such a ceiling is marked `CROWDED`, and the move has the reason `SHARED_PORT`. A line that has really shrunk still holds down those that it lowers, as does a screen's own link in the same record.
+
+Viewers are still told `OWN_LINK`. The released protocol lists the reasons and does not say that more may come, and the testers' own clients, written from it, fail on an unknown one.
+
+**Test.** `LinePriorityTest.givingWayStartsNoHoldDown`.

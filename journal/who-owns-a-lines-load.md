@@ -1,0 +1,29 @@
+# Who owns a line's load
+
+## The problem
+
+Testers of 0.6.0 found six ways for a `basic` screen to lower its `critical` mate, and as many to overfill a port. Most needed no fault. They had three causes.
+
+| Cause | Now |
+|---|---|
+| Two parties each kept part of a line's load. The agent limited requests by delivered tiers and by guesses of what other requests would get. The planner checked only raises. | The agent says only what a line carries and who is on it. The planner adds up the load, in one function (`DraftedLine`), for requests and for every move. The guesses are deleted. |
+| A line's rate was read by one rule for paced homes and another for reporting ones, and each took a screen's Wi-Fi for the line when the other kind was present. | Every screen shows only that the line carries *at least* so much (`LineReports`). |
+| A share of a line looked like a measurement of the viewer's own link, so it started a hold-down and `why` blamed the player. | It has a mark in the link state, and a reason of its own. |
+
+An earlier fix had given the planner the requests of ports with a rate. That had ended the channel changes, rides, slow commits and takeovers that overfilled those, and the ledger had gained each viewer's port. We extended it to all lines, and deleted what it replaces.
+
+## Choices
+
+| Choice | Other option | Why |
+|---|---|---|
+| A request lists its lines' screens | An index of ports in the ledger | A reported rate must come from the agent anyway, and the ledger is copied for every record in flight. |
+| A reported limit goes stale with its request | Keep it, as a declared one is kept | It is a measurement, and `fresh` has no exception for those that only restrain. |
+| Draft again after each priority is capped | Estimate the load under the caps, as before | The estimate took a cap for a tier. Under a new ladder it is none, and a critical screen would be capped with the basic one. |
+| A mate's group is an asker's ceiling only if the asker would take that tier | Any group that the line carries, as on rated ports before | A ceiling includes the tiers below it. A phone would take its own goal, and open a group for which there was no room. |
+| Undo a cap whose raise the budget denies | Leave it, as before | The hold-down used to space those tries. Without one, the mate would fall and rise at every review. |
+
+## What stays open
+
+- **A rate on a home's own port switches off the sharing by reports.** Two TVs that report 14 Mbit/s behind a rate of 20 may be one home on a poor line, or two homes whose tickets name their PON port directly, as the manual of 0.6.0 allows. The agent gets the same input in both, and the right loads are 14 and 20. Naming the home inside the port (`dsl7/home`) gives both limits. Learning the difference from the first overflow is possible, and was not built.
+- **A silent screen is never lowered for its port.** The `ledger` tester, a model, left a port of 11 Mbit/s at 12: two silent homes held 5 each, and two others fell to lowest tiers of 1. A declared rate could lower the silent as the budget does, but the planner has no such move without a link state, and the checker's `fresh` rule would have to allow it.
+- **A line is judged by declared rates**, even where the forwarder has found a stream to bring more.

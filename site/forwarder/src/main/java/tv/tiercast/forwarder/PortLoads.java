@@ -1,0 +1,81 @@
+package tv.tiercast.forwarder;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.PortRates;
+import tv.tiercast.forwarder.Handoffs.Handoff;
+
+/** What the ports with a rate are sent, while one install's handoffs are settled. They are added up only if one has a handoff. */
+final class PortLoads {
+    private static final class Port {
+        final Long2IntOpenHashMap receiversByGroup = new Long2IntOpenHashMap();
+        long roomKbps;
+
+        void count(long group, int receivers) {
+            int before = receiversByGroup.addTo(group, receivers);
+            roomKbps -= (long) GroupKey.kbps(group) * (Integer.signum(before + receivers) - Integer.signum(before));
+        }
+    }
+
+    private final PortRates rates;
+    private final Ledger table;
+    private final Handoffs running;
+    private final Map<String, Port> byName = new HashMap<>();
+
+    PortLoads(PortRates rates, Ledger table, Handoffs running) {
+        this.rates = rates;
+        this.table = table;
+        this.running = running;
+    }
+
+    /** Counts a handoff that is about to begin, unless one of its viewer's ports has no room for it. Returns whether it did. */
+    boolean admit(Handoff wanted) {
+        List<Port> ports = portsOf(wanted);
+        ports.forEach(port -> port.count(wanted.group(), 1));
+        return !evict(wanted);
+    }
+
+    /** Ceases to count a handoff if one of its viewer's ports is overfull. Returns whether it did. */
+    boolean evict(Handoff handoff) {
+        List<Port> ports = portsOf(handoff);
+        boolean overfull = ports.stream().anyMatch(port -> port.roomKbps < 0);
+        if (overfull) {
+            ports.forEach(port -> port.count(handoff.group(), -1));
+        }
+        return overfull;
+    }
+
+    private List<Port> portsOf(Handoff handoff) {
+        int slot = table.slotOf(handoff.viewer());
+        if (byName.isEmpty() && !rates.around(table.port(slot)).isEmpty()) {
+            addUp();
+        }
+        return portsAt(slot);
+    }
+
+    private void addUp() {
+        for (int slot = 0; slot < table.size(); slot++) {
+            for (Port port : portsAt(slot)) {
+                port.count(GroupKey.ofSlot(table, slot), 1);
+            }
+        }
+        for (Handoff handoff : running.all()) {
+            portsAt(table.slotOf(handoff.viewer())).forEach(port -> port.count(handoff.group(), 1));
+        }
+    }
+
+    private List<Port> portsAt(int slot) {
+        return rates.around(table.port(slot)).stream()
+                .map(name -> byName.computeIfAbsent(name, this::emptyPort))
+                .toList();
+    }
+
+    private Port emptyPort(String name) {
+        Port port = new Port();
+        port.roomKbps = rates.kbps(name);
+        return port;
+    }
+}
