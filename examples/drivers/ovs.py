@@ -88,7 +88,7 @@ class Switch:
         rules = []
         if order["whole"]:
             self.read_ports()
-            left, self.outputs = self.present() - joined, {}
+            left, self.outputs = (left | self.present()) - joined, {}
             rules = [f"delete {COOKIE}/-1", *(f"add {COOKIE},{guard}" for guard in GUARDS)]
         elif not groups:
             self.check()

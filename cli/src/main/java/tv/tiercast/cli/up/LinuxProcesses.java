@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -29,8 +30,10 @@ final class LinuxProcesses implements NodeProcesses {
     private final HeapShares heaps;
     private final long capabilities;
     private final String label;
+    private final IntSupplier enrolledSite;
 
-    LinuxProcesses(Path home, Path runFolder, HeapShares heaps) throws IOException {
+    LinuxProcesses(Path home, Path runFolder, HeapShares heaps, IntSupplier enrolledSite) throws IOException {
+        this.enrolledSite = enrolledSite;
         this.home = home;
         this.runFolder = runFolder;
         this.heaps = heaps;
@@ -66,7 +69,7 @@ final class LinuxProcesses implements NodeProcesses {
         words.addAll(List.of("setsid", launcherIn(home)));
         words.addAll(launch.arguments());
         ProcessBuilder builder = new ProcessBuilder(words).inheritIO().redirectInput(new File("/dev/null"));
-        String fingerprint = fingerprint(launch);
+        String fingerprint = fingerprint(launch) + siteMark();
         String options = "-XX:ErgoHeapSizeLimit=" + heaps.limitMib(launch.kind()) + "m " + launch.javaOptions() + " "
                 + label + launch.name() + "/" + fingerprint;
         builder.environment().merge("TIERCAST_JAVA_OPTS", options, (common, own) -> common + " " + own);
@@ -91,6 +94,10 @@ final class LinuxProcesses implements NodeProcesses {
                 launch.javaOptions(),
                 Objects.toString(System.getenv("TIERCAST_JAVA_OPTS")),
                 files));
+    }
+
+    private String siteMark() {
+        return "_" + Integer.toHexString(enrolledSite.getAsInt());
     }
 
     private static String digest(Object text) {
@@ -146,7 +153,12 @@ final class LinuxProcesses implements NodeProcesses {
 
         @Override
         public boolean matches(NodeLaunch launch) {
-            return fingerprint.equals(fingerprint(launch));
+            return fingerprint.startsWith(fingerprint(launch) + "_");
+        }
+
+        @Override
+        public boolean servesAnotherSite() {
+            return !fingerprint.endsWith(siteMark());
         }
 
         @Override

@@ -13,6 +13,9 @@ interface NodeProcesses {
         /** Whether it was started with these settings, from the build that is installed now. */
         boolean matches(NodeLaunch launch);
 
+        /** Whether its machine has been enrolled for another site since it was started. */
+        boolean servesAnotherSite();
+
         void stop(boolean forcibly);
 
         /** Words for the log, which include its exit status if that is known. */

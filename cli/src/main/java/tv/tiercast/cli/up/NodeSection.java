@@ -65,10 +65,15 @@ final class NodeSection {
         if (option.typeInfo().isBoolean()) {
             return List.of(Boolean.toString(given.bool()));
         }
-        boolean isPath = option.auxiliaryTypes()[0] == Path.class;
         return (option.isMultiValue() ? given.oneOrMore() : List.of(given))
                 .stream()
-                        .map(each -> isPath ? each.path().toString() : each.text())
+                        .map(each -> isPath(option, each) ? each.path().toString() : each.text())
                         .toList();
+    }
+
+    /** As in a shell, a program's bare name is looked up in PATH. */
+    private static boolean isPath(OptionSpec option, YamlValue given) {
+        return option.auxiliaryTypes()[0] == Path.class
+                || (option.paramLabel().equals("PROGRAM") && given.text().contains("/"));
     }
 }

@@ -179,6 +179,7 @@ final class Supervisor {
                     pause(nowMs);
                 }
             }
+            outdated |= process != null && process.servesAnotherSite();
             if (process != null && readyMs == NEVER && process.isReady()) {
                 readyMs = nowMs;
             }

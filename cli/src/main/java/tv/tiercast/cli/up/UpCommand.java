@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -37,6 +38,7 @@ import tv.tiercast.runtime.OperationFailedException;
                     + " one adopts them, and replaces in turn those whose settings or build have changed."
         })
 public final class UpCommand implements Callable<Integer> {
+    private static final int NOT_ENROLLED = -1;
     private static final Logger LOG = LoggerFactory.getLogger(UpCommand.class);
     private static final Duration TURN = Duration.ofMillis(50);
     /** A machine that has keys starts its nodes after this long, though no controller has answered. */
@@ -55,6 +57,9 @@ public final class UpCommand implements Callable<Integer> {
 
     @Option(names = "--check", description = "Only check the file, and print the nodes' commands.")
     private boolean check;
+
+    /** A new token may change it after the nodes have started. */
+    private final AtomicInteger enrolledSite = new AtomicInteger(NOT_ENROLLED);
 
     @Override
     public Integer call() throws IOException {
@@ -86,7 +91,9 @@ public final class UpCommand implements Callable<Integer> {
             Files.deleteIfExists(ready);
             Supplier<List<Address>> controllers = enrol(file);
             supervise(
-                    () -> file.launches(controllers.get()), new LinuxProcesses(home, run, shareMemory(planned)), ready);
+                    () -> file.launches(controllers.get()),
+                    new LinuxProcesses(home, run, shareMemory(planned), enrolledSite::get),
+                    ready);
         }
         return 0;
     }
@@ -96,10 +103,11 @@ public final class UpCommand implements Callable<Integer> {
     }
 
     /** Gets keys if there is a new token, has enrolled ones renewed from now on, and returns the controllers' site ports. */
-    private static Supplier<List<Address>> enrol(SiteFile file) {
+    private Supplier<List<Address>> enrol(SiteFile file) {
         file.token().ifPresent(token -> join(file.keys(), token));
         if (MachineKeys.isEnrolled(file.keys())) {
             MachineKeys keys = MachineKeys.open(file.keys());
+            enrolledSite.compareAndSet(NOT_ENROLLED, keys.site());
             keys.keepRenewed();
             return file.controllers().isEmpty() ? keys::sitePorts : file::controllers;
         }
@@ -110,7 +118,7 @@ public final class UpCommand implements Callable<Integer> {
         return file::controllers;
     }
 
-    private static void join(Path keys, String token) {
+    private void join(Path keys, String token) {
         if (!MachineKeys.isEnrolled(keys)) {
             MachineKeys.join(keys, token);
             return;
@@ -118,7 +126,7 @@ public final class UpCommand implements Callable<Integer> {
         Thread joining = new Thread(
                 () -> {
                     try {
-                        MachineKeys.join(keys, token);
+                        enrolledSite.set(MachineKeys.join(keys, token).site());
                     } catch (BadInputException | OperationFailedException e) {
                         LOG.warn("Keeping the present keys, since the new token gave none: {}", e.getMessage());
                     }
@@ -149,10 +157,11 @@ public final class UpCommand implements Callable<Integer> {
         });
         Runtime.getRuntime().addShutdownHook(stop);
         try {
+            boolean noted = false;
             for (boolean wasReady = false; ; Uninterruptibles.sleepUninterruptibly(TURN)) {
                 boolean isReady = supervisor.tend(nowMs());
+                noted = isReady && (noted || ReadyFile.write(ready));
                 if (isReady && !wasReady) {
-                    ReadyFile.write(ready);
                     spec.commandLine()
                             .getOut()
                             .println(nodes.get().stream()

@@ -55,6 +55,16 @@ class SiteFileTest {
                 .contains("--listen=10.0.7.1:7600", "--forwarder=10.0.7.1:7600", "--listen=10.0.7.1:7500");
     }
 
+    @Test
+    void aDriverIsFoundFromTheFilesFolderUnlessItIsABareName() throws IOException {
+        assertThat(read("{address: s7, forwarder: {driver: drivers/x.py}}")
+                        .get(0)
+                        .arguments())
+                .contains("--driver=" + folder.resolve("drivers/x.py"));
+        assertThat(read("{address: s7, forwarder: {driver: python3}}").get(0).arguments())
+                .contains("--driver=python3");
+    }
+
     @ParameterizedTest
     @CsvSource({"s7,s7:7600", "s7:7610,s7:7610", "fd00::7,[fd00::7]:7600", "[fd00::7]:7610,[fd00::7]:7610"})
     void aStandbyRunsOnlyAnAgent(String main, String forwarder) throws IOException {

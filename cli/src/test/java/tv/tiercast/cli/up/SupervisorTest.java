@@ -21,6 +21,7 @@ class SupervisorTest implements NodeProcesses {
     private List<String> flags = List.of();
     private NodeLaunch lastLaunch;
     private int build;
+    private int site;
     private long nowMs;
     private Supervisor supervisor = supervise(NodeKind.FORWARDER, NodeKind.AGENT, NodeKind.RELAY);
 
@@ -35,6 +36,16 @@ class SupervisorTest implements NodeProcesses {
         pass(50);
 
         assertThat(lastLaunch).isEqualTo(new NodeLaunch("agent", NodeKind.AGENT, flags, ""));
+    }
+
+    @Test
+    void nodesAreReplacedWhenTheirMachineIsEnrolledForAnotherSite() {
+        assertThat(pass(20_000)).isTrue();
+        site++;
+
+        assertThat(pass(50)).isFalse();
+        assertThat(pass(60_000)).isTrue();
+        assertThat(stopped).isEqualTo(ALL);
     }
 
     @Test
@@ -166,6 +177,7 @@ class SupervisorTest implements NodeProcesses {
     private final class Fake implements Running {
         final String name;
         final int builtFrom = build;
+        final int startedFor = site;
         final long readyMs = nowMs + START_MS;
         boolean alive;
         boolean hangs;
@@ -188,6 +200,11 @@ class SupervisorTest implements NodeProcesses {
         @Override
         public boolean matches(NodeLaunch launch) {
             return builtFrom == build;
+        }
+
+        @Override
+        public boolean servesAnotherSite() {
+            return startedFor != site;
         }
 
         @Override

@@ -95,7 +95,8 @@ public record FavouredChannels(List<FavouredChannel> channels, long fromWallMs, 
         }
     }
 
-    private static long endMs(long untilWallMs) {
+    /** A rule without an end lasts for ever. */
+    public static long endMs(long untilWallMs) {
         return untilWallMs == 0 ? Long.MAX_VALUE : untilWallMs;
     }
 }

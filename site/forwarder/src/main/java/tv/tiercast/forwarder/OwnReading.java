@@ -42,10 +42,11 @@ final class OwnReading {
 
     /** Gives the reading or takes it back, and returns whether it has done either. */
     boolean review(long nowUs, long wallMs) {
-        boolean stands = readings.has(NAME);
+        boolean stands = readings.has(NAME) || (readings.ownCounts() && readings.isEmpty());
         LinkCapacity due =
                 countsFromUs != MONITORED && (stands || (nowUs >= countsFromUs && readings.isEmpty())) ? newest : null;
         counts = due != null;
+        readings.setOwnCounts(counts || (stands && countsFromUs != MONITORED && nowUs < countsFromUs));
         // A saved reading outlasts a restart, unless it turns out that nothing reads the uplink any more.
         if (!counts && !(stands && (countsFromUs == MONITORED || nowUs >= countsFromUs))) {
             return false;

@@ -60,10 +60,12 @@ final class SiteReadings {
     /** Of the table that the agent held whose readings were taken; 0 if none were. */
     private long handedBackVersion;
 
+    private boolean ownCounts;
     private SavedReadings saved;
 
     SiteReadings(SavedReadings saved, Budget table) {
         this.saved = saved;
+        ownCounts = saved.getOwnCounts();
         changedWallMs = saved.getChangedWallMs();
         uncommitted = new ArrayList<>(saved.getUncommittedKbpsList());
         inherit(saved);
@@ -173,6 +175,15 @@ final class SiteReadings {
 
     boolean isEmpty() {
         return sources.isEmpty();
+    }
+
+    /** Whether the {@link OwnReading} counted when it was last reviewed, which may have been before a restart. */
+    boolean ownCounts() {
+        return ownCounts;
+    }
+
+    void setOwnCounts(boolean counts) {
+        ownCounts = counts;
     }
 
     /**
@@ -314,8 +325,10 @@ final class SiteReadings {
     }
 
     private SavedReadings.Builder standing() {
-        SavedReadings.Builder all =
-                SavedReadings.newBuilder().setChangedWallMs(changedWallMs).setWithdrawnWallMs(withdrawnWallMs);
+        SavedReadings.Builder all = SavedReadings.newBuilder()
+                .setChangedWallMs(changedWallMs)
+                .setWithdrawnWallMs(withdrawnWallMs)
+                .setOwnCounts(ownCounts);
         sources.stream()
                 .sorted(Comparator.<Source, String>comparing(source -> source.name)
                         .thenComparingLong(source -> source.reading.getRun()))

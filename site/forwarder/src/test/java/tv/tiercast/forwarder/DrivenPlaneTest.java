@@ -29,6 +29,7 @@ import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Identity.Role;
+import tv.tiercast.testing.OpenBug;
 
 /** Record N moves a viewer to group N, so the switch shows how far it has been brought. */
 class DrivenPlaneTest {
@@ -41,6 +42,7 @@ class DrivenPlaneTest {
     private Set<String> ports = Set.of("p1", "p2");
     private long delayMs = 1;
     private String error;
+    private int mostGroups = Integer.MAX_VALUE;
     private int version;
 
     @Test
@@ -129,6 +131,7 @@ class DrivenPlaneTest {
 
         move(1);
         assertThat(orders).flatMap(Order::join).containsExactly(new Flow(2, 0));
+        assertThat(orders).flatMap(Order::leave).containsExactly(new Flow(1, 0));
     }
 
     @Test
@@ -179,10 +182,44 @@ class DrivenPlaneTest {
         assertThat(entries).hasSize(1);
     }
 
+    @Test
+    void aWholeOrderLeavesAllThatFailedOrdersMayHaveLeftJoined() {
+        move(1);
+        error = "restarting";
+        move(1);
+        move(1);
+        rig.world.runFor(ofSeconds(3));
+        error = null;
+        orders.clear();
+        rig.world.runFor(ofSeconds(40));
+
+        assertThat(orders)
+                .filteredOn(Order::whole)
+                .map(Order::leave)
+                .containsExactly(Set.of(new Flow(1, 0), new Flow(2, 0)), Set.of());
+    }
+
+    @Test
+    void aJoinThatTheSwitchRefusesHoldsUpNoOtherMove() {
+        mostGroups = 1;
+        agent.open(0);
+        move(1);
+        move(2);
+        move(1);
+        rig.world.runFor(ofSeconds(10));
+
+        assertThat(alarmsOf(agent)).singleElement().asString().contains("table full");
+        OpenBug.breaks(
+                "One join that a switch refuses blocks every cut of its site.",
+                () -> assertThat(joined).containsExactly(new Flow(3, 0)));
+    }
+
     /** An order that fails is done in part. An empty one never fails. */
     private void drive(Order order, Consumer<Result> then) {
         orders.add(order);
-        Result result = new Result(order.join().isEmpty() ? null : error, ports);
+        int groups = order.join().size()
+                + (order.whole() ? 0 : joined.size() - order.leave().size());
+        Result result = new Result(order.join().isEmpty() ? null : groups > mostGroups ? "table full" : error, ports);
         rig.world.after(ofMillis(delayMs), () -> {
             if (order.whole()) {
                 entries.clear();

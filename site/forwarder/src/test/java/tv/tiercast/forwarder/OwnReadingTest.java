@@ -47,6 +47,26 @@ class OwnReadingTest {
     }
 
     @Test
+    void norDoesItDelayACutOfALinkThatHadNoLimit() {
+        read(LinkCapacity.newBuilder());
+        pass(13);
+        restart();
+        read(kbps(300));
+        assertThat(told()).containsExactly(300L);
+    }
+
+    @Test
+    void aMonitorThatHasTakenOverHasTimeToDialAfterARestart() {
+        read(LinkCapacity.newBuilder());
+        pass(13);
+        monitor(LinkCapacity.newBuilder()).link.close();
+        pass(2);
+        restart();
+        read(kbps(300));
+        assertThat(told()).doesNotContain(300L);
+    }
+
+    @Test
     void aMonitorThatAllowsMoreIsNeverUndercutEvenWhileItIsDown() {
         ForwarderRig.Peer monitor = monitor(kbps(1_000));
         read(kbps(940));

@@ -1,10 +1,12 @@
 package tv.tiercast.api.service;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tv.tiercast.api.model.ChannelRules;
@@ -43,6 +45,25 @@ public final class ChannelRuleCalls {
         return config.getChannelRulesList().stream()
                 .filter(rule -> !FavouredChannels.hasEnded(rule, wallMs))
                 .toList();
+    }
+
+    /** A rule knows its region by name, so it would stay listed and hold nowhere. */
+    static void requireRegionsKept(NetworkConfig next, NetworkConfig running, long wallMs) {
+        Set<String> lost = Sets.difference(regionsOf(running), regionsOf(next));
+        for (ChannelRule rule : unended(next, wallMs)) {
+            if (!rule.getRegion().isEmpty() && lost.contains(Regions.key(rule.getRegion()))) {
+                throw ApiException.conflict("this would leave no site in the region of the rule for " + describe(rule)
+                        + ". Clear that rule first, or keep a site in its region");
+            }
+        }
+    }
+
+    private static Set<String> regionsOf(NetworkConfig network) {
+        return network.getSitesList().stream()
+                .map(SiteConfig::getRegion)
+                .distinct()
+                .map(Regions::key)
+                .collect(Collectors.toSet());
     }
 
     public ChannelRules list() {
@@ -136,8 +157,12 @@ public final class ChannelRuleCalls {
     private List<ChannelRule> rulesWith(ChannelRule rule, NetworkConfig config) {
         long nowMs = backend.wallMs();
         List<ChannelRule> rules = new ArrayList<>(unended(config, nowMs));
-        rules.removeIf(other -> withoutEnd(other, nowMs).equals(withoutEnd(rule, nowMs)));
-        rules.add(rule);
+        Predicate<ChannelRule> alike = other -> withoutEnd(other, nowMs).equals(withoutEnd(rule, nowMs));
+        rules.removeIf(alike.and(other ->
+                FavouredChannels.endMs(other.getUntilWallMs()) <= FavouredChannels.endMs(rule.getUntilWallMs())));
+        if (rules.stream().noneMatch(alike)) {
+            rules.add(rule);
+        }
         if (rules.size() > MOST_RULES) {
             throw ApiException.conflict("at most " + MOST_RULES + " rules can be running or due");
         }

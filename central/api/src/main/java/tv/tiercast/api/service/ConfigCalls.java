@@ -88,6 +88,7 @@ public final class ConfigCalls {
             SiteConfig kept = next.find(site.getId());
             if (kept != null
                     && (!sameLineup
+                            || !kept.getRegion().equals(site.getRegion())
                             || Budgets.baseKbps(kept) != Budgets.baseKbps(site)
                             || kept.getUplinkKbps() != site.getUplinkKbps())) {
                 affected.add(site.getId());
@@ -100,7 +101,12 @@ public final class ConfigCalls {
                 new BudgetUnder(next, !change.getAllowParking()));
     }
 
-    private record BudgetUnder(SiteIndex network, boolean keepsHoldover) implements Replanner.NextBudget {
+    record BudgetUnder(SiteIndex network, boolean keepsHoldover) implements Replanner.NextBudget {
+        @Override
+        public String region(SiteSummary site) {
+            return network.site(site.getSite()).getRegion();
+        }
+
         @Override
         public long kbps(int site, Budget present) {
             if (keepsHoldover && present.getAboveEntry()) {
@@ -207,6 +213,7 @@ public final class ConfigCalls {
         }
         NetworkCheck.check(next);
         requireRealAddresses(next, settings.getConfig());
+        ChannelRuleCalls.requireRegionsKept(next, settings.getConfig(), backend.wallMs());
         requireRemovedSitesEmpty(new SiteIndex(next), change.getAllowParking());
         return next;
     }

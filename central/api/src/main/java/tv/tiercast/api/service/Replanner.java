@@ -46,6 +46,11 @@ public final class Replanner {
     interface NextBudget {
         long kbps(int site, Budget present);
 
+        /** The region whose rules the site follows under the change. */
+        default String region(SiteSummary site) {
+            return site.getRegion();
+        }
+
         /** Whether the site goes on with the earlier channels and devices that it has kept for its viewers. */
         default boolean keepsHoldover() {
             return true;

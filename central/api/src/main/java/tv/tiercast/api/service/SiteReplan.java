@@ -52,7 +52,7 @@ final class SiteReplan {
         Ledger after = WhatIfPlanner.of(
                 nextBudget.keepsHoldover() ? planned : withoutHoldover(planned),
                 next,
-                FavouredChannels.of(next.config(), site.getRegion(), wallMs),
+                FavouredChannels.of(next.config(), nextBudget.region(site), wallMs),
                 budgetKbps,
                 rise);
         int[] links = SiteCalls.linksBySlot(likely, ledger);

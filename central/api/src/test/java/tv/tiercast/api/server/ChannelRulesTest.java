@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tv.tiercast.core.lineup.BuiltIn;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.runtime.Address;
 
 class ChannelRulesTest {
@@ -37,10 +38,27 @@ class ChannelRulesTest {
             put(cluster, 1, "{'priority': 'premium', 'lasts_s': 3600}");
             assertThat(channels(cluster)).containsExactly("1", "2");
             put(cluster, 1, "{'priority': 'premium', 'lasts_s': 1}");
-            ThreeControllers.await(() -> channels(cluster).size() == 1);
+            put(cluster, 1, "{'priority': 'standard', 'lasts_s': 1}");
+            ThreeControllers.await(() -> !cluster.get(RULES).body().contains("standard"));
+            assertThat(channels(cluster)).as("a short rule leaves a long one").containsExactly("1", "2");
+            assertThat(cluster.call("DELETE", RULES + "/1", "").status()).isEqualTo(200);
             assertThat(cluster.call("DELETE", RULES + "/2", "").status()).isEqualTo(200);
-            assertThat(channels(cluster)).isEmpty();
             assertThat(cluster.get("/v1/audit").body()).contains("channel clear");
+        }
+    }
+
+    @Test
+    void aRegionThatHasARuleCannotBeRenamed(@TempDir Path folder) throws Exception {
+        NetworkConfig.Builder network = BuiltIn.network(2).toBuilder();
+        network.addSitesBuilder().setUplinkKbps(9_000).setTvShare(1).setRegion("north");
+        try (ThreeControllers cluster = new ThreeControllers(folder, Address.LOOPBACK, network.build())) {
+            String renamed = "{'config': " + cluster.get("/v1/config").body().replace("north", "east") + "}";
+            put(cluster, 1, "{'reserve_kbps': 800, 'region': 'north'}");
+
+            assertThat(cluster.call("PUT", "/v1/config", renamed).body()).contains("channel 1 in north", "no site");
+
+            cluster.call("DELETE", RULES + "/1", "");
+            assertThat(cluster.call("PUT", "/v1/config", renamed).status()).isEqualTo(200);
         }
     }
 

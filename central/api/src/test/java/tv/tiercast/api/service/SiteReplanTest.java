@@ -151,6 +151,33 @@ class SiteReplanTest {
     }
 
     @Test
+    void aSiteThatMovesToAnotherRegionIsPlannedUnderItsRules() {
+        gather(new Random(1));
+        commit(Work.of(Budgets.of(ledger.loadKbps())));
+        NetworkConfig.Builder network = lineup.config().toBuilder();
+        network.addChannelRulesBuilder().setChannel(100).setReserveKbps(4_500).setRegion("north");
+        network.addSitesBuilder()
+                .setUplinkKbps(ledger.budgetKbps())
+                .setTvShare(1)
+                .setRegion("north");
+        SiteIndex moved = new SiteIndex(network.build());
+        SiteCopy copy = SiteCopy.newBuilder()
+                .setLedger(ledger.snapshot())
+                .addAllLinks(Collections.nCopies(ledger.size(), FAST))
+                .build();
+
+        SiteReplan replan = new SiteReplan(
+                SiteSummary.getDefaultInstance(),
+                copy,
+                moved.lineup(),
+                moved.lineup(),
+                new ConfigCalls.BudgetUnder(moved, true),
+                0);
+
+        assertThat(replan.impact().getLowered()).isPositive();
+    }
+
+    @Test
     void theNeedIncludesThoseWhoWereRefused() {
         gather(new Random(1));
         SiteCopy.Builder copy = SiteCopy.newBuilder().setLedger(ledger.snapshot());

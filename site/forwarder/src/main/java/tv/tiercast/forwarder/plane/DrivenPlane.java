@@ -9,6 +9,7 @@ import com.google.common.collect.Sets;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,6 +56,10 @@ public final class DrivenPlane implements DataPlane {
     private final Multiset<Entry> entries = HashMultiset.create();
     private final Multiset<Flow> flows = HashMultiset.create();
     private final Queue<Confirmation> waiting = new ArrayDeque<>();
+
+    /** A switch that has restarted has forgotten its joins, but the one upstream has not. */
+    private final Set<Flow> mayBeJoined = new HashSet<>();
+
     private Map<Long, String> listed = Map.of();
     private @Nullable Set<String> present;
 
@@ -113,6 +118,7 @@ public final class DrivenPlane implements DataPlane {
     @Override
     public void recall(Supplier<Map<Long, Feed>> reloaded) {
         awaitsTable = true;
+        reloaded.get().values().stream().filter(feed -> feed.kbps() > 0).forEach(feed -> mayBeJoined.add(feed.flow()));
     }
 
     @Override
@@ -225,22 +231,25 @@ public final class DrivenPlane implements DataPlane {
         State next = new State(changes, Set.copyOf(entries.elementSet()), Set.copyOf(flows.elementSet()), loadKbps);
         boolean whole = hasTable && sentUs >= wholeDueUs;
         wholeDueUs = whole ? sentUs + WHOLE_EVERY_US : wholeDueUs;
+        Set<Flow> leave = Set.copyOf(Sets.difference(whole ? mayBeJoined : done.flows, next.flows));
+        mayBeJoined.addAll(next.flows);
         Order order = whole
-                ? new Order(true, Set.of(), next.entries, Set.of(), next.flows)
+                ? new Order(true, leave, next.entries, Set.of(), next.flows)
                 : new Order(
                         false,
-                        Sets.difference(done.flows, next.flows),
+                        leave,
                         Sets.difference(next.entries, done.entries),
                         Sets.difference(done.entries, next.entries),
                         Sets.difference(next.flows, done.flows));
-        driver.send(order, result -> loop.execute(() -> onResult(next, whole, result)));
+        driver.send(order, result -> loop.execute(() -> onResult(next, order, result)));
     }
 
-    private void onResult(State ordered, boolean wasWhole, Result result) {
+    private void onResult(State ordered, Order order, Result result) {
         underWay = false;
         if (result.error() == null) {
             done = ordered;
-            awaitsTable &= !wasWhole;
+            awaitsTable &= !order.whole();
+            mayBeJoined.removeAll(order.leave());
             counted.setLoad(done.loadKbps, clockUs.getAsLong());
         } else {
             wholeDueUs = Long.MIN_VALUE;
