@@ -222,6 +222,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [recover-loses-settings](recover-loses-settings.md): A recovery lost settings that the sites knew.
 - [recover-parks-viewers](recover-parks-viewers.md): A recovery parked the viewers of a newer channel.
 - [recovery-forgets-its-generation](recovery-forgets-its-generation.md): A recovery's generation was lost if every controller died.
+- [recovery-repeats-old-events](recovery-repeats-old-events.md): After `cluster recover`, the history repeated old events.
 - [redirect-makes-an-old-report-fresh](redirect-makes-an-old-report-fresh.md): A redirect made an old undated report fresh.
 - [redirected-reports-are-too-old](redirected-reports-are-too-old.md): After a takeover, a web player with a fixed URL was never measured.
 - [redundancy-alert-blames-healthy-controllers](redundancy-alert-blames-healthy-controllers.md): The redundancy alert named the healthy controllers too.

@@ -216,8 +216,8 @@ public final class ControllerHistory implements AutoCloseable {
         }
 
         @Override
-        public void onOpening(SiteSnapshot opening, long loggedWallMs) {
-            tap.onOpening(opening, loggedWallMs);
+        public void onOpening(SiteSnapshot opening, boolean afterLoss, long loggedWallMs) {
+            tap.onOpening(opening, afterLoss, loggedWallMs);
         }
 
         @Override

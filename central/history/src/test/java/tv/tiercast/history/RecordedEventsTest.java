@@ -218,7 +218,7 @@ class RecordedEventsTest {
                         .setReplaced("a"))
                 .build();
         three.ledgers[0] = Ledger.fromSnapshot(opening);
-        three.tell(chronicler -> chronicler.onOpening(opening, three.wallMs));
+        three.tell(chronicler -> chronicler.onOpening(opening, false, three.wallMs));
         three.pass(1);
 
         assertThat(three.ask().stream(START_MS + 1, three.wallMs, 9))
@@ -248,13 +248,32 @@ class RecordedEventsTest {
     }
 
     @Test
+    void anOpeningAfterARecoveryTellsWhereViewersAreButOfNoMove() {
+        SiteSnapshot opening = three.ledgers[0].snapshot().toBuilder()
+                .setVersion(2000)
+                .setKbps(0, 800)
+                .setBudget(declared(9000))
+                .setOwner(three.ledgers[0].owner().toBuilder().setEpoch(2))
+                .build();
+        three.ledgers[0] = Ledger.fromSnapshot(opening);
+        three.tell(chronicler -> chronicler.onOpening(opening, true, three.wallMs));
+        three.pass(1);
+        assertThat(three.ask().stream(START_MS + 1, three.wallMs, 9))
+                .extracting(PastEvent::getKind)
+                .containsExactly(Kind.OPENED);
+        assertThat(storyOf(7))
+                .extracting(PastEvent::getKind, PastEvent::getKbps)
+                .endsWith(tuple(Kind.STAYED, 800L));
+    }
+
+    @Test
     void aRecordIsNotDatedBeforeTheOpeningThatItFollows() {
         SiteSnapshot opening = three.ledgers[0].snapshot().toBuilder()
                 .setVersion(2000)
                 .setKbps(0, 800)
                 .build();
         three.ledgers[0] = Ledger.fromSnapshot(opening);
-        three.tell(chronicler -> chronicler.onOpening(opening, three.wallMs));
+        three.tell(chronicler -> chronicler.onOpening(opening, false, three.wallMs));
         SiteRecord zap = three.unheard(0, SiteRecord.newBuilder().addChanges(join(7, 3, 400))).toBuilder()
                 .setWallMs(three.wallMs - 30)
                 .build();

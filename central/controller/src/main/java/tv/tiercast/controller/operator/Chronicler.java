@@ -19,8 +19,8 @@ public interface Chronicler {
      */
     default void onRecord(SiteRecord record, long loggedWallMs) {}
 
-    /** The log has put this ledger in the place of the site's, as when an agent opens the site. */
-    default void onOpening(SiteSnapshot opening, long loggedWallMs) {}
+    /** The log has put this ledger in the place of the site's, as when an agent opens the site. After a loss of history, the difference may be old news. */
+    default void onOpening(SiteSnapshot opening, boolean afterLoss, long loggedWallMs) {}
 
     /** The site's agent has refused a request by itself, so that no record holds it. */
     default void onLocalRefusal(int site, Refusal refusal, long refusedWallMs) {}

@@ -227,6 +227,11 @@ public final class SiteLog {
         return keeper.chain().base().site();
     }
 
+    /** Whether the site has yet to be opened since a restore or a recovery, so that the base may be far behind it. */
+    boolean followsLoss() {
+        return openedGeneration < grantedGeneration;
+    }
+
     /** The version from which the base has had its budget. */
     long budgetVersion() {
         return budgetVersion;
@@ -259,7 +264,7 @@ public final class SiteLog {
 
     /** A standby's cut, and requests that an earlier owner left stored, show in no record. */
     private void onOpened(SiteSnapshot opening, Ledger before, long wallMs) {
-        if (before.owner().getEpoch() != 0) { // otherwise nobody knows when its viewers came
+        if (before.owner().getEpoch() != 0 && !followsLoss()) { // otherwise nobody knows when its viewers came
             SiteRecord moves = SiteRecord.newBuilder()
                     .setVersion(opening.getVersion())
                     .setWallMs(wallMs)

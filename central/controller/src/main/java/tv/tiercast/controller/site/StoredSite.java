@@ -352,9 +352,11 @@ public final class StoredSite implements SiteView {
 
     private void applyAppend(SiteAppend append, long wallMs) {
         long budgetVersion = log.budgetVersion();
+        boolean afterLoss = log.followsLoss();
         SiteReceipt receipt;
         try {
-            receipt = log.append(append, wallMs, (step, inRows, before) -> onDelivered(step, inRows, wallMs));
+            receipt =
+                    log.append(append, wallMs, (step, inRows, before) -> onDelivered(step, inRows, afterLoss, wallMs));
         } catch (RuntimeException e) {
             // Stopping would stop every replica, and again at each start. The owner opens its site again.
             LOG.error("An append of site {} has failed, as it does on every replica", id(), e);
@@ -385,10 +387,10 @@ public final class StoredSite implements SiteView {
         }
     }
 
-    private void onDelivered(ChainStep step, SiteRecord inRows, long wallMs) {
+    private void onDelivered(ChainStep step, SiteRecord inRows, boolean afterLoss, long wallMs) {
         if (step.hasOpening()) {
             host.node().counters().count(Counter.SITES_OPENED);
-            host.node().chronicler().onOpening(step.getOpening(), wallMs);
+            host.node().chronicler().onOpening(step.getOpening(), afterLoss, wallMs);
         } else {
             host.node().counters().countApplied(inRows);
             host.node().chronicler().onRecord(inRows, wallMs);

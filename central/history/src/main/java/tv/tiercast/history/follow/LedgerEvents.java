@@ -80,6 +80,12 @@ final class LedgerEvents {
         }
     }
 
+    /** For a ledger that the site may have come to long ago. Only its owner is news, and its viewers are listed as they stand. */
+    static void found(Ledger before, Ledger after, Consumer<PastEvent.Builder> events) {
+        ofSite(before, after.owner(), before.budget(), event -> events.accept(event.setVersion(after.version())));
+        stayedSince(after.version(), after, events);
+    }
+
     static void stayedSince(long version, Ledger ledger, Consumer<PastEvent.Builder> events) {
         for (int slot = 0; slot < ledger.size(); slot++) {
             if (ledger.number(slot) <= version) {

@@ -61,10 +61,12 @@ final class ShardTap implements Chronicler {
     }
 
     @Override
-    public void onOpening(SiteSnapshot opening, long loggedWallMs) {
+    public void onOpening(SiteSnapshot opening, boolean afterLoss, long loggedWallMs) {
         int site = opening.getSite();
         boolean followed = versions.get(site) != NOT_FOLLOWED
-                && offer(1 + opening.getViewerCount(), at(site, follower -> follower.onOpening(opening, loggedWallMs)));
+                && offer(
+                        1 + opening.getViewerCount(),
+                        at(site, follower -> follower.onOpening(opening, afterLoss, loggedWallMs)));
         versions.set(site, followed ? opening.getVersion() : NOT_FOLLOWED);
     }
 

@@ -61,10 +61,14 @@ final class SiteFollower {
         rollCallVersion = Long.MAX_VALUE;
     }
 
-    void onOpening(SiteSnapshot opening, long loggedMs) {
+    void onOpening(SiteSnapshot opening, boolean afterLoss, long loggedMs) {
         Ledger opened = Ledger.fromSnapshot(opening);
         lastRecordMs = loggedMs;
-        LedgerEvents.between(ledger, opened, dated(loggedMs, loggedMs));
+        if (afterLoss && opened.owner().getEpoch() > 1) {
+            LedgerEvents.found(ledger, opened, dated(loggedMs, loggedMs));
+        } else {
+            LedgerEvents.between(ledger, opened, dated(loggedMs, loggedMs));
+        }
         ledger = opened;
         rollCallVersion = Long.MAX_VALUE; // everyone has a new number, moved or not
     }

@@ -9,6 +9,8 @@ import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,8 +23,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
+import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.ControllerSettings;
+import tv.tiercast.history.ask.EventCursor;
 import tv.tiercast.history.ask.InquiryDesk;
 import tv.tiercast.history.ask.InquiryExchange;
 import tv.tiercast.history.ask.Investigation;
@@ -30,6 +34,7 @@ import tv.tiercast.history.ask.RowSums;
 import tv.tiercast.history.follow.FleetFollower;
 import tv.tiercast.history.row.HarmMinute;
 import tv.tiercast.history.row.HarmMinute.Harm;
+import tv.tiercast.history.row.PastEvent;
 import tv.tiercast.history.row.SiteMinute;
 import tv.tiercast.history.store.HistoryFolder;
 import tv.tiercast.history.store.RowWriter;
@@ -160,6 +165,48 @@ class RecordedNightTest {
                 .as("no uplink is too small")
                 .isZero();
         assertThat(past.gaps()).as("gaps after the first minute").allMatch(gap -> gap.getToMs() <= fromMs + 65_000);
+        assertEventsAreWhatViewersWereTold(History.open(store), past);
+    }
+
+    /** The lab's clock has an origin of its own, so dates are compared by their usual distance. */
+    private void assertEventsAreWhatViewersWereTold(History lab, Investigation past) {
+        Map<Long, List<PastEvent>> streamed = new HashMap<>();
+        for (EventCursor cursor = new EventCursor(fromMs - 1000, 0); cursor.learntMs() < toMs; ) {
+            EventCursor.Page page = cursor.read(past, toMs, 1000);
+            page.events().stream()
+                    .filter(event -> event.hasViewer() && event.getKind() != PastEvent.Kind.REFUSED)
+                    .forEach(event -> streamed.computeIfAbsent(event.getViewer(), viewer -> new ArrayList<>())
+                            .add(event));
+            cursor = page.next();
+        }
+        List<SiteEvent> told = new ArrayList<>();
+        lab.parts().forEach(part -> lab.readPart(part, told::add));
+        told.removeIf(event -> event.getAssignment().getChannel() == 0
+                || event.getAtUs() < lab.window().getStartUs()
+                || event.getAtUs() > lab.window().getEndUs());
+        assertThat(told).hasSizeGreaterThan(2000);
+
+        List<Long> distancesMs = new ArrayList<>();
+        for (int i = 0; i < told.size(); i++) {
+            SiteEvent heard = told.get(i);
+            PastEvent recorded = streamed.getOrDefault(heard.getViewer(), List.of()).stream()
+                    .filter(event -> event.getVersion() <= heard.getAssignment().getNumber())
+                    .reduce(PastEvent.getDefaultInstance(), (earlier, later) -> later);
+            assertThat(tuple(recorded.getChannel(), (int) recorded.getKbps()))
+                    .as("%s", heard)
+                    .isEqualTo(tuple(
+                            heard.getAssignment().getChannel(),
+                            heard.getAssignment().getKbps()));
+            distancesMs.add(recorded.getAtMs() - heard.getAtUs() / 1000);
+            if (i % 100 == 0 && recorded.getAtMs() >= fromMs) {
+                assertThat(past.story(heard.getViewer(), recorded.getAtMs(), 5, 0))
+                        .contains(recorded);
+            }
+        }
+        Collections.sort(distancesMs);
+        assertThat(Collections.max(distancesMs) - distancesMs.get(distancesMs.size() / 2))
+                .as("how long after its viewer had it a move is dated")
+                .isLessThan(1000);
     }
 
     private record Figure(String name, Number recorded, double seen) {
