@@ -117,10 +117,7 @@ final class RevokeCertificateCommand extends ClientCommand {
         // A restored cluster may not know of the last enrolment.
         long beforeMs = keepNewest ? enrolledMs : Math.max(enrolledMs, System.currentTimeMillis()) + 1000;
         Instant before = Instant.ofEpochSecond(beforeMs / 1000);
-        RevocationList revoked = RevocationList.getDefaultInstance();
-        for (String node : SiteMachines.nodeNames(site, machine)) {
-            revoked = send(client, clusterKeys.revokeEnrolled(node, before));
-        }
+        RevocationList revoked = send(client, clusterKeys.revokeEnrolled(fullName, before));
         return show(
                 revoked,
                 (all, screen) -> screen.line("Revoked the certificates of every node of " + fullName

@@ -90,7 +90,7 @@ class EnrolmentIT {
                             .json()
                             .findValues("issued_before_wall_ms"))
                     .as("it covers any enrolment that the cluster has lost")
-                    .hasSize(4)
+                    .hasSize(1)
                     .allMatch(before -> before.asLong() > nowMs);
             tiercast.run("enrolment", "list").says("site-0-main .* stopped .*\nsite-0-standby +agent +revoked");
             eventually(() -> assertThat(home.resolve("tables/revocations")).exists());

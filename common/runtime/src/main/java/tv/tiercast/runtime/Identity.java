@@ -1,6 +1,7 @@
 package tv.tiercast.runtime;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,14 @@ public record Identity(
     public String certificate() {
         String node = role.name().toLowerCase(Locale.ROOT) + " " + name;
         return serial.isEmpty() ? node : node + " (certificate " + serial + ", issued " + issued + ")";
+    }
+
+    /** The names under which it can be revoked: its own and, if it was enrolled, its machine's. */
+    public List<String> names() {
+        String ending = "-" + role.name().toLowerCase(Locale.ROOT);
+        return issuer != null && name.endsWith(ending)
+                ? List.of(name, name.substring(0, name.length() - ending.length()))
+                : List.of(name);
     }
 
     public boolean is(Role wanted, int site) {

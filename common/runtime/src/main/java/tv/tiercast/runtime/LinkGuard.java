@@ -210,8 +210,9 @@ public final class LinkGuard {
     }
 
     private boolean isRevoked(Identity certificate) {
-        Revocation revocation = byName.get(certificate.name());
-        return revocation != null && revocation.covers(certificate);
+        return certificate.names().stream()
+                .map(byName::get)
+                .anyMatch(revocation -> revocation != null && revocation.covers(certificate));
     }
 
     private void close(Link link, String cause) {

@@ -1,5 +1,6 @@
 package tv.tiercast.api.service;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,15 +81,15 @@ public final class EnrolmentCalls {
     }
 
     public MachineList revokeTokens(MachineChoice choice, String who) {
-        return change(choice, who, "enrolment revoke-tokens", MachineRecord.Builder::clearInvitation);
+        return change(choice, who, "enrolment revoke-tokens", null, MachineRecord.Builder::clearInvitation);
     }
 
     public MachineList stop(MachineChoice choice, String who) {
-        return change(choice, who, "enrolment stop", machine -> setStopped(machine.clearInvitation(), true));
+        return change(choice, who, "enrolment stop", true, machine -> setStopped(machine.clearInvitation(), true));
     }
 
     public MachineList resume(MachineChoice choice, String who) {
-        return change(choice, who, "enrolment resume", machine -> setStopped(machine, false));
+        return change(choice, who, "enrolment resume", false, machine -> setStopped(machine, false));
     }
 
     private static void setStopped(MachineRecord.Builder machine, boolean stopped) {
@@ -97,9 +98,11 @@ public final class EnrolmentCalls {
         }
     }
 
-    private MachineList change(MachineChoice choice, String who, String action, Consumer<MachineRecord.Builder> edit) {
+    /** Edits the chosen machines. {@code stopped} is null for an edit that leaves their renewals alone. */
+    private MachineList change(MachineChoice choice, String who, String action, @Nullable Boolean stopped, Consumer<MachineRecord.Builder> edit) {
         SiteSet sites = sites(choice.getSites());
         String which = "machine" + (choice.hasMachine() ? " '" + choice.getMachine() + "'" : "") + " at sites " + sites;
+        boolean mayReachLost = stopped != null && sites.size() > 0 && !(choice.hasMachine() && choice.getMachine().isEmpty());
         List<MachineRecord> changed = new ArrayList<>();
         Settings after = audit.change(who, action, "each " + which, settings -> {
             MachineRegister register = MachineRegister.of(settings, backend.wallMs());
@@ -111,10 +114,13 @@ public final class EnrolmentCalls {
                         edit.accept(machine);
                         changed.add(machine.build());
                     });
-            if (changed.isEmpty()) {
+            if (changed.isEmpty() && !(mayReachLost && register.mayHaveLostMachines())) {
                 throw ApiException.notFound("no " + which + " has enrolled or has a token");
             }
             changed.forEach(register::put);
+            if (stopped != null) {
+                register.noteOrder(sites, choice.getMachine(), stopped);
+            }
             return register.saved();
         });
         return describe(MachineRegister.of(after, backend.wallMs()), changed);

@@ -1,5 +1,7 @@
 package tv.tiercast.api.service;
 
+import tv.tiercast.api.model.RenewalOrder;
+import tv.tiercast.runtime.SiteSet;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -25,12 +27,15 @@ final class MachineRegister {
     /** Every change of the settings writes all the records, so their hashes are short. */
     private static final int HASH_BYTES = 16;
 
+    private static final int MOST_ORDERS = 5_000;
+
     private static final Comparator<MachineRecord> ORDER =
             Comparator.comparingInt(MachineRecord::getSite).thenComparing(MachineRecord::getName);
 
     private final Settings settings;
     private final long wallMs;
     private final List<MachineRecord> machines;
+    private final List<RenewalOrder> orders;
     private final Map<String, Revocation> revocations;
 
     /** {@code access} is that of the settings. */
@@ -38,6 +43,7 @@ final class MachineRegister {
         this.settings = settings;
         this.wallMs = wallMs;
         machines = new ArrayList<>(access.getMachinesList());
+        orders = new ArrayList<>(access.getRenewalOrdersList());
         revocations = settings.getRevocationsList().stream()
                 .map(Revocation::parse)
                 .collect(Collectors.toMap(
@@ -110,13 +116,47 @@ final class MachineRegister {
                 < handedBack.getEnrolled().getWallS();
     }
 
-    /** A stop may have been meant for this machine too, so it stands. */
+    /** Whether machines may have enrolled that it knows nothing of. */
+    boolean mayHaveLostMachines() {
+        return settings.getGeneration() != 0 || settings.getGenerationDue();
+    }
+
+    /** Keeps a stop or a resumption for such machines. An empty name stands for all at those sites. */
+    void noteOrder(SiteSet sites, String name, boolean stopped) {
+        if (mayHaveLostMachines()) {
+            orders.removeIf(earlier -> isFor(name, earlier.getMachine())
+                    && SiteSet.parse(earlier.getSites()).stream().allMatch(sites::contains));
+            orders.add(RenewalOrder.newBuilder()
+                    .setSites(sites.toString())
+                    .setMachine(name)
+                    .setStopped(stopped)
+                    .setWallS(wallMs / 1000)
+                    .build());
+            if (orders.size() > MOST_ORDERS) {
+                throw ApiException.conflict("a restored cluster keeps at most " + MOST_ORDERS
+                        + " stops and resumptions; give one for a range of sites that covers earlier ones");
+            }
+        }
+    }
+
+    /** It follows the last order since it enrolled. A stop of the machine that it replaced may have been meant for it too. */
     void takeBack(MachineRecord handedBack) {
         MachineRecord known = find(handedBack.getSite(), handedBack.getName());
+        boolean stopped = known.getEnrolled().getStopped();
+        for (RenewalOrder order : orders) {
+            if (order.getWallS() >= handedBack.getEnrolled().getWallS()
+                    && isFor(order.getMachine(), handedBack.getName())
+                    && SiteSet.parse(order.getSites()).contains(handedBack.getSite())) {
+                stopped = order.getStopped();
+            }
+        }
         put(known.toBuilder()
-                .setEnrolled(handedBack.getEnrolled().toBuilder()
-                        .setStopped(known.getEnrolled().getStopped()))
+                .setEnrolled(handedBack.getEnrolled().toBuilder().setStopped(stopped))
                 .build());
+    }
+
+    private static boolean isFor(String chosen, String name) {
+        return chosen.isEmpty() || chosen.equals(name);
     }
 
     State stateOf(MachineRecord machine) {
@@ -136,11 +176,11 @@ final class MachineRegister {
 
     Settings saved() {
         return SettingsWriter.withAccess(
-                settings, access -> access.clearMachines().addAllMachines(all()));
+                settings, access -> access.clearMachines().addAllMachines(all()).clearRenewalOrders().addAllRenewalOrders(orders));
     }
 
     private long revokedBeforeS(MachineRecord machine) {
-        return SiteMachines.nodeNames(machine.getSite(), machine.getName()).stream()
+        return SiteMachines.names(machine.getSite(), machine.getName())
                 .map(revocations::get)
                 .filter(Objects::nonNull)
                 .mapToLong(revocation -> revocation.issuedBefore().getEpochSecond())

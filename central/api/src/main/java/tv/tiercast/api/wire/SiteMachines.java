@@ -1,5 +1,6 @@
 package tv.tiercast.api.wire;
 
+import java.util.stream.Stream;
 import com.google.common.collect.ImmutableList;
 import java.util.List;
 import java.util.Map;
@@ -47,9 +48,9 @@ public final class SiteMachines {
         return fullName(site, machine) + "-" + JsonWriter.label(role);
     }
 
-    /** Every name that the machine's certificates can have had. */
-    public static List<String> nodeNames(int site, String machine) {
-        return ALL.stream().map(role -> nodeName(site, machine, role)).toList();
+    /** The machine's full name, and every name that its certificates can have had. */
+    public static Stream<String> names(int site, String machine) {
+        return Stream.concat(Stream.of(fullName(site, machine)), ALL.stream().map(role -> nodeName(site, machine, role)));
     }
 
     public static Identity.Role roleOf(Node role) {

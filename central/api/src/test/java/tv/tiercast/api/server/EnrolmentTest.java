@@ -316,6 +316,47 @@ class EnrolmentTest {
         }
     }
 
+    @Test
+    void aStopAfterARestoreReachesTheMachinesThatAreHandedBackLater() throws Exception {
+        try (ThreeControllers own = new ThreeControllers(home)) {
+            cluster = own;
+            join("a", token(0, "main", ""));
+            Path file = Files.writeString(home.resolve("backup.json"), own.get("/v1/backup").body());
+            Backup backup = JsonFiles.read(file, Backup.newBuilder()).build();
+            MachineKeys standby = join("b", token(0, "standby", ""));
+            MachineKeys resumed = join("c", token(0, "spare", ""));
+            MachineKeys alone = join("d", token(1, "main", ""));
+            MachineKeys elsewhere = join("e", token(2, "main", ""));
+            own.start(
+                    home.resolve("restored"),
+                    (id, data) -> ClusterInit.restore(
+                            own.keys.controllerKeys(id), data, backup, List.of(), List.of(), List.of()));
+
+            own.call("POST", "/v1/enrolment/stop", "{'sites': '0'}");
+            change("resume", 0, "spare");
+            change("stop", 1, "main");
+
+            assertThatThrownBy(standby::refresh).hasMessageContaining("stopped the renewals");
+            assertThatThrownBy(alone::refresh).hasMessageContaining("stopped the renewals");
+            assertThat(resumed.refresh()).isFalse();
+            assertThat(elsewhere.refresh()).isFalse();
+        }
+    }
+
+    @Test
+    void oneRevocationCoversEveryNodeOfAMachineAndNoOther() {
+        MachineKeys main = join("a", token(3, "main", ""));
+        Identity other = agentOf(join("b", token(3, "main2", "")));
+        Revocation revocation = cluster.keys.revokeEnrolled("site-3-main", other.issued().plusSeconds(2));
+
+        revoke(revocation);
+
+        assertThat(main.roles())
+                .allMatch(role -> revocation.covers(Credentials.load(main.folderOf(role)).identity()));
+        assertThat(revocation.covers(other)).isFalse();
+        assertThatThrownBy(main::refresh).hasMessageContaining("are revoked");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             tokens | {}                                                    | give 'sites'

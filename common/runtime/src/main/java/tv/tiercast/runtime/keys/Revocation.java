@@ -13,7 +13,7 @@ import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Identity;
 
 /**
- * The authority's word that a node's certificates from before some second are void. It is signed, so any node may pass
+ * The authority's word that a node's or a machine's certificates from before some second are void. It is signed, so any node may pass
  * it on and none can make one up. It goes by name, since the serial of a certificate that was since renewed is not kept.
  */
 public record Revocation(String name, Instant issuedBefore, String signature) {
@@ -44,7 +44,7 @@ public record Revocation(String name, Instant issuedBefore, String signature) {
     }
 
     public boolean covers(Identity certificate) {
-        return name.equals(certificate.name()) && certificate.issued().isBefore(issuedBefore);
+        return certificate.names().contains(name) && certificate.issued().isBefore(issuedBefore);
     }
 
     public boolean covers(Identity.Issuer issuer) {
