@@ -1,12 +1,12 @@
 package tv.tiercast.api.service;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.IssuedJoinTokens;
 import tv.tiercast.api.model.JoinToken;
 import tv.tiercast.api.model.JoinTokenRequest;
@@ -99,10 +99,17 @@ public final class EnrolmentCalls {
     }
 
     /** Edits the chosen machines. {@code stopped} is null for an edit that leaves their renewals alone. */
-    private MachineList change(MachineChoice choice, String who, String action, @Nullable Boolean stopped, Consumer<MachineRecord.Builder> edit) {
+    private MachineList change(
+            MachineChoice choice,
+            String who,
+            String action,
+            @Nullable Boolean stopped,
+            Consumer<MachineRecord.Builder> edit) {
         SiteSet sites = sites(choice.getSites());
         String which = "machine" + (choice.hasMachine() ? " '" + choice.getMachine() + "'" : "") + " at sites " + sites;
-        boolean mayReachLost = stopped != null && sites.size() > 0 && !(choice.hasMachine() && choice.getMachine().isEmpty());
+        boolean mayReachLost = stopped != null
+                && sites.size() > 0
+                && !(choice.hasMachine() && choice.getMachine().isEmpty());
         List<MachineRecord> changed = new ArrayList<>();
         Settings after = audit.change(who, action, "each " + which, settings -> {
             MachineRegister register = MachineRegister.of(settings, backend.wallMs());

@@ -1,7 +1,5 @@
 package tv.tiercast.api.service;
 
-import tv.tiercast.api.model.RenewalOrder;
-import tv.tiercast.runtime.SiteSet;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -17,9 +15,11 @@ import java.util.stream.Collectors;
 import tv.tiercast.api.model.Access;
 import tv.tiercast.api.model.ListedMachine.State;
 import tv.tiercast.api.model.MachineRecord;
+import tv.tiercast.api.model.RenewalOrder;
 import tv.tiercast.api.wire.SiteMachines;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Revocation;
 
 /** The sites' machines in one version of the settings, at one moment, and the edits that are to make the next. */
@@ -176,7 +176,11 @@ final class MachineRegister {
 
     Settings saved() {
         return SettingsWriter.withAccess(
-                settings, access -> access.clearMachines().addAllMachines(all()).clearRenewalOrders().addAllRenewalOrders(orders));
+                settings,
+                access -> access.clearMachines()
+                        .addAllMachines(all())
+                        .clearRenewalOrders()
+                        .addAllRenewalOrders(orders));
     }
 
     private long revokedBeforeS(MachineRecord machine) {

@@ -1,9 +1,9 @@
 package tv.tiercast.api.wire;
 
-import java.util.stream.Stream;
 import com.google.common.collect.ImmutableList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tv.tiercast.api.model.SiteMachine;
 import tv.tiercast.api.model.SiteMachine.Node;
 import tv.tiercast.runtime.BadInputException;
@@ -50,7 +50,8 @@ public final class SiteMachines {
 
     /** The machine's full name, and every name that its certificates can have had. */
     public static Stream<String> names(int site, String machine) {
-        return Stream.concat(Stream.of(fullName(site, machine)), ALL.stream().map(role -> nodeName(site, machine, role)));
+        return Stream.concat(
+                Stream.of(fullName(site, machine)), ALL.stream().map(role -> nodeName(site, machine, role)));
     }
 
     public static Identity.Role roleOf(Node role) {

@@ -321,7 +321,8 @@ class EnrolmentTest {
         try (ThreeControllers own = new ThreeControllers(home)) {
             cluster = own;
             join("a", token(0, "main", ""));
-            Path file = Files.writeString(home.resolve("backup.json"), own.get("/v1/backup").body());
+            Path file = Files.writeString(
+                    home.resolve("backup.json"), own.get("/v1/backup").body());
             Backup backup = JsonFiles.read(file, Backup.newBuilder()).build();
             MachineKeys standby = join("b", token(0, "standby", ""));
             MachineKeys resumed = join("c", token(0, "spare", ""));
@@ -347,12 +348,14 @@ class EnrolmentTest {
     void oneRevocationCoversEveryNodeOfAMachineAndNoOther() {
         MachineKeys main = join("a", token(3, "main", ""));
         Identity other = agentOf(join("b", token(3, "main2", "")));
-        Revocation revocation = cluster.keys.revokeEnrolled("site-3-main", other.issued().plusSeconds(2));
+        Revocation revocation =
+                cluster.keys.revokeEnrolled("site-3-main", other.issued().plusSeconds(2));
 
         revoke(revocation);
 
         assertThat(main.roles())
-                .allMatch(role -> revocation.covers(Credentials.load(main.folderOf(role)).identity()));
+                .allMatch(role ->
+                        revocation.covers(Credentials.load(main.folderOf(role)).identity()));
         assertThat(revocation.covers(other)).isFalse();
         assertThatThrownBy(main::refresh).hasMessageContaining("are revoked");
     }

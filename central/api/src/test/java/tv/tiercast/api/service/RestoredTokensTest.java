@@ -16,6 +16,7 @@ import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.UnheardOverrides;
 import tv.tiercast.protocol.ticket.RevokedTokens;
+import tv.tiercast.testing.OpenBug;
 
 class RestoredTokensTest {
     private static final TokenHash FIRST = BearerTokens.record("first", Role.OPERATOR, "one");
@@ -64,6 +65,18 @@ class RestoredTokensTest {
 
         Settings full = later.stream().reduce(with(FIRST), SettingsEdits::withRevokedToken, (one, other) -> other);
         assertThatThrownBy(() -> restore(full, atSites)).hasMessageContaining("--keep");
+    }
+
+    @Test
+    void marksThatASiteMadeUpRevokeNoToken() {
+        Set<Long> madeUp =
+                Set.copyOf(LongStream.range(0, RevokedTokens.MOST_KEPT).boxed().toList());
+
+        List<String> left = names(restore(with(FIRST, SECOND), madeUp, "second"));
+
+        OpenBug.breaks(
+                "A site that makes up 500 revocations has a restored cluster revoke every token that was not kept.",
+                () -> assertThat(left).contains("first"));
     }
 
     @Test
