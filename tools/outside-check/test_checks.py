@@ -245,6 +245,12 @@ class ChecksTest(unittest.TestCase):
             found = complaints(priority.freed_room_goes_to_higher_ones_first, *robbed(budget_kbps, 31), before, enters)
             self.assertEqual(broken, any("record 7" in complaint for complaint in found))
 
+    def test_two_that_open_a_group_together_do_not_excuse_each_other(self):
+        before = change("low resumes", rows=[row(v, 6, 1000, RECOVERY, channel=LOW) for v in (LOW, FORGER)])
+        rise = change("high raised", rows=[row(v, 7, 2500, RECOVERY, channel=LOW) for v in (LOW, FORGER)])
+        found = complaints(priority.freed_room_goes_to_higher_ones_first, *robbed(3400, 31), before, rise)
+        self.assertTrue(any("record 7" in complaint for complaint in found))
+
     def test_a_change_takes_uplink_if_its_viewer_could_share_a_group_where_it_is(self):
         for link_kbps, broken in ((AMPLE_KBPS, False), (600, True)):
             beside = change("low resumes", rows=[row(HIGH, 6, 1000, RECOVERY), row(LOW, 6, 400, channel=HIGH)])

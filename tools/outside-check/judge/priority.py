@@ -126,18 +126,20 @@ def _gainers(commit: Commit) -> list[Placement]:
     with commit.ledger.supposing({p.viewer: p.old for p in commit.placements} if asked else {}):
         opened = [p for p in asked if p.new and not commit.ledger.sends(p.new)]
     risen = [p for p in commit.placements if p.is_move and p.new and p.new.kbps > p.had_kbps]
-    return opened + [p for p in risen if not _is_displaced(commit, p)]
+    return opened + [p for p in risen if not _is_displaced(commit, p, risen)]
 
 
-def _is_displaced(commit: Commit, move: Placement) -> bool:
-    """Whether it entered a group that was being sent, because the budget has no room for its own.
+def _is_displaced(commit: Commit, move: Placement, risen: list[Placement]) -> bool:
+    """Whether it entered a group that is sent for others, because the budget has no room for its own.
 
     It could only have been lowered instead, and would then have been passed over for that very group.
     """
+    if move.had_kbps <= LOWEST or not move.new:
+        return False
+    with commit.ledger.supposing({p.viewer: p.old for p in risen if p.new and p.new.priority >= move.new.priority}):
+        sent_for_others = commit.ledger.sends(move.new)
     with commit.ledger.supposing({move.viewer: move.old}):
-        if move.had_kbps <= LOWEST or not move.new or not commit.ledger.sends(move.new):
-            return False
-        return commit.ledger.cost() > commit.budget
+        return sent_for_others and commit.ledger.cost() > commit.budget
 
 
 def _take(e: Evidence, commit: Commit, priority: int, takers: list[Placement]) -> list[tuple[bool, str | None]]:

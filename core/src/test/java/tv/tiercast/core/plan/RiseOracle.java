@@ -49,13 +49,16 @@ final class RiseOracle {
         return was != null && viewer.kbps() > was.kbps() && viewer.kbps() > lowestKbps(viewer);
     }
 
-    /** There is no room for the group that it had, and lowering it would have passed it over. */
+    /** It entered others' group. There is no room for its own, and lowering it would have passed it over. */
     private boolean isDisplaced(Watcher viewer) {
         Ladder ladder = after.ladder(viewer);
         int open = after.openTiers(ladder, any -> true);
         int hadKbps = held.find(viewer.id()).kbps();
         int closed = ladder.bitOf(hadKbps) & ~open;
+        boolean sentForOthers = after.audience(viewer.channel()).stream()
+                .anyMatch(other -> other.kbps() == viewer.kbps() && (other.rank() < viewer.rank() || !hasRisen(other)));
         return hadKbps > lowestKbps(viewer)
+                && sentForOthers
                 && (after.loadKbps() + SiteState.costKbps(ladder, closed) > after.budgetKbps()
                         || Integer.bitCount(open | closed) > after.lineup().maxGroups());
     }
