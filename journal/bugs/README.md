@@ -1,6 +1,6 @@
 # Bugs
 
-Each note says who found the bug, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) list those that are open.
+Each note says who found the bug, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open.
 
 - [a-request-ends-the-doubt-about-loss](a-request-ends-the-doubt-about-loss.md): A request blames a viewer for loss that is in doubt.
 - [a-request-unshares-a-loss](a-request-unshares-a-loss.md): A neighbour's slow request made a shared loss count as the others' own.

@@ -19,6 +19,9 @@ A bar changes what the solver may give a viewer, and leaves its goal and its own
 Lowering the premium viewer passes it over, since the standard one could give way. Lowering the standard one passes it over, since it could have 2,500 for nothing. Moving it up breaks the rule above. No record keeps both rules.
 The rule against lowering is the brief's own, so it wins. A viewer may rise if it was above its lowest tier, and its own group no longer fits the budget. The oracle and the independent check allow just that, to the kbit/s. It would not have excused the refused run, whose takers rose from the lowest tier.
 
+**A second reading.** The `sitefix` tester, a model, agreed that the conflict is real, but showed that our first allowance let two viewers who *open* a group together excuse each other. The group must now be sent for someone else, and a test has that story.
+It also holds that "no longer fits" should be judged without the record's other gains. We have not done that, so a rise is still excused if an equal's raise in the same record took its group's room.
+
 **Fixes that failed.**
 
 | Try | What the fuzzer said |

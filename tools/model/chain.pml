@@ -57,7 +57,13 @@ int fallback;
 byte fence = 1;
 bit doubted;
 bit lost; /* since the last opening, it has lost something that it had delivered */
-bit joinLost; /* a disk has lost the delivered join. An outdated copy may then show it, until an owner installs anything */
+bit joinLost; /* a disk has lost the delivered join */
+/* After a second restart, an outdated copy can bring that join back, though it has been refused. One search expects that. */
+#ifdef BUG_THAT_IS_OPEN
+#define SHOWS_THE_OPEN_BUG 0
+#else
+#define SHOWS_THE_OPEN_BUG (joinLost && restarts > 1)
+#endif
 int oldTable;
 int oldFallback;
 byte oldFence;
@@ -264,7 +270,7 @@ inline open(a) {
     /* Without owning the site: following, refilling and falling back. */ \
     :: d_step { role[a] <= GRANTED && VERSION(table) > VERSION(delivered[a]) -> delivered[a] = table; own[a] = 0 } \
     :: d_step { role[a] <= GRANTED && VERSION(REFILL(a)) > VERSION(table) && fence <= EPOCH(delivered[a]) -> \
-            keepsRefusal = answer != REFUSED || OUTCOME(REFILL(a)) != JOINED || joinLost; assert(keepsRefusal); \
+            keepsRefusal = answer != REFUSED || OUTCOME(REFILL(a)) != JOINED || SHOWS_THE_OPEN_BUG; assert(keepsRefusal); \
             table = REFILL(a); fallback = 0; fence = EPOCH(table); doubted = REFILL_IS_DOUBTED(a) } \
     :: d_step { role[a] != OWNING && IS_IDLE(a) && fallbacks < FALLBACKS && !doubted && !fallback && TIER(table) > 0 \
             && MAY_FALL_BACK(a) -> fallbacks++; \
