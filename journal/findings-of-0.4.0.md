@@ -1,6 +1,6 @@
 # The findings of 0.4.0
 
-These are the wrong answers that we knew of in 0.4.0. [The README](../docs/known-issues.md) has those that are still open. [The manual](published-for-0.5.0.md#the-promises) has the size of the last campaigns, and the goals of speed that are missed.
+These are the wrong answers that we knew of in 0.4.0. [The README](../README.md#known-issues) has those that are still open. [The manual](published-for-0.5.0.md#the-promises) has the size of the last campaigns, and the goals of speed that are missed.
 A seed replays its finding only at the commit that is named, since any change to timing gives it another history.
 
 ## The simulation and the fuzzer

@@ -78,7 +78,7 @@ Loss to the controllers and a cluster of 12 were not measured. [Real multicast](
 
 ## The promises
 
-These are the campaigns of [the checks](../docs/checking.md) on 0.4.0, with fresh seeds. [The journal](findings-of-0.4.0.md) explains each finding, and [the known issues](../docs/known-issues.md) say what is still open.
+These are the campaigns of [the checks](../docs/checking.md) on 0.4.0, with fresh seeds. [The journal](findings-of-0.4.0.md) explains each finding, and [the known issues](../README.md#known-issues) say what is still open.
 
 | Check | Size | Findings |
 |---|---|---|

@@ -16,7 +16,7 @@ def case() -> tuple[bool, str]:
     at_ms = int(now() * 1000)
     question = f"history/viewers/77?site=0&at_ms={at_ms}"
     time.sleep(65 - now() % 60)
-    place = need(cluster.api(question).get("place"), "the history has no place")
+    place: dict[str, object] = need(cluster.api(question).get("place"), "the history has no place")
     for name in cluster.controllers:  # only the shard's leader is asked
         folder = Path(f"data/{name}/history/viewer_events")
         file = until("the minute is written", lambda: sorted(folder.glob("*.parquet")))[-1]
