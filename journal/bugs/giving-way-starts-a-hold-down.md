@@ -8,4 +8,6 @@
 
 Viewers are still told `OWN_LINK`. The released protocol lists the reasons and does not say that more may come, and the testers' own clients, written from it, fail on an unknown one.
 
+**What is left.** With no hold-down at all, `compare` went from 2.5 to 4.5 reversals an hour (`three-screens`, one site, 600 s, seed 101). We first blamed the paced screens' new trials, but taking those out changed nothing. So the hold-down stays where a line's reports vary.
+
 **Test.** `LinePriorityTest.givingWayStartsNoHoldDown`.

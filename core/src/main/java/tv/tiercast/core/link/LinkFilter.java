@@ -195,7 +195,7 @@ public final class LinkFilter extends LossWindow {
             set(TRYING, true);
         }
         if (toKbps < fromKbps) {
-            if (forLink) {
+            if (forLink || (reason == Reason.SHARED_PORT && sharesUnsteadyLine(nowMs))) {
                 dropped(fromKbps, reason == Reason.LOSS, nowMs);
             } else if (reason == Reason.CONSOLIDATION && get(LOSS_LEVEL) < get(RAISED_FOR_LOSS_LEVEL)) {
                 // Slight loss can make a higher tier the cheapest at goal, and comes and goes. No tier has failed.
@@ -209,6 +209,12 @@ public final class LinkFilter extends LossWindow {
             set(TRYING, false);
         }
         set(RAISED_FOR_LOSS_LEVEL, forLink && toKbps > fromKbps ? get(LOSS_LEVEL) : 0);
+    }
+
+    /** Room that is given up there comes and goes with the line's rate, so it should not be taken back at once. */
+    private boolean sharesUnsteadyLine(long nowMs) {
+        int count = count(nowMs);
+        return get(LINE_LOAD_KBPS) > 0 && mostKbps(count) - leastKbps(count, 0) > AGREEMENT_KBPS;
     }
 
     private void dropped(int fromKbps, boolean forLoss, long nowMs) {
