@@ -254,3 +254,8 @@ Read these first. They shaped the product most.
 - [review](review.md): A newcomer's run and a design review.
 - [findings-of-0.4.0](findings-of-0.4.0.md): The wrong answers that were known when 0.4.0 was released.
 - [published-for-0.5.0](published-for-0.5.0.md): The figures that the manual of 0.5.0 gave.
+
+## Designs behind the corrections of 0.7.0
+
+- [fuzzing-ordinary-sites](fuzzing-ordinary-sites.md): Fuzzing ordinary sites.
+- [paced-links](paced-links.md): Paced links.

@@ -10,6 +10,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [alarms-missing-from-history](alarms-missing-from-history.md): Most of the controllers' own alarms were missing from the history.
 - [alerts-name-the-wrong-things](alerts-name-the-wrong-things.md): Alerts named the wrong regions, causes and controllers.
 - [aligned-row-is-swallowed](aligned-row-is-swallowed.md): Stray quotation marks swallow a row that alone has a space.
+- [an-agent-fills-a-controllers-memory](an-agent-fills-a-controllers-memory.md): An agent could make a controller buffer 64 MiB on each link.
 - [appender-swallows-lost-rows](appender-swallows-lost-rows.md): Rows could vanish from a minute that counted as whole.
 - [arguments-garbled-without-locale](arguments-garbled-without-locale.md): Without a locale, a name with an accent was garbled.
 - [asking-again-lowers-the-asker](asking-again-lowers-the-asker.md): A viewer that asked for the channel that it had was lowered.
@@ -33,10 +34,14 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [browser-two-requests-one-id](browser-two-requests-one-id.md): Two requests had one id, and the second was called admitted.
 - [budget-pending-after-restart](budget-pending-after-restart.md): `budget_pending` for a cut-off site whose budget has not changed.
 - [budget-reported-failed-but-applied](budget-reported-failed-but-applied.md): `budget` reported a refusal, and the budget took effect.
+- [burst-collapses-a-lane](burst-collapses-a-lane.md): A burst of channel changes collapsed a lane.
 - [bursty-group-looks-drained](bursty-group-looks-drained.md): A group that came in bursts looked drained.
 - [change-after-a-restore-loses-later-channels](change-after-a-restore-loses-later-channels.md): A change of the network after a restore lost later channels, sites and devices.
 - [changes-that-a-site-has-missed](changes-that-a-site-has-missed.md): Changes that a site has missed.
 - [channel-change-lands-above-the-link](channel-change-lands-above-the-link.md): A change of channel landed far above the viewer's link.
+- [channel-change-skips-a-better-row](channel-change-skips-a-better-row.md): A channel change skipped the line's free premium row.
+- [check-goes-blind-on-a-paused-controller](check-goes-blind-on-a-paused-controller.md): The independent check went blind on a paused controller.
+- [checker-keeps-a-replaced-claim](checker-keeps-a-replaced-claim.md): The checker kept room for a request that its viewer had replaced.
 - [checker-misdates-slow-records](checker-misdates-slow-records.md): The checker misdated records behind a slow commit.
 - [claim-in-the-margin-blocks](claim-in-the-margin-blocks.md): A claim in the last 1% kept a lower priority waiting for good.
 - [claimants-read-as-retired-keys](claimants-read-as-retired-keys.md): A note's claimants were read as retired ticket keys.
@@ -54,12 +59,14 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [configuration-number-used-twice](configuration-number-used-twice.md): A number of the configuration was used twice.
 - [console-history-small-faults](console-history-small-faults.md): Small faults of the console's history pages.
 - [console-misleads](console-misleads.md): The console called a pending budget "In force", and an alarm's link listed every site.
+- [console-pages-choke-a-large-site](console-pages-choke-a-large-site.md): Six open console pages choked a large site's control link.
 - [copied-key-folder-is-taken-for-a-node](copied-key-folder-is-taken-for-a-node.md): A copy of a node's keys was taken for a node.
 - [counters-come-before-the-table](counters-come-before-the-table.md): A restarted forwarder sent counters before its table.
 - [crash-during-add-strands-shard](crash-during-add-strands-shard.md): A follower's crash at the start of a move stranded its shard.
 - [cut-off-controller-confirms-rollback](cut-off-controller-confirms-rollback.md): Answers from an old copy of the settings.
 - [cut-off-controller-says-in-force](cut-off-controller-says-in-force.md): A cut-off controller confirmed a budget that had been lifted.
 - [cut-parks-for-a-weak-link](cut-parks-for-a-weak-link.md): A cut parks neighbours for one viewer's weak link.
+- [damage-found-by-another-question](damage-found-by-another-question.md): A question misses the damage that another has just found.
 - [damaged-log-darkens-sites](damaged-log-darkens-sites.md): One bad byte in a forwarder's log darkened all its sites.
 - [dark-boxes-block-the-agent](dark-boxes-block-the-agent.md): Boxes that had gone dark blocked the agent's UDP socket.
 - [dash-player-on-its-own-track-is-lowered](dash-player-on-its-own-track-is-lowered.md): A DASH player on its own track was lowered.
@@ -68,16 +75,20 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [dead-forwarder-darkens-its-sites](dead-forwarder-darkens-its-sites.md): A dead forwarder darkens its sites.
 - [dearer-ladder-drops-a-divided-line](dearer-ladder-drops-a-divided-line.md): A slightly dearer ladder dropped every screen of a divided line.
 - [departed-viewers-fill-the-site](departed-viewers-fill-the-site.md): Viewers that had left filled the site.
+- [device-with-capitals-refuses-every-box](device-with-capitals-refuses-every-box.md): A capital in a device's name refused all its boxes.
 - [directories-queue-behind-a-slow-disk](directories-queue-behind-a-slow-disk.md): Directories queued without bound behind a slow disk.
 - [disk-of-earlier-restore](disk-of-earlier-restore.md): A disk from an earlier restore of the same backup replaced the cluster's settings.
+- [distant-phone-is-lowered](distant-phone-is-lowered.md): A distant phone was put on the lowest tier.
 - [ditto-marks-as-names](ditto-marks-as-names.md): A ditto mark became a channel, or left a site out of its region.
 - [draining-site-shows-nowhere](draining-site-shows-nowhere.md): A removed site that still served viewers showed nowhere.
 - [dual-stack-standby-loses-viewer](dual-stack-standby-loses-viewer.md): A standby wrote to an IPv4 viewer from its IPv6 socket.
 - [earlier-mend-disarms-number-skip](earlier-mend-disarms-number-skip.md): An earlier mend kept an owner from skipping a lost fallback's numbers.
 - [early-report-hides-an-outage](early-report-hides-an-outage.md): One report early in an outage let the audience expire.
+- [ended-sessions-ticket-sets-next-priority](ended-sessions-ticket-sets-next-priority.md): A ticket from an ended session sets the priority of the next.
 - [error-prints-terminal-escapes](error-prints-terminal-escapes.md): Errors printed a file's terminal escapes.
 - [errors-swallowed-on-threads](errors-swallowed-on-threads.md): A node that ran out of memory went on without a word.
 - [expired-certificate-clears-its-alarm](expired-certificate-clears-its-alarm.md): The `certificate` alarm went away when the certificate expired.
+- [expired-pass-works-in-later-session](expired-pass-works-in-later-session.md): An expired pass works again in every later session.
 - [expired-ticket-401-after-site-reboot](expired-ticket-401-after-site-reboot.md): An agent without its table told web players that their sessions were gone.
 - [export-to-full-disk-succeeds](export-to-full-disk-succeeds.md): Commands exited with 0 when their output could not be written.
 - [failed-sync-read-as-saved](failed-sync-read-as-saved.md): Bytes whose sync had failed were read back as saved.
@@ -86,7 +97,9 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [fallback-reuses-a-lost-number](fallback-reuses-a-lost-number.md): A fallback reused the number of a lost one.
 - [fenced-standbys-ledger-adopted](fenced-standbys-ledger-adopted.md): After a restore, an older ledger could be adopted for good.
 - [findings-of-fresh-seeds](findings-of-fresh-seeds.md): Rare findings of the simulation that were traced and left.
+- [firewall-reload-parks-viewers](firewall-reload-parks-viewers.md): Reloading a saved firewall parked viewers.
 - [first-move-after-a-restart-is-abrupt](first-move-after-a-restart-is-abrupt.md): The first move after a forwarder's restart does not wait for a key frame.
+- [first-slate-has-other-codecs](first-slate-has-other-codecs.md): A refused box stayed on the slate after its admission.
 - [first-swap-guesses-the-skew](first-swap-guesses-the-skew.md): A site's first swap misses a tier that comes very early.
 - [flapping-cut-off-site-alerts-nobody](flapping-cut-off-site-alerts-nobody.md): A cut-off site whose reading flapped alerted nobody.
 - [flipped-bit-changes-history](flipped-bit-changes-history.md): A flipped bit silently changed the history's answers.
@@ -95,6 +108,8 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [flushed-rules-let-a-query-out](flushed-rules-let-a-query-out.md): A query could leave while the firewall was reloaded.
 - [follow-ends-at-an-outage](follow-ends-at-an-outage.md): `events --follow` ended at the first call that failed.
 - [forgotten-source-takes-late-cut](forgotten-source-takes-late-cut.md): A late cut took effect once 64 other sources had come and gone.
+- [forwarder-restart-costs-the-owner-its-sites](forwarder-restart-costs-the-owner-its-sites.md): On a thin link, a forwarder's restart cost a healthy owner some of its sites.
+- [founder-starts-without-its-peer](founder-starts-without-its-peer.md): A grown cluster's founder started without `--peer`.
 - [founders-old-disk-splits-cluster](founders-old-disk-splits-cluster.md): A founder's old disk made a second cluster.
 - [founding-file-is-refused-by-the-last-release](founding-file-is-refused-by-the-last-release.md): The last release refused a new key folder.
 - [full-site-calls-new-joins-too-old](full-site-calls-new-joins-too-old.md): A full site called new joins `TOO_OLD`.
@@ -103,26 +118,37 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [giving-way-starts-a-hold-down](giving-way-starts-a-hold-down.md): Giving way to a mate started a hold-down.
 - [gone-stops-a-serving-controller](gone-stops-a-serving-controller.md): `gone` put out controllers that were serving.
 - [grant-loses-its-token](grant-loses-its-token.md): `access grant --profile` made a token and then lost it.
+- [granted-token-needs-the-directory](granted-token-needs-the-directory.md): A granted token cannot cut while the directory has no quorum.
 - [grouped-number-read-as-fraction](grouped-number-read-as-fraction.md): `25.000` in a viewer table was read as 25 kbit/s.
 - [half-emoji-kills-every-controller](half-emoji-kills-every-controller.md): Half an emoji stopped every controller for good.
 - [handoffs-overfill-a-port](handoffs-overfill-a-port.md): Handoffs ignored a port's rate.
 - [history-keeps-a-full-disk](history-keeps-a-full-disk.md): On a full disk, the history never gave way to the log.
+- [history-misses-a-file-without-a-gap](history-misses-a-file-without-a-gap.md): The history misses a file, and shows no gap.
 - [hls-example-leaves-its-tier](hls-example-leaves-its-tier.md): The hls example left its tier after one failed segment.
 - [hls-example-measures-the-pace](hls-example-measures-the-pace.md): The hls example took a low-latency stream's pace for its link.
+- [hls-page-loses-site-after-takeover](hls-page-loses-site-after-takeover.md): The hls example lost its site at the first change after a takeover.
+- [hold-down-ends-early-after-a-pause](hold-down-ends-early-after-a-pause.md): After a record had expired, hold-downs ended over a second early.
 - [holds-stand-still](holds-stand-still.md): Room was kept for over 10 s after an agent's clock stood still.
 - [hung-disk-stops-moving-shard](hung-disk-stops-moving-shard.md): A leader with a hung disk stops its shards.
 - [hung-forwarder-disk-looks-healthy](hung-forwarder-disk-looks-healthy.md): A forwarder with a hung disk freezes its sites unseen.
+- [init-drops-standing-orders](init-drops-standing-orders.md): `init` in place of a restore dropped disabled tiers and channels' rules.
 - [interrupted-add-cannot-be-repeated](interrupted-add-cannot-be-repeated.md): A repeated `cluster add` handed out half a key folder.
 - [interrupted-renewal-wedges-keys](interrupted-renewal-wedges-keys.md): An interrupted renewal left a folder that no command could mend.
 - [invented-addresses-at-a-bridge](invented-addresses-at-a-bridge.md): Invented addresses at a site that steers video.
+- [invented-marks-revoke-restored-tokens](invented-marks-revoke-restored-tokens.md): One site can have a restored cluster revoke its tokens.
 - [jitter-never-raises](jitter-never-raises.md): Readings that wobbled kept a recovered site low, and later rises put off earlier ones.
 - [join-after-a-pause-ignores-report](join-after-a-pause-ignores-report.md): A join after a minute's pause ignored its own report.
 - [join-beside-a-raise-overfills-a-line](join-beside-a-raise-overfills-a-line.md): A join and a neighbour's raise together overfilled their line.
 - [join-commits-an-invalid-network](join-commits-an-invalid-network.md): A join commits a network that no operator could apply.
+- [lapsed-socket-hears-later-sessions](lapsed-socket-hears-later-sessions.md): A socket whose ticket has ended is told all that its viewer watches.
 - [large-agent-on-the-default-heap](large-agent-on-the-default-heap.md): An agent with many sites and the default heap stalls.
 - [large-backup-cannot-be-restored](large-backup-cannot-be-restored.md): A large backup could not be restored.
 - [large-lane-unmeasured-after-takeover](large-lane-unmeasured-after-takeover.md): A large lane's viewers go unmeasured after a takeover.
+- [large-ports-table-hangs-the-forwarder](large-ports-table-hangs-the-forwarder.md): An operator's whole export hung the forwarder while relays ran.
+- [large-site-on-a-thin-link-never-opens](large-site-on-a-thin-link-never-opens.md): A large site on a thin link never opened.
+- [late-controller-blinds-the-plan](late-controller-blinds-the-plan.md): A controller that got later blinded the plan.
 - [late-disk-loses-history](late-disk-loses-history.md): A history disk that was mounted late lost files.
+- [late-override-undoes-a-newer-one](late-override-undoes-a-newer-one.md): A late copy of the command's override undid a newer one.
 - [late-refusals-shut-nobody-out](late-refusals-shut-nobody-out.md): The report left out viewers that a cut-off had shut out.
 - [late-reporter-never-lowered](late-reporter-never-lowered.md): A viewer whose reports were 1.2 s late stopped being measured.
 - [late-site-removes-a-watched-channel](late-site-removes-a-watched-channel.md): A late site's hand-back removes a confirmed, watched channel.
@@ -138,6 +164,8 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [lone-restored-controller-never-serves](lone-restored-controller-never-serves.md): A controller restored without all others waited for them.
 - [lone-restored-founder-ignores-peers](lone-restored-founder-ignores-peers.md): A controller that was restored alone trusted an old disk, whatever its `--peer`.
 - [long-bursts-look-drained](long-bursts-look-drained.md): A group with long bursts was learnt to have no gaps.
+- [long-viewer-number-kills-the-forwarder](long-viewer-number-kills-the-forwarder.md): One row of the ports table killed the forwarder, and again at every start.
+- [look-ups-hold-up-a-large-site](look-ups-hold-up-a-large-site.md): Looking viewers up held up a large site's channel changes.
 - [look-ups-strand-and-stall-viewers](look-ups-strand-and-stall-viewers.md): A name server's fault stranded viewers, or stalled them.
 - [loss-splits-a-group-on-a-full-line](loss-splits-a-group-on-a-full-line.md): A basic screen's loss split a group, and lowered its critical mate.
 - [lost-answer-sends-change-twice](lost-answer-sends-change-twice.md): A command sent a change twice, and reported the second copy's refusal.
@@ -156,9 +184,11 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [monitor-exempt-tv-counted-as-shaped](monitor-exempt-tv-counted-as-shaped.md): TV that bypassed the ingress shaper was held to its rate.
 - [monitor-ignores-shaper-of-a-router-port](monitor-ignores-shaper-of-a-router-port.md): The monitor ignores the outgoing shaper of any router port of a bridge.
 - [monitor-mirrored-tv-counted-as-shaped](monitor-mirrored-tv-counted-as-shaped.md): Mirrored TV was counted as shaped, and a dead redirect as no limit.
+- [monitor-misses-shapers](monitor-misses-shapers.md): The monitor missed three kinds of shaper.
 - [monitor-two-overwrite-each-other](monitor-two-overwrite-each-other.md): With two monitors at a site, the last to speak counted.
 - [monitors-name-read-as-no-link](monitors-name-read-as-no-link.md): A monitor's name without a reading counted as a link of 0.
 - [mounted-cursor-repeats-events](mounted-cursor-repeats-events.md): With a mounted cursor file, every run printed the same events.
+- [move-for-a-line-dies-with-its-owner](move-for-a-line-dies-with-its-owner.md): A stored move down for a viewer's line dies with its owner.
 - [move-to-another-forwarder-never-settles](move-to-another-forwarder-never-settles.md): Agents with two forwarders took a site from each other for ever.
 - [moved-site-forgets-hold-downs](moved-site-forgets-hold-downs.md): Moving a large site lost its hold-downs.
 - [moved-site-loses-its-keys](moved-site-loses-its-keys.md): A site that moves to another forwarder loses the keys that only it had.
@@ -168,6 +198,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [new-agent-prolongs-a-claim](new-agent-prolongs-a-claim.md): A change of agent prolongs a silent viewer's claim.
 - [new-key-ticket-is-not-genuine](new-key-ticket-is-not-genuine.md): A cut-off agent called a ticket under a new key not genuine.
 - [new-port-is-unguarded](new-port-is-unguarded.md): A new port is unguarded until the next survey.
+- [no-cut-after-a-forwarders-restart](no-cut-after-a-forwarders-restart.md): A site with two running agents could not cut after its forwarder's restart.
 - [nobody-stands-in](nobody-stands-in.md): Nobody stood in when the forwarder died just before the owner.
 - [odd-address-kills-every-controller](odd-address-kills-every-controller.md): An odd address stopped the controllers for good.
 - [offloaded-bridge-goes-unnoticed](offloaded-bridge-goes-unnoticed.md): An offloaded bridge was not detected.
@@ -181,11 +212,16 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [old-rotation-voids-hand-back](old-rotation-voids-hand-back.md): Sites were not believed if 0.4.0 had retired the backup's ticket key.
 - [old-rules-darken-a-moved-line](old-rules-darken-a-moved-line.md): A stopped forwarder's rules darkened a line that had moved to another bridge.
 - [old-tune-decides-the-tier](old-tune-decides-the-tier.md): A tune that was 12 s old decided the tier.
+- [older-boxes-lose-their-streams](older-boxes-lose-their-streams.md): Older IGMP hosts lost their streams.
+- [older-ticket-takes-the-port-away](older-ticket-takes-the-port-away.md): A call under an older ticket takes the viewer off its line.
 - [one-datagram-expires-an-audience](one-datagram-expires-an-audience.md): One datagram in an outage made a whole audience expire.
 - [one-fast-controller-expires-tickets](one-fast-controller-expires-tickets.md): One fast controller had valid tickets refused everywhere.
+- [one-list-numbers-channels-two-ways](one-list-numbers-channels-two-ways.md): Boxes got the wrong programme, as one list was numbered in two ways.
 - [one-lost-report-behind-a-slow-path](one-lost-report-behind-a-slow-path.md): Behind a slow path, one lost report got a viewer lowered.
+- [one-upgraded-controller-stops-the-others](one-upgraded-controller-stops-the-others.md): One upgraded controller stopped the other two.
 - [open-gop-h264-splice](open-gop-h264-splice.md): A move between open-GOP H.264 tiers showed wrong pictures.
 - [open-quote-drops-table-rows](open-quote-drops-table-rows.md): An open quotation mark dropped the rest of a table.
+- [opening-carries-out-what-nobody-was-told](opening-carries-out-what-nobody-was-told.md): An opening carried out what nobody had been told.
 - [overload-refuses-critical-for-basic](overload-refuses-critical-for-basic.md): Under overload, critical joins were refused while basic viewers were served.
 - [override-asked-for-ever](override-asked-for-ever.md): An override on a removed channel was asked for every 2 s.
 - [own-loss-under-the-peak-strands-viewers](own-loss-under-the-peak-strands-viewers.md): Own loss just above a shared one strands viewers on the lowest tier.
@@ -214,8 +250,10 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [python-example-looks-up-too-late](python-example-looks-up-too-late.md): The Python example looked a silent agent up only every 20 s.
 - [python-example-stalls-without-name-server](python-example-stalls-without-name-server.md): The Python example stood still while the name server was silent.
 - [raced-copy](raced-copy.md): A raced copy of a datagram drew a viewer's assignments away.
+- [radio-with-a-still-is-silenced](radio-with-a-still-is-silenced.md): Radio with a still picture was silent half of the time.
 - [raised-inside-a-first-hold](raised-inside-a-first-hold.md): Viewers were raised inside a first hold.
 - [raised-share-misses-standing-reading](raised-share-misses-standing-reading.md): A raised share missed a standing reading after a restart.
+- [rated-ports-collapse-one-site](rated-ports-collapse-one-site.md): With rated ports, three seconds of a burst collapsed a lone site.
 - [reading-keeps-old-tv-share](reading-keeps-old-tv-share.md): A standing link reading kept the old `tv_share`.
 - [reboot-loses-a-later-key](reboot-loses-a-later-key.md): After a restore, a reboot with the agent first lost the later ticket key.
 - [recover-forks-ledger](recover-forks-ledger.md): A recovery forked a site's ledger.
@@ -226,15 +264,24 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [redirect-makes-an-old-report-fresh](redirect-makes-an-old-report-fresh.md): A redirect made an old undated report fresh.
 - [redirected-reports-are-too-old](redirected-reports-are-too-old.md): After a takeover, a web player with a fixed URL was never measured.
 - [redundancy-alert-blames-healthy-controllers](redundancy-alert-blames-healthy-controllers.md): The redundancy alert named the healthy controllers too.
+- [refill-brings-back-a-refused-join](refill-brings-back-a-refused-join.md): A refill can bring back a join that was refused.
 - [refused-budget-takes-effect](refused-budget-takes-effect.md): A refused declaration took effect after a change of leader.
+- [refused-channel-ends-phones-session](refused-channel-ends-phones-session.md): A phone that was refused a channel lost the one that it had.
+- [refused-cut-returns-after-a-restart](refused-cut-returns-after-a-restart.md): A cut that the forwarder refused is delivered after its restart.
+- [refused-join-blocks-a-site](refused-join-blocks-a-site.md): One join that a switch refuses blocks its site (open).
 - [refused-withdrawal-takes-effect](refused-withdrawal-takes-effect.md): A refused withdrawal took effect.
 - [region-cut-misses-sites](region-cut-misses-sites.md): A region's cut missed sites whose region differed in punctuation.
+- [relay-blames-the-line-for-its-own-faults](relay-blames-the-line-for-its-own-faults.md): The relay took its machine's faults for the line's loss, and missed the real loss.
+- [relay-does-not-follow-its-site](relay-does-not-follow-its-site.md): A relay lost its site after a takeover or a move.
+- [relay-ends-another-players-session](relay-ends-another-players-session.md): The relay retuned and ended another player's session.
 - [remade-token-inherits-sequence](remade-token-inherits-sequence.md): A token that was made again inherited its name's sequence.
 - [remove-leaves-two-controllers](remove-leaves-two-controllers.md): `cluster remove` could leave two controllers.
 - [removed-controllers-number-given-again](removed-controllers-number-given-again.md): A removed controller's number was given again.
 - [removed-device-wedges-fallen-site](removed-device-wedges-fallen-site.md): Removing a device wedged a site that had fallen back.
 - [removed-sites-overrides-take-room](removed-sites-overrides-take-room.md): The overrides of a removed site took room for good.
+- [renamed-region-ends-its-rules](renamed-region-ends-its-rules.md): Renaming a region ended its rules.
 - [renewal-fails-over-to-the-standby](renewal-fails-over-to-the-standby.md): Every renewal of a certificate made the standby take over.
+- [renewal-opens-every-site-again](renewal-opens-every-site-again.md): Renewing an owner's certificate opened all its sites again.
 - [repeat-keeps-old-expiry](repeat-keeps-old-expiry.md): A cut with no end was confirmed, and expired all the same.
 - [repeated-hour-is-read-as-the-first](repeated-hour-is-read-as-the-first.md): In the repeated hour, `why --at` looked an hour too early.
 - [repeated-mends-choke-the-link](repeated-mends-choke-the-link.md): One cut at a large site filled its control link with copies of its table.
@@ -244,15 +291,22 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [replaced-owners-mend-is-judged](replaced-owners-mend-is-judged.md): The checker reports a lowering that no viewer was given.
 - [replacing-controllers-loses-history](replacing-controllers-loses-history.md): Replacing controllers in turn lost the history.
 - [report-blames-a-sound-link](report-blames-a-sound-link.md): The report blamed a cut of a link that had never changed.
+- [report-pass-reads-the-channel](report-pass-reads-the-channel.md): A pass from a log reads the channel and lowers the picture.
 - [request-shields-a-basic-screen](request-shields-a-basic-screen.md): A basic screen that waited for an answer had its critical mate lowered.
 - [request-that-fits-expires-an-audience](request-that-fits-expires-an-audience.md): A request that fitted ended an absent audience's sessions.
 - [restart-ends-a-slow-viewers-claim](restart-ends-a-slow-viewers-claim.md): A restart of the agent ends the claim of a viewer that reports seldom.
+- [restarted-forwarder-ignores-its-uplink](restarted-forwarder-ignores-its-uplink.md): A restarted forwarder ignored its uplink for 10 s.
+- [restarted-switch-keeps-old-groups](restarted-switch-keeps-old-groups.md): A cut during a restart of the switch left the old groups on the uplink.
+- [restless-link-is-never-fitted](restless-link-is-never-fitted.md): Under a restless link a site was never fitted, or never opened.
+- [restless-reading-throttles-a-large-site](restless-reading-throttles-a-large-site.md): A restless reading held up the requests of a large site.
 - [restless-site-refuses-for-an-unmet-claim](restless-site-refuses-for-an-unmet-claim.md): A restless site refused joins for a claim that it never met.
 - [restore-after-agents-restart](restore-after-agents-restart.md): A restore lost newer channels and sites.
 - [restore-after-key-rotation-parks-viewers](restore-after-key-rotation-parks-viewers.md): A restore refused the catalog after a rotation of ticket keys.
 - [restore-drops-repeated-revocation](restore-drops-repeated-revocation.md): A revocation after a restore was dropped when the site returned.
+- [restore-gives-a-moved-site-back](restore-gives-a-moved-site-back.md): A restore gave a moved site back to its old forwarder.
 - [restore-loses-confirmed-withdrawal](restore-loses-confirmed-withdrawal.md): A restored cluster dropped a withdrawal that it had confirmed.
 - [restore-reorders-two-tokens-readings](restore-reorders-two-tokens-readings.md): A restore brings back an older reading if two tokens have pushed for one source.
+- [restore-replays-declarations](restore-replays-declarations.md): A restore ended a later reading, or revived a withdrawn one.
 - [restore-revives-keys-and-viewers](restore-revives-keys-and-viewers.md): A restore brought back retired ticket keys and revoked viewers.
 - [restore-revives-withdrawn-budget](restore-revives-withdrawn-budget.md): A restore brought back a cut that had been withdrawn.
 - [restore-revives-withdrawn-reading](restore-revives-withdrawn-reading.md): A reading that was withdrawn after a restore came back.
@@ -261,32 +315,43 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [restore-shrinks-uplink-parks-viewers](restore-shrinks-uplink-parks-viewers.md): A restore put a site's old uplink back.
 - [restore-undoes-applied-uplink](restore-undoes-applied-uplink.md): A network that was applied after a restore was undone, or undid too much.
 - [restore-undoes-change-made-during-upgrade](restore-undoes-change-made-during-upgrade.md): A restore undid an uplink that a controller of 0.4.0 had changed.
+- [restore-voids-leave-to-park](restore-voids-leave-to-park.md): A restore voided a leave to park, and confused lost versions.
 - [restore-without-an-unknown-controller](restore-without-an-unknown-controller.md): `restore --without` takes a number that the backup lacks.
 - [restored-cluster-forgets-revoked-certificate](restored-cluster-forgets-revoked-certificate.md): A restored cluster forgot a revoked certificate at its next restart.
 - [restored-cluster-says-not-watching](restored-cluster-says-not-watching.md): A restored cluster called a watching viewer `not_watching`.
 - [restored-cluster-takes-unheard-site-for-empty](restored-cluster-takes-unheard-site-for-empty.md): A restored cluster took a site that had not reported for an empty one.
+- [restored-log-outcounts-the-table](restored-log-outcounts-the-table.md): A restored log that had counted past the table emptied its site.
 - [restored-site-numbers-from-one-again](restored-site-numbers-from-one-again.md): After a restore without the site's table, running clients ignored their assignments.
 - [retired-key-and-restart](retired-key-and-restart.md): A restart ended the sessions of members on a retired key.
+- [retired-key-loses-a-declaration](retired-key-loses-a-declaration.md): Old disks lost a declaration that was sealed under a retired key.
+- [retired-key-seals-a-hand-back](retired-key-seals-a-hand-back.md): After a restore, a retired key can seal a hand-back.
+- [retired-key-shuts-out-a-renewed-player](retired-key-shuts-out-a-renewed-player.md): Retiring a key shuts out a player whose CMCD calls bear an earlier pass.
 - [retired-key-viewer-is-lost](retired-key-viewer-is-lost.md): A viewer on a retired key could neither report nor leave.
+- [retired-ticket-ends-a-renewed-session](retired-ticket-ends-a-renewed-session.md): A ticket under a retired key reads and ends its viewer's new session.
+- [retired-ticket-gets-endless-slate](retired-ticket-gets-endless-slate.md): A ticket under a retired key got an endless slate.
 - [retired-ticket-kept-its-priority](retired-ticket-kept-its-priority.md): A ticket under a retired key kept its priority.
 - [retry-changes-reason](retry-changes-reason.md): A retry got another reason from the next agent.
 - [reused-config-version-kills-both-agents](reused-config-version-kills-both-agents.md): One site's bad state stopped both agents.
 - [revoked-controller-collects-tokens](revoked-controller-collects-tokens.md): Commands sent their token to a revoked controller.
 - [revoked-controller-goes-on-answering](revoked-controller-goes-on-answering.md): A revoked controller went on answering.
+- [revoked-machine-keeps-its-monitor](revoked-machine-keeps-its-monitor.md): After a restore, a revoked machine's monitor works again.
 - [revoked-owner-keeps-web-players](revoked-owner-keeps-web-players.md): A revoked owner kept its web players.
 - [revoked-token-at-cut-off-controller](revoked-token-at-cut-off-controller.md): A revoked token still reads at a controller that has not heard of it.
 - [revoked-token-finishes-held-call](revoked-token-finishes-held-call.md): A revoked token finished a call that it had held open.
 - [revoked-viewer-still-joins](revoked-viewer-still-joins.md): Overrides were confirmed before the site had them.
+- [ride-takes-a-claims-room](ride-takes-a-claims-room.md): A lower priority rode into a group that a waiting viewer needed closed.
 - [roll-back-skips-fallback](roll-back-skips-fallback.md): A roll-back to 0.3.0 skips a standing fallback.
 - [rollback-is-not-what-was-shown](rollback-is-not-what-was-shown.md): A rollback gives something other than its preview.
 - [room-taken-from-a-lossy-viewer](room-taken-from-a-lossy-viewer.md): A lower priority took the room of a viewer that had been lowered for loss.
 - [rounded-mtp-strands-a-paced-player](rounded-mtp-strands-a-paced-player.md): A rounded `mtp` kept a paced player on its lowest tier.
+- [rtp-numbers-start-again](rtp-numbers-start-again.md): An RTP receiver froze whenever its stream was opened again.
 - [run-passes-though-nobody-is-raised](run-passes-though-nobody-is-raised.md): The checker passed a run in which half of the viewers were never raised.
 - [safe-to-restart-on-old-news](safe-to-restart-on-old-news.md): The API called a restart safe on news that was 3 s old.
 - [sampled-preview-parks-viewer](sampled-preview-parks-viewer.md): `config apply` parked viewers at sites that its preview had not looked at.
 - [saved-rules-darken-newer-ports](saved-rules-darken-newer-ports.md): Loading a saved ruleset darkened every port that was added since.
 - [screens-past-32-escape-their-line](screens-past-32-escape-their-line.md): Screens past the 32nd escaped their line.
 - [seal-doubles-a-commit](seal-doubles-a-commit.md): A commit took an extra sync wherever a log file ended.
+- [second-restore-numbers-below-the-first](second-restore-numbers-below-the-first.md): A second restore numbered below the first, and its sites never opened.
 - [second-restore-parks-viewers](second-restore-parks-viewers.md): An agent that started after a restore could not hand the channels back.
 - [second-restore-undoes-revocation](second-restore-undoes-revocation.md): A backup of an unreported site undid later overrides there.
 - [second-rise-skips-the-late-wave](second-rise-skips-the-late-wave.md): A second rise reached lower priorities without their extra wait.
@@ -300,11 +365,13 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [shared-loss-lowers-seldom-reporters](shared-loss-lowers-seldom-reporters.md): Shared loss lowered viewers that seldom report.
 - [shared-loss-strands-paced-viewers](shared-loss-strands-paced-viewers.md): Slight shared loss kept paced viewers low.
 - [shared-loss-walks-a-surfer-down](shared-loss-walks-a-surfer-down.md): Shared loss walked a surfing viewer down to its lowest tier.
+- [short-rule-ends-a-long-one](short-rule-ends-a-long-one.md): A short rule ended a long one.
 - [simulated-operator-undoes-its-own-change](simulated-operator-undoes-its-own-change.md): The restore mix says that the catalog is lost, after its own operator has replaced it.
 - [site-put-back-second-is-not-awaited](site-put-back-second-is-not-awaited.md): A site that a second change put back after a restore was not awaited.
 - [sites-forget-old-revocations](sites-forget-old-revocations.md): A restore revives a token that was revoked over 500 revocations ago.
 - [sleeper-never-finds-moved-agent](sleeper-never-finds-moved-agent.md): A viewer that slept while its only agent moved never found it.
 - [slight-shared-loss-hides-a-narrow-line](slight-shared-loss-hides-a-narrow-line.md): Slight shared loss hid a narrow line.
+- [slow-answer-in-a-takeover](slow-answer-in-a-takeover.md): An answer came after 5 s in the independent check's takeovers.
 - [slow-disks-block-withdrawals](slow-disks-block-withdrawals.md): With slow disks, cuts worked but no withdrawal did.
 - [slow-follower-probed](slow-follower-probed.md): A follower with slow syncs was probed, and so missed a sync.
 - [slow-leader-shows-as-no-quorum](slow-leader-shows-as-no-quorum.md): A slow leader showed as a lost quorum.
@@ -323,12 +390,15 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [stale-standby-overspends](stale-standby-overspends.md): A standby put a table from before a cut on an empty forwarder.
 - [stale-standby-revives-withdrawn-reading](stale-standby-revives-withdrawn-reading.md): A stale standby handed back a withdrawn reading.
 - [stalled-lane-complains-too-soon](stalled-lane-complains-too-soon.md): A lane that had stalled could blame its controllers before it had read its sockets.
+- [stalling-standby-leaves-an-unheard-owner](stalling-standby-leaves-an-unheard-owner.md): A standby whose links kept stalling never replaced an unheard owner.
 - [stand-in-names-no-standby](stand-in-names-no-standby.md): A stand-in named no standby.
 - [standby-doubts-a-vouched-table](standby-doubts-a-vouched-table.md): After a forwarder's restart, a quiet site's standby made no fallback.
+- [standby-leaves-the-cut-to-an-unheard-owner](standby-leaves-the-cut-to-an-unheard-owner.md): A standby left the cut to an owner that could not make it.
 - [standby-lost-after-partition](standby-lost-after-partition.md): After a short partition, a healthy standby dropped off the roster for good.
 - [standby-never-names-the-owner-to-a-browser](standby-never-names-the-owner-to-a-browser.md): A standby never named the owner to a web player.
 - [starved-controllers](starved-controllers.md): Starved controllers are slow, and agents made that worse.
 - [step-to-an-unplayable-tier](step-to-an-unplayable-tier.md): A viewer with sparse reports stayed below a tier that it cannot play.
+- [stop-after-restore-misses-a-machine](stop-after-restore-misses-a-machine.md): `enrolment stop` after a restore misses a machine.
 - [stopped-viewers-join-is-refused-afterwards](stopped-viewers-join-is-refused-afterwards.md): A new agent refused a join that a stopped viewer had been admitted by.
 - [stranded-viewer-expires](stranded-viewer-expires.md): Stranded viewers expired once the new owner had restarted.
 - [stray-marks-between-a-rows-numbers](stray-marks-between-a-rows-numbers.md): Stray quotation marks between a row's numbers still swallowed it.
@@ -340,6 +410,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [takeover-calls-old-address](takeover-calls-old-address.md): A new owner called a viewer at its old address.
 - [takeover-crowns-the-old-ticket](takeover-crowns-the-old-ticket.md): A takeover or a lull made a viewer's old ticket win for good.
 - [takeover-undoes-renewal](takeover-undoes-renewal.md): A takeover undid a ticket's renewal.
+- [third-waiting-box-gets-no-slate](third-waiting-box-gets-no-slate.md): The third box that waited for a row got no slate.
 - [ticket-secret-in-the-clear](ticket-secret-in-the-clear.md): A ticket's secret travelled in the clear by default.
 - [timely-readings-dropped-as-late](timely-readings-dropped-as-late.md): Timely readings were dropped as late.
 - [ts-av1-spliced-at-any-picture](ts-av1-spliced-at-any-picture.md): AV1 was spliced at any picture.
@@ -357,6 +428,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [unchanged-budget-shown-as-pending](unchanged-budget-shown-as-pending.md): A call that changed no budget raised `budget_pending`.
 - [uncommitted-cut-parks-viewers](uncommitted-cut-parks-viewers.md): With one link between controllers down, a cut moved viewers and was never committed.
 - [unconfirmed-handoff-stops-the-picture](unconfirmed-handoff-stops-the-picture.md): A forwarder that stopped before confirming a handoff stopped the picture.
+- [unconfirmed-move-down-is-undone](unconfirmed-move-down-is-undone.md): A move down for a link was undone while its confirmation was held up.
 - [undated-report-raises-a-neighbour](undated-report-raises-a-neighbour.md): An undated report raised another screen of its line.
 - [undated-web-reports-are-dropped-silently](undated-web-reports-are-dropped-silently.md): Undated web reports 4 s apart never counted.
 - [undo-after-a-restore-does-not-undo](undo-after-a-restore-does-not-undo.md): After a restore, the printed undo does not undo.
@@ -365,21 +437,30 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [unheard-site-does-not-refuse](unheard-site-does-not-refuse.md): A site that hears its controllers, but is not heard, did not refuse.
 - [unheard-site-has-no-stand-in](unheard-site-has-no-stand-in.md): Nobody stood in at a site that heard but was not heard.
 - [unhosted-site-looks-ok](unhosted-site-looks-ok.md): A site that its forwarder no longer hosts showed as `ok`.
+- [unmeasured-viewer-loses-a-group-that-fits](unmeasured-viewer-loses-a-group-that-fits.md): An unmeasured viewer loses a group that would have fitted.
 - [unnumbered-withdrawal-misses-a-cut](unnumbered-withdrawal-misses-a-cut.md): A withdrawal without a sequence does not stop a cut that is on its way.
 - [unplanned-requests-are-never-refused](unplanned-requests-are-never-refused.md): A request that waited seconds to be planned was not refused.
 - [unplayable-for-max-groups](unplayable-for-max-groups.md): A playable channel was refused as `UNPLAYABLE`.
 - [unreported-join-takes-a-mates-room](unreported-join-takes-a-mates-room.md): A join without a report took a critical mate's room.
+- [unsaved-cut-is-delivered](unsaved-cut-is-delivered.md): An early cut that could not be saved was delivered, and nobody was told.
 - [unsaved-forwarder-called-safe](unsaved-forwarder-called-safe.md): A forwarder that could not save was called safe to restart.
 - [unsettled-join-is-never-called-off](unsettled-join-is-never-called-off.md): The example viewers left an unsettled join behind.
 - [unspent-claim-blocks-all](unspent-claim-blocks-all.md): A claim in the last 1% was never met, yet blocked all lower priorities.
+- [up-is-never-ready-after-a-full-disk](up-is-never-ready-after-a-full-disk.md): `up` was never ready after a start on a full disk.
+- [up-keeps-the-old-site](up-keeps-the-old-site.md): `up` with another site's token served neither site.
+- [up-misses-a-relative-driver](up-misses-a-relative-driver.md): `up` did not find a driver from its file's folder.
 - [upgrade-counted-as-recovery](upgrade-counted-as-recovery.md): An upgrade of the uplink counted as a recovery.
 - [upgrade-reorders-link-readings](upgrade-reorders-link-readings.md): After an upgrade, an older link reading replaced a newer one.
+- [uplink-packets-are-trusted](uplink-packets-are-trusted.md): The uplink's packets were read as if they had been through a socket.
+- [video-run-fails-after-its-summary](video-run-fails-after-its-summary.md): A video run failed after a summary with no violation.
 - [viewer-above-its-link-blocks-a-join](viewer-above-its-link-blocks-a-join.md): A basic viewer above its link got a critical join refused.
 - [viewer-bounces-off-a-lone-owner](viewer-bounces-off-a-lone-owner.md): A viewer went to and fro between a stand-in and an owner that heard nobody.
 - [viewer-ignores-the-redirect-back](viewer-ignores-the-redirect-back.md): A viewer that followed its agent's name away from the owner never came back.
 - [viewer-message-stops-agent](viewer-message-stops-agent.md): An exception over a viewer's message stopped the agent.
 - [viewers-cannot-reach-their-agent](viewers-cannot-reach-their-agent.md): Viewers that could not reach their agent expired, or heard of no move.
+- [vlan-tags-are-not-seen](vlan-tags-are-not-seen.md): A tagged join was charged, and served untagged.
 - [waiting-joins-pass-a-lines-limit](waiting-joins-pass-a-lines-limit.md): Joins that waited passed a line's limit of 64 screens.
+- [watching-phone-counts-as-dark](watching-phone-counts-as-dark.md): A watching phone whose ticket named a port was called dark.
 - [weak-phone-pins-a-paced-tv](weak-phone-pins-a-paced-tv.md): A phone's weak Wi-Fi pinned a paced critical TV to its lowest tier.
 - [web-players-use-up-the-descriptors](web-players-use-up-the-descriptors.md): Two lanes of web players took all the files.
 - [weeks-peak-below-the-hours](weeks-peak-below-the-hours.md): A channel's peak over a week was below its peak over an hour.

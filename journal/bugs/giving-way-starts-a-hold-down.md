@@ -11,3 +11,4 @@ Viewers are still told `OWN_LINK`. The released protocol lists the reasons and d
 **What is left.** With no hold-down at all, `compare` went from 2.5 to 4.5 reversals an hour (`three-screens`, one site, 600 s, seed 101). We first blamed the paced screens' new trials, but taking those out changed nothing. So the hold-down stays where a line's reports vary.
 
 **Test.** `LinePriorityTest.givingWayStartsNoHoldDown`.
+That gives 2.3 in `ComparisonTest`, whose limit is 3, against 3.7 with no hold-down. Holding down only those that had just been raised gave 3.3.
