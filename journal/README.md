@@ -259,3 +259,4 @@ Read these first. They shaped the product most.
 
 - [fuzzing-ordinary-sites](fuzzing-ordinary-sites.md): Fuzzing ordinary sites.
 - [paced-links](paced-links.md): Paced links.
+- [cost-of-the-first-corrections](cost-of-the-first-corrections.md): What they cost a cut and a join.

@@ -9,3 +9,5 @@
 Giving each screen its part of the spare, as proposed, would change ceilings with every report, and still drop the critical screen of a full port.
 
 **Test.** `LinePriorityTest.aDearerLadderLowersNobodyWhoHasTheRoom`.
+
+`WebReportsTest` had demanded a ceiling of exactly the held rate from an undated report, and failed in CI. It now demands one from the held tier to below the next, and from a dated report one that reaches the next.

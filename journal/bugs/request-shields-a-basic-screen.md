@@ -11,3 +11,5 @@ The tester proposed to lower nobody while any screen of a line waits. On a port 
 **What is left.** The asker is lowered by the first survey that finds it between requests. One that asks for its own channel without any pause puts that off, and the line overflows meanwhile.
 
 **Test.** `CrowdedLineTest.aScreenThatWaitsForAnAnswerHasNoBetterMateLoweredInItsPlace`.
+
+That test also passed with the fix cut out, so only the tester's script shows the fix. It needs a better one.

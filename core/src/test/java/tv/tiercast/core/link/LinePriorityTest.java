@@ -147,6 +147,23 @@ class LinePriorityTest {
     }
 
     @Test
+    void norDoesItOnALineWhoseReportsVary() {
+        Line unsteady = (second, tier) -> Reading.of(second % 2 == 0 ? 14_000 : 14_500, 0);
+        Tv premium = site.join(1, PREMIUM, unsteady);
+        Tv critical = site.join(2, CRITICAL, unsteady);
+        site.runUntil(5);
+        assertThat(List.of(critical.kbps, premium.kbps)).containsExactly(10_000, 1_000);
+        site.tune(critical, 1);
+        site.runUntil(7);
+
+        OpenBug.breaks(
+                "Giving way on an unsteady line starts a hold-down.",
+                () -> assertThat(premium.kbps).isEqualTo(10_000));
+        site.runUntil(20);
+        assertThat(premium.kbps).isEqualTo(10_000);
+    }
+
+    @Test
     void aDearerLadderLowersNobodyWhoHasTheRoom() {
         List<Tv> tvs = List.of(site.join(1, CRITICAL, steady(18_000)), site.join(2, BASIC, steady(18_000)));
         site.runUntil(10);

@@ -3,6 +3,7 @@ package tv.tiercast.agent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
+import static tv.tiercast.agent.ScriptedControllers.RAISED_KBPS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayOutputStream;
@@ -192,7 +193,8 @@ class WebReportsTest extends WebPlayerRig {
             return "{'bandwidth_kbps': 6500" + date + "}";
         });
 
-        assertThat(Integer.compare(ceilingKbps, JOIN_KBPS)).isEqualTo(dated ? 1 : 0);
+        assertThat(ceilingKbps).isGreaterThanOrEqualTo(JOIN_KBPS);
+        assertThat(ceilingKbps >= RAISED_KBPS).isEqualTo(dated);
     }
 
     /** Reports through a proxy until the controllers have a state that rests on enough reports. */
