@@ -41,6 +41,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [channel-change-lands-above-the-link](channel-change-lands-above-the-link.md): A change of channel landed far above the viewer's link.
 - [channel-change-skips-a-better-row](channel-change-skips-a-better-row.md): A channel change skipped the line's free premium row.
 - [check-goes-blind-on-a-paused-controller](check-goes-blind-on-a-paused-controller.md): The independent check went blind on a paused controller.
+- [controller-unhealthy-after-two-lost-disks](controller-unhealthy-after-two-lost-disks.md): A controller once did not answer after two disks were lost.
 - [checker-keeps-a-replaced-claim](checker-keeps-a-replaced-claim.md): The checker kept room for a request that its viewer had replaced.
 - [checker-misdates-slow-records](checker-misdates-slow-records.md): The checker misdated records behind a slow commit.
 - [claim-in-the-margin-blocks](claim-in-the-margin-blocks.md): A claim in the last 1% kept a lower priority waiting for good.

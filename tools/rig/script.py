@@ -45,6 +45,8 @@ def main(case: Callable[[], tuple[bool, str]]) -> NoReturn:
         wrong, seen = case()
         status, line = (WRONG, f"BUG: {seen}") if wrong else (RIGHT, f"OK: {seen}")
     except Exception as error:
+        for left in sorted(Path(folder).glob("*.log")):
+            print(f"The end of {left.name}:", *left.read_text(errors="replace").splitlines()[-15:], sep="\n  ", flush=True)
         traceback.print_exc()
         status, line = NOT_SET_UP, f"SET-UP FAILED: {error}"
     finally:

@@ -43,6 +43,7 @@ class ChannelRulesTest {
             assertThat(channels(cluster)).as("a short rule leaves a long one").containsExactly("1", "2");
             assertThat(cluster.call("DELETE", RULES + "/1", "").status()).isEqualTo(200);
             assertThat(cluster.call("DELETE", RULES + "/2", "").status()).isEqualTo(200);
+            assertThat(channels(cluster)).isEmpty();
             assertThat(cluster.get("/v1/audit").body()).contains("channel clear");
         }
     }

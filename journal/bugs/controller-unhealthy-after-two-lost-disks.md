@@ -1,0 +1,9 @@
+# A controller once did not answer after two disks were lost
+
+**Found by** a CI run of `8c7f2f48`, in `tools/limits/recovery-keeps-what-a-site-heard.py`. **It is open, and not traced.**
+
+**How it showed.** Two controllers started on empty disks, and the third on one that was behind. For 90 s they never all answered `/healthz`, so one had probably died or hung as it started.
+
+**What we tried.** The rig had deleted the logs. The script then passed in 15 further runs of 15 on that build. Our first guess was the new rule that a founder needs `--peer`, but these controllers have one.
+
+**What changed.** The rig now prints the end of each node's log when a set-up fails, so the next failure will name its cause.
