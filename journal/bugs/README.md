@@ -41,7 +41,6 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [channel-change-lands-above-the-link](channel-change-lands-above-the-link.md): A change of channel landed far above the viewer's link.
 - [channel-change-skips-a-better-row](channel-change-skips-a-better-row.md): A channel change skipped the line's free premium row.
 - [check-goes-blind-on-a-paused-controller](check-goes-blind-on-a-paused-controller.md): The independent check went blind on a paused controller.
-- [controller-unhealthy-after-two-lost-disks](controller-unhealthy-after-two-lost-disks.md): A controller once did not answer after two disks were lost.
 - [checker-keeps-a-replaced-claim](checker-keeps-a-replaced-claim.md): The checker kept room for a request that its viewer had replaced.
 - [checker-misdates-slow-records](checker-misdates-slow-records.md): The checker misdated records behind a slow commit.
 - [claim-in-the-margin-blocks](claim-in-the-margin-blocks.md): A claim in the last 1% kept a lower priority waiting for good.
@@ -61,6 +60,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [console-history-small-faults](console-history-small-faults.md): Small faults of the console's history pages.
 - [console-misleads](console-misleads.md): The console called a pending budget "In force", and an alarm's link listed every site.
 - [console-pages-choke-a-large-site](console-pages-choke-a-large-site.md): Six open console pages choked a large site's control link.
+- [controller-unhealthy-after-two-lost-disks](controller-unhealthy-after-two-lost-disks.md): A controller once did not answer after two disks were lost.
 - [copied-key-folder-is-taken-for-a-node](copied-key-folder-is-taken-for-a-node.md): A copy of a node's keys was taken for a node.
 - [counters-come-before-the-table](counters-come-before-the-table.md): A restarted forwarder sent counters before its table.
 - [crash-during-add-strands-shard](crash-during-add-strands-shard.md): A follower's crash at the start of a move stranded its shard.
@@ -103,6 +103,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [first-slate-has-other-codecs](first-slate-has-other-codecs.md): A refused box stayed on the slate after its admission.
 - [first-swap-guesses-the-skew](first-swap-guesses-the-skew.md): A site's first swap misses a tier that comes very early.
 - [flapping-cut-off-site-alerts-nobody](flapping-cut-off-site-alerts-nobody.md): A cut-off site whose reading flapped alerted nobody.
+- [fleet-test-counts-a-broken-machines-retries](fleet-test-counts-a-broken-machines-retries.md): The fleet's test counted a broken machine's own retries.
 - [flipped-bit-changes-history](flipped-bit-changes-history.md): A flipped bit silently changed the history's answers.
 - [flipped-bit-ends-controller](flipped-bit-ends-controller.md): A flipped bit in a history file ended the controller.
 - [flood-locks-out-api-callers](flood-locks-out-api-callers.md): A flood from many addresses locks callers out of the API.
@@ -141,6 +142,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [join-after-a-pause-ignores-report](join-after-a-pause-ignores-report.md): A join after a minute's pause ignored its own report.
 - [join-beside-a-raise-overfills-a-line](join-beside-a-raise-overfills-a-line.md): A join and a neighbour's raise together overfilled their line.
 - [join-commits-an-invalid-network](join-commits-an-invalid-network.md): A join commits a network that no operator could apply.
+- [labs-box-begins-on-another-codec](labs-box-begins-on-another-codec.md): The lab's box showed nothing after a slow start.
 - [lapsed-socket-hears-later-sessions](lapsed-socket-hears-later-sessions.md): A socket whose ticket has ended is told all that its viewer watches.
 - [large-agent-on-the-default-heap](large-agent-on-the-default-heap.md): An agent with many sites and the default heap stalls.
 - [large-backup-cannot-be-restored](large-backup-cannot-be-restored.md): A large backup could not be restored.

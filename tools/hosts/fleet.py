@@ -114,8 +114,10 @@ def break_and_mend(fleet: Fleet) -> None:
     expect("a machine that does not return stops the later batches",
            fleet.play("--limit tiercast_mains", tiercast_settings=wrong, tiercast_well_wait_s=8), (False, ["s0"]))
     fleet.expect_words("tiercast-site is not ready")
-    expect("so does a repeat of that run",
-           fleet.play("--limit tiercast_mains", tiercast_settings=wrong, tiercast_safe_wait_s=1, tiercast_well_wait_s=8), (False, []))
+    passed, touched = fleet.play("--limit tiercast_mains", tiercast_settings=wrong, tiercast_safe_wait_s=1, tiercast_well_wait_s=8)
+    # The broken machine keeps trying to start by itself, so there only the playbook's own count says what it did.
+    expect("so does a repeat of that run", (passed, [name for name in touched if name != "s0"]), (False, []))
+    expect("and it changes nothing", re.findall(r"^(\w+) +: ok=\d+ +changed=(\d+)", fleet.said, re.MULTILINE), [("s0", "0")])
     fleet.expect_words("has not been well since its last restart")
     expect("it can be mended", fleet.play("--limit s0", tiercast_unsafe=True), (True, ["s0"]))
     expect("the next run restarts only what was left", fleet.play(), (True, ["s1"]))

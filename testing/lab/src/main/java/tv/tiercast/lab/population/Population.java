@@ -9,14 +9,17 @@ import java.util.stream.IntStream;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.quality.Codec;
 import tv.tiercast.lab.link.Normal;
 import tv.tiercast.lab.link.ViewerLink;
 import tv.tiercast.lab.optimum.Demand;
 import tv.tiercast.lab.optimum.Optimum;
 import tv.tiercast.lab.scenario.Action;
 import tv.tiercast.lab.scenario.Scenario;
+import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.ledger.Priority;
 
 /**
@@ -64,6 +67,9 @@ public final class Population {
     /** The configuration for the cluster under test: the lineup, and every site with its uplink. */
     public NetworkConfig network() {
         NetworkConfig.Builder network = lineup.config().toBuilder().clearSites();
+        if (scenario.video() != null) {
+            network.getChannelsBuilderList().forEach(this::declareClipsCodec);
+        }
         if (scenario.sites().linesPerPort() > 0) {
             network.getPolicyBuilder().putPortKbps("pon*", scenario.sites().portKbps());
         }
@@ -131,6 +137,17 @@ public final class Population {
             return "pon" + first / sites.screensPerLine() / sites.linesPerPort() + "/line" + first;
         }
         return sites.screensPerLine() == 1 ? "" : "line" + first;
+    }
+
+    /** The test pictures are H.264, and a box's first slate takes the codec that is declared. The scores stay as they were. */
+    private void declareClipsCodec(ChannelConfig.Builder channel) {
+        Ladder ladder = Objects.requireNonNull(lineup.ladder(channel.getNumber()));
+        for (TierConfig.Builder tier : channel.getTiersBuilderList()) {
+            for (int device = 0; device < lineup.deviceCount(); device++) {
+                tier.putScores(lineup.deviceName(device), ladder.score(device, ladder.tierOf(tier.getKbps())));
+            }
+            tier.setCodec(Codec.H264.label());
+        }
     }
 
     /** What the tickets of this priority name. */
