@@ -13,4 +13,4 @@ A table that is not what the site expects is handled as another agent's install 
 
 **Cost.** Once for each renewal, installs wait for one sync of the forwarder. A cut does too.
 
-`EnrolmentIT` has certificates of 30 s again. It passed, so we did not see [its one takeover](../enrolment.md), and cannot say that this was the cause. An opening does leave a standby 1.5 s to blame an owner that is slow to hear of its grant.
+`EnrolmentIT` has certificates of 30 s again, and then showed [a false alarm](renewal-raises-a-false-alarm.md). It had no takeover, so we did not see [its one takeover](../enrolment.md), and cannot say that this was the cause. An opening does leave a standby 1.5 s to blame an owner that is slow to hear of its grant.

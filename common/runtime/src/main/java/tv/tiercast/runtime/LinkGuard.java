@@ -33,6 +33,9 @@ public final class LinkGuard {
     /** After a renewal, each sweep replaces one in this many of the redialled links that show the old certificate. */
     private static final int REOPENED_ONE_IN = 10;
 
+    /** That pace can take 20 s or more, so links whose own certificate ends this soon do not wait for their turn. */
+    private static final Duration TOO_LATE_TO_WAIT = Duration.ofMinutes(1);
+
     private record Ends(Identity own, Identity peer, Instant opened) {
         /** An enrolled peer should have renewed by then. If it has not, it is tried again in half the time that is left. */
         boolean areOutdated(Identity present, Instant now) {
@@ -149,7 +152,9 @@ public final class LinkGuard {
             }
             if (objection != null) {
                 close(open.getKey(), objection);
-            } else if (redialled.containsKey(open.getKey()) && ends.areOutdated(own, now) && reopenings-- > 0) {
+            } else if (redialled.containsKey(open.getKey())
+                    && ends.areOutdated(own, now)
+                    && (reopenings-- > 0 || now.plus(TOO_LATE_TO_WAIT).isAfter(ends.own.expires()))) {
                 requireNonNull(redialled.remove(open.getKey())).run();
             }
         }
@@ -158,8 +163,17 @@ public final class LinkGuard {
                 .flatMap(some -> some)
                 .filter(certificate -> now.isAfter(certificate.overdue()))
                 .distinct()
+                .filter(certificate -> !isRenewed(certificate))
                 .sorted(Comparator.comparing(Identity::expires))
                 .toList();
+    }
+
+    /** Whether a link shows its successor. Only enrolled nodes count, since offline keys may be copied to several machines. */
+    private boolean isRenewed(Identity old) {
+        return old.issuer() != null
+                && peersNamed(old.name()).stream()
+                        .anyMatch(shown -> shown.issued().equals(old.issued())
+                                && shown.expires().isAfter(old.expires()));
     }
 
     private synchronized boolean isNews(Revocation revocation) {
