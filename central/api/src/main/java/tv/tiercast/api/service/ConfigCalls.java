@@ -23,6 +23,7 @@ import tv.tiercast.config.network.TierAddresses;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigins;
+import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.CodecRule;
@@ -260,11 +261,11 @@ public final class ConfigCalls {
 
     /** A site admits a viewer a moment before the counts have it, but a copy waits for the owner's word. */
     private SiteSet watchedJustNow(SiteSet sites) {
-        ShardQueries shards = new ShardQueries(backend);
-        List<Supplier<ShardQueries.Answer>> copies =
-                sites.stream().mapToObj(site -> shards.copy(site, false)).toList();
+        List<Supplier<SiteCopy>> copies = sites.stream()
+                .mapToObj(new ShardQueries(backend).copies()::vouched)
+                .toList();
         return SiteSet.of(copies.stream()
-                .map(copy -> copy.get().reply().getCopy().getLedger())
+                .map(copy -> copy.get().getLedger())
                 .filter(ledger -> ledger.getViewerCount() > 0)
                 .mapToInt(SiteSnapshot::getSite));
     }

@@ -16,6 +16,7 @@ import tv.tiercast.api.model.Impact;
 import tv.tiercast.api.model.SiteImpact;
 import tv.tiercast.api.model.SiteSummary;
 import tv.tiercast.api.model.WhatIfRequest;
+import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.PlannedBudgets;
@@ -119,25 +120,21 @@ public final class Replanner {
         order.removeIf(site -> !sites.contains(site.getSite()));
         List<SiteReplan> done = new ArrayList<>();
         Iterator<SiteSummary> toCopy = order.iterator();
-        Queue<Supplier<ShardQueries.Answer>> copies = new ArrayDeque<>();
+        Queue<Supplier<SiteCopy>> copies = new ArrayDeque<>();
         long viewersAhead = 0;
         IntStream.Builder otherRelease = IntStream.builder();
         for (SiteSummary site : order) {
             while (copies.size() < COPIES_AHEAD && viewersAhead < VIEWERS_AHEAD && toCopy.hasNext()) {
                 SiteSummary next = toCopy.next();
-                copies.add(shards.copy(next.getSite(), false));
+                copies.add(shards.copies().vouched(next.getSite()));
                 viewersAhead += next.getViewers();
             }
             viewersAhead -= site.getViewers();
-            ShardQueries.Answer copy = copies.remove().get();
-            if (copy.stale()) {
-                throw ApiException.unavailable(
-                        "site " + site.getSite() + " has no leader with a quorum, so its audience is unknown");
-            }
-            if (isPlannedByAnotherRelease(copy.reply().getCopy().getState())) {
+            SiteCopy copy = copies.remove().get();
+            if (isPlannedByAnotherRelease(copy.getState())) {
                 otherRelease.add(site.getSite());
             }
-            done.add(new SiteReplan(site, copy.reply().getCopy(), index.lineup(), lineup, budget, backend.wallMs()));
+            done.add(new SiteReplan(site, copy, index.lineup(), lineup, budget, backend.wallMs()));
         }
         SiteSet unlike = SiteSet.of(otherRelease.build());
         return summarise(done)

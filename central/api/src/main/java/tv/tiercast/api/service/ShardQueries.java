@@ -31,34 +31,19 @@ final class ShardQueries {
     record Answer(Reply reply, int controller, boolean stale) {}
 
     private final Backend backend;
-
-    /** Each is parsed by the first caller that wants it. */
-    private final SharedAnswers<Query, Supplier<Answer>> copies;
+    private final SiteCopies copies;
 
     ShardQueries(Backend backend) {
         this.backend = backend;
-        this.copies = new SharedAnswers<>(query -> send(backend.shardOf(query.getCopy()), query.toBuilder())
-                .thenApply(raw -> Suppliers.memoize(() -> read(raw))));
+        this.copies = new SiteCopies(backend.operator(), backend::shardOf);
     }
 
     Answer about(int site, Query.Builder query) {
         return read(Backend.await(send(backend.shardOf(site), query)));
     }
 
-    /** Asks for a copy of a site now. The supplier waits for it. */
-    Supplier<Answer> copy(int site, boolean withSeries) {
-        CompletableFuture<Supplier<Answer>> asked = copies.ask(Query.newBuilder()
-                .setCopy(site)
-                .setWithSeries(withSeries)
-                .setAskOwner(true)
-                .build());
-        return () -> {
-            Answer answer = Backend.await(asked).get();
-            if (!answer.reply().hasCopy()) {
-                throw ApiException.unavailable("site " + site + " is not yet open on its shard");
-            }
-            return answer;
-        };
+    SiteCopies copies() {
+        return copies;
     }
 
     /** Asks every shard at once, page by page, and waits for slow leaders. A shard that does not answer in time has no entry. */
@@ -152,7 +137,7 @@ final class ShardQueries {
         return new Answer(both, next.controller(), first.stale() || next.stale());
     }
 
-    private static Answer read(QueryAnswer answer) {
+    static Answer read(QueryAnswer answer) {
         try {
             return new Answer(Reply.parseFrom(answer.bytes()), answer.controller(), answer.stale());
         } catch (InvalidProtocolBufferException e) {

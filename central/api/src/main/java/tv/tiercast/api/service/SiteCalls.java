@@ -36,7 +36,7 @@ public final class SiteCalls {
 
     public SiteSnapshot ledger(SiteRequest request) {
         int site = backend.index().site(request.getSite()).getId();
-        ShardQueries.Answer answer = shards.copy(site, false).get();
+        ShardQueries.Answer answer = shards.copies().soonest(site, false).get();
         if (answer.stale()) {
             throw ApiException.unavailable("site " + site + " has no leader with a quorum to vouch for its ledger");
         }
@@ -46,7 +46,8 @@ public final class SiteCalls {
     public Site site(SiteRequest request) {
         SiteIndex index = backend.index();
         SiteConfig config = index.site(request.getSite());
-        ShardQueries.Answer answer = shards.copy(config.getId(), true).get();
+        ShardQueries.Answer answer =
+                shards.copies().soonest(config.getId(), true).get();
         SiteCopy copy = answer.reply().getCopy();
         SiteState state = copy.getState();
         Ledger ledger = Ledger.fromSnapshot(copy.getLedger());

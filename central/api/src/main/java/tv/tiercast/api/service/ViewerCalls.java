@@ -63,7 +63,7 @@ public final class ViewerCalls {
         Found found = find(request, index);
         ViewerTrace trace = found.trace();
         int number = trace.getSite().getSite();
-        SiteCopy copy = shards.copy(number, false).get().reply().getCopy();
+        SiteCopy copy = shards.copies().soonest(number, false).get().reply().getCopy();
         SiteSummary site = FleetQueries.summary(index.site(number), copy.getState(), found.stale());
         Viewer.Builder viewer =
                 Viewer.newBuilder().setViewer(request.getViewer()).setSite(site);
