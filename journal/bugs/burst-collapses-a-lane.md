@@ -11,5 +11,5 @@ It now looks only at the new ones, and at all of them four times a second, or wh
 
 **Test.** `AgentRequestQueueTest` has the walk. Only the script shows that requests are described late.
 
-**Left.** The script's crowd lagged on our machine, so we split it into two processes. In that one run the lane worked the burst off, and refused 112 requests as `OVERLOAD`, none of them critical.
-But requests heard nothing for up to 9.8 s, so the script still fails. Other work shared the machine, and we had no time to trace it.
+**What that left.** The script's crowd lagged on our machine, so we split it into two processes. In that one run the lane worked the burst off, and refused 112 requests as `OVERLOAD`, none of them critical.
+But requests heard nothing for up to 9.8 s, which had [another cause](request-hears-nothing-in-a-burst.md).

@@ -29,3 +29,6 @@ The other came 50 ms after a fallback's answer, when the leader had no measureme
 
 **Once sites planned.** Three runs of the script had no `durable` finding, where one of 0.5.0 had 12. They had 5, 541 and 957 of `priority`, and all that were printed were late raises. I took the standstill for a fault of the chain, but 0.5.0 stood still as well:
 joins took 15 to 19 s at the median, and 10 s there. The script leaves the three controllers 0.09 of a core between them.
+
+**What is left of it.** The checker prints only its first few findings, so we judged one run again with a copy that prints all. Its 1,695 findings of `priority` were all late raises, and its 12 of `budget` were cuts that stood after their end. Nobody was lowered, parked or refused out of turn.
+The controllers stored nothing for 30 s of that run, and no raise may be delivered unstored. So these viewers lose time, and get no wrong answer. It stays a known issue, since we cannot prove that 3% of a core is too little to store a record.

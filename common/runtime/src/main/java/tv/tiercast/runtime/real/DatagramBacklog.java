@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.primitives.Longs;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import tv.tiercast.runtime.Loop;
 
@@ -19,9 +19,17 @@ final class DatagramBacklog<T> {
     private static final long SHORTEST_TURN_NANOS = 1_000_000;
     private static final long LONGEST_TURN_NANOS = 5_000_000;
 
+    /** A request must hear something within 2 s, and is told that it is pending up to 0.75 s after it was handled. */
+    private static final long LONGEST_WAIT_NANOS = 400_000_000;
+
+    /** Even a turn for overdue datagrams must end, or a flood would hold up cuts. */
+    private static final long OVERDUE_TURN_NANOS = 50_000_000;
+
     private final Loop loop;
     private final Consumer<T> handler;
-    private Set<T> waiting = new LinkedHashSet<>();
+    /** Each with the time when it was first read. */
+    private Map<T, Long> waiting = new LinkedHashMap<>();
+
     private long pausedNanos;
 
     DatagramBacklog(Loop loop, Consumer<T> handler) {
@@ -38,7 +46,7 @@ final class DatagramBacklog<T> {
         if (waiting.isEmpty()) {
             pause();
         }
-        if (waiting.add(datagram) && waiting.size() > MOST_WAITING) {
+        if (waiting.putIfAbsent(datagram, loop.nowNanos()) == null && waiting.size() > MOST_WAITING) {
             handleOldest();
         }
     }
@@ -48,22 +56,26 @@ final class DatagramBacklog<T> {
         loop.schedule(0, NANOSECONDS, this::takeTurn); // unlike a task, a timer waits for a look at the sockets
     }
 
-    /** It goes on for about as long as it has had to wait. */
+    /** It goes on for about as long as it has had to wait, or longer if datagrams are overdue. */
     private void takeTurn() {
         long startNanos = loop.nowNanos();
         long turnNanos = Longs.constrainToRange(startNanos - pausedNanos, SHORTEST_TURN_NANOS, LONGEST_TURN_NANOS);
         do {
             handleOldest();
-        } while (!waiting.isEmpty() && loop.nowNanos() - startNanos < turnNanos);
+        } while (!waiting.isEmpty() && loop.nowNanos() - startNanos < (isOverdue() ? OVERDUE_TURN_NANOS : turnNanos));
         if (waiting.isEmpty()) {
-            waiting = new LinkedHashSet<>(); // a set never shrinks
+            waiting = new LinkedHashMap<>(); // a map never shrinks
         } else {
             pause();
         }
     }
 
+    private boolean isOverdue() {
+        return loop.nowNanos() - waiting.values().iterator().next() > LONGEST_WAIT_NANOS;
+    }
+
     private void handleOldest() {
-        Iterator<T> oldest = waiting.iterator();
+        Iterator<T> oldest = waiting.keySet().iterator();
         T datagram = oldest.next();
         oldest.remove();
         handler.accept(datagram);

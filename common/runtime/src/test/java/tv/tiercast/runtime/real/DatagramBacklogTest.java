@@ -1,0 +1,57 @@
+package tv.tiercast.runtime.real;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.runtime.Loop;
+
+class DatagramBacklogTest {
+    private static final long MS = 1_000_000;
+    private static final long HANDLING_NANOS = 20_000;
+
+    private final Queue<Runnable> timers = new ArrayDeque<>();
+    private long nowNanos;
+    private long longestWaitNanos;
+
+    private final Loop loop = Reflection.newProxy(Loop.class, (proxy, method, arguments) -> {
+        if (method.getName().equals("nowNanos")) {
+            return nowNanos;
+        }
+        timers.add((Runnable) arguments[2]);
+        return null;
+    });
+
+    private record Datagram(int number, long sentNanos) {}
+
+    private final DatagramBacklog<Datagram> backlog = new DatagramBacklog<>(loop, datagram -> {
+        longestWaitNanos = Math.max(longestWaitNanos, nowNanos - datagram.sentNanos());
+        nowNanos += HANDLING_NANOS;
+    });
+
+    @Test
+    void otherWorkCannotMakeADatagramWaitOverHalfASecondIfTheLoopCouldKeepUp() {
+        long betweenNanos = 2 * HANDLING_NANOS;
+        for (int sent = 0; nowNanos < 10_000 * MS; ) {
+            nowNanos += 30 * MS; // for planning and reports
+            for (; sent * betweenNanos < nowNanos; sent++) {
+                backlog.add(new Datagram(sent, sent * betweenNanos));
+            }
+            timers.remove().run();
+        }
+        assertThat(longestWaitNanos).isBetween(MS, 500 * MS);
+    }
+
+    @Test
+    void aTurnEndsHoweverManyAreOverdue() {
+        for (int number = 0; number < DatagramBacklog.MOST_WAITING; number++) {
+            backlog.add(new Datagram(number, 0));
+        }
+        nowNanos = 1_000 * MS;
+        timers.remove().run();
+        assertThat(nowNanos).isBetween(1_001 * MS, 1_051 * MS);
+        assertThat(timers).hasSize(1);
+    }
+}
