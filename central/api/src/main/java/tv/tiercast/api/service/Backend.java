@@ -45,9 +45,8 @@ public final class Backend {
         return node.operator();
     }
 
-    /** The controllers' common time, which one wrong clock does not upset. */
     long wallMs() {
-        return operator().expiryAfter(0);
+        return operator().wallMs();
     }
 
     public List<String> enforcedRevocations() {

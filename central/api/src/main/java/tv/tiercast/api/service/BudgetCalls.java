@@ -154,13 +154,12 @@ public final class BudgetCalls {
             throw new BadInputException("an expiry is at most " + TimeUnit.SECONDS.toDays(LONGEST_S) + " days away");
         }
         checkSequence(sequence);
-        long nowMs = backend.wallMs();
         return Declaration.newBuilder()
                 .setSource(source.isEmpty() ? usualSource : source)
                 .setSequence(sequence)
-                .setMadeWallMs(nowMs)
+                .setMadeWallMs(backend.wallMs())
                 .setLastsMs(lastsS * 1000)
-                .setExpiresWallMs(lastsS == 0 ? 0 : nowMs + lastsS * 1000)
+                .setExpiresWallMs(lastsS == 0 ? 0 : backend.operator().expiryAfter(lastsS * 1000))
                 .build();
     }
 

@@ -236,8 +236,9 @@ public final class CertificateCalls {
         return chain;
     }
 
+    /** A time that is behind would let certificates run out. */
     private Instant now() {
-        return Instant.ofEpochSecond(backend.wallMs() / 1000);
+        return Instant.ofEpochSecond(backend.operator().expiryAfter(0) / 1000);
     }
 
     private static ApiException forbidden(String cause) {

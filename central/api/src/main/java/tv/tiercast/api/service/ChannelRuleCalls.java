@@ -132,6 +132,8 @@ public final class ChannelRuleCalls {
             throw new BadInputException(
                     "a rule starts within " + LONGEST.toDays() + " days, and ends within as many more");
         }
+        long lastsMs = request.getLastsS() * 1_000;
+        long untilMs = request.getFromWallMs() == 0 ? backend.operator().expiryAfter(lastsMs) : fromMs + lastsMs;
         ChannelRule rule = ChannelRule.newBuilder()
                 .setChannel(ladder.number())
                 .setPriority(
@@ -141,7 +143,7 @@ public final class ChannelRuleCalls {
                 .setReserveKbps(request.getReserveKbps())
                 .setRegion(spelling(request.getRegion()))
                 .setFromWallMs(fromMs <= nowMs ? 0 : fromMs)
-                .setUntilWallMs(request.getLastsS() == 0 ? 0 : fromMs + request.getLastsS() * 1_000)
+                .setUntilWallMs(lastsMs == 0 ? 0 : untilMs)
                 .build();
         if (FavouredChannels.hasEnded(rule, nowMs)) {
             throw new BadInputException("that rule would have ended at " + Instant.ofEpochMilli(rule.getUntilWallMs()));

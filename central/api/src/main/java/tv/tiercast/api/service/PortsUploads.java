@@ -146,8 +146,10 @@ public final class PortsUploads {
                 .setReplacesVersion(stored)
                 .setTable(SitePorts.newBuilder()
                         .setSite(outcome.getSite())
-                        .setVersion(
-                                Generations.versionAfter(Math.max(stored, held), backend.settings(), backend.wallMs()))
+                        .setVersion(Generations.versionAfter(
+                                Math.max(stored, held),
+                                backend.settings(),
+                                backend.operator().expiryAfter(0)))
                         .setViewers(rows.size())
                         .setPacked(packed))
                 .build());

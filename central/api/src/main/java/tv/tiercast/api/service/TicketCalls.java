@@ -104,7 +104,10 @@ public final class TicketCalls {
         long nowMs = backend.wallMs();
         TicketTerm term = TicketTerm.newBuilder()
                 .setIssuedUs(lastIssuedUs.updateAndGet(lastUs -> nowMs == lastUs / 1000 ? lastUs + 1 : nowMs * 1000))
-                .setExpiresS(request.getExpiresInS() == 0 ? 0 : nowMs / 1000 + request.getExpiresInS())
+                .setExpiresS(
+                        request.getExpiresInS() == 0
+                                ? 0
+                                : backend.operator().expiryAfter(0) / 1000 + request.getExpiresInS())
                 .build();
         Ticket ticket = SiteKey.derive(MasterKeys.newest(backend.settings().getTicketKeysList()), site)
                 .issue(request.getViewer(), priority, term, request.getPort(), packagesOf(request));

@@ -41,7 +41,7 @@ public final class TierCalls {
             throw new BadInputException("an expiry is at most " + LONGEST_DAYS + " days away");
         }
         DisabledTier tier = named(request.getChannel(), request.getKbps())
-                .setUntilWallMs(lastsS == 0 ? 0 : backend.wallMs() + lastsS * 1_000)
+                .setUntilWallMs(lastsS == 0 ? 0 : backend.operator().expiryAfter(lastsS * 1_000))
                 .build();
         String detail = describe(tier) + (lastsS == 0 ? "" : ", for " + lastsS + " s");
         return listOf(audit.change(who, "tier disable", detail, settings -> replace(settings, tier, tier)));

@@ -140,6 +140,12 @@ public final class ClusterOperator implements Operator {
     }
 
     @Override
+    public long wallMs() {
+        Running now = running;
+        return now == null ? platform.wallMs() : now.vitals.node().clock().commonMs();
+    }
+
+    @Override
     public int shardCount() {
         Running now = running;
         return now == null ? 0 : now.vitals.node().fleet().directory().shardCount();

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.node;
 
+import com.google.common.primitives.Longs;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -41,6 +42,9 @@ public final class ClusterClock {
     /** What {@link #latestMs} was, less the monotonic clock, when a reading last settled. */
     private OptionalLong settledOffsetMs = OptionalLong.empty();
 
+    /** The same, from when the clocks last agreed or had a majority. */
+    private OptionalLong agreedOffsetMs = OptionalLong.empty();
+
     public ClusterClock(LongSupplier wallMs, LongSupplier monotonicMs) {
         this.wallMs = wallMs;
         this.monotonicMs = monotonicMs;
@@ -53,6 +57,7 @@ public final class ClusterClock {
         readings.put(controller, new Reading(theirWallMs, nowMs, settled));
         if (settled) {
             settledOffsetMs = OptionalLong.of(latestMs() - nowMs);
+            agreedOffsetMs = isAgreed() ? settledOffsetMs : agreedOffsetMs;
         }
         readings.values().removeIf(reading -> nowMs - reading.atMs > FORGET_MS);
         LongSummaryStatistics offsets = readings.values().stream()
@@ -98,6 +103,27 @@ public final class ClusterClock {
         return settledOffsetMs.isEmpty()
                 ? highestMs
                 : Math.max(highestMs, monotonicMs.getAsLong() + settledOffsetMs.getAsLong());
+    }
+
+    /**
+     * The time for dating things, and for telling what has ended. Of clocks that disagree with no majority, it follows the one
+     * that has kept the time last agreed. Without such a time it takes the slower, since a fast date can do lasting harm.
+     */
+    public synchronized long commonMs() {
+        if (isAgreed()) {
+            return latestMs();
+        }
+        long[] all = times();
+        if (agreedOffsetMs.isEmpty()) {
+            return all[(all.length - 1) / 2];
+        }
+        long keptMs = monotonicMs.getAsLong() + agreedOffsetMs.getAsLong();
+        return Longs.constrainToRange(keptMs, all[0], all[all.length - 1]);
+    }
+
+    private boolean isAgreed() {
+        long[] settled = times(Reading::settled);
+        return settled.length > 2 || (settled.length == 2 && settled[1] - settled[0] <= SLACK_MS);
     }
 
     /** How far this controller's clock is from the middle one. */

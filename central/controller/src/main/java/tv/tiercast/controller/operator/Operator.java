@@ -41,6 +41,9 @@ public interface Operator {
     /** The {@code expires_wall_ms} for a declaration that must last this long, even if one clock is wrong. */
     long expiryAfter(long durationMs);
 
+    /** The controllers' common time, which one wrong clock does not upset. */
+    long wallMs();
+
     /** A site's shard is its number modulo this. */
     int shardCount();
 

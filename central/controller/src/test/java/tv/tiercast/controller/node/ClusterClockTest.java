@@ -3,6 +3,8 @@ package tv.tiercast.controller.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterClockTest {
     private long nowMs = 100_000;
@@ -51,6 +53,39 @@ class ClusterClockTest {
         nowMs += 7_000;
         hearBothForSeconds(2, -600_000);
         assertThat(clock.latestMs()).isEqualTo(nowMs - 600_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {7_200_000, -7_200_000})
+    void aWrongClockStaysOutvotedWhileTheThirdControllerIsDown(long wrongByMs) {
+        for (int second = 0; second < 20; second++) {
+            nowMs += 1_000;
+            if (second < 3) {
+                clock.heard(1, nowMs);
+            }
+            clock.heard(2, nowMs + wrongByMs);
+            assertThat(clock.commonMs()).isEqualTo(nowMs);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {7_200_000, -7_200_000})
+    void ofTwoClocksTheOneThatJumpsIsNotBelieved(long jumpMs) {
+        for (int second = 0; second < 20; second++) {
+            nowMs += 1_000;
+            clock.heard(2, nowMs + (second < 3 ? 0 : jumpMs));
+            assertThat(clock.commonMs()).isEqualTo(nowMs);
+        }
+    }
+
+    @Test
+    void ofTwoClocksThatNeverAgreedTheSlowerDatesThingsAndTheFasterEndsThem() {
+        for (int second = 0; second < 3; second++) {
+            nowMs += 1_000;
+            clock.heard(2, nowMs + 7_200_000);
+        }
+        assertThat(clock.commonMs()).isEqualTo(nowMs);
+        assertThat(clock.latestMs()).isEqualTo(nowMs + 7_200_000);
     }
 
     private void hearBothForSeconds(int seconds, long offsetMs) {
