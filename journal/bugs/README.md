@@ -341,6 +341,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [revoked-owner-keeps-web-players](revoked-owner-keeps-web-players.md): A revoked owner kept its web players.
 - [revoked-token-at-cut-off-controller](revoked-token-at-cut-off-controller.md): A revoked token still reads at a controller that has not heard of it.
 - [revoked-token-finishes-held-call](revoked-token-finishes-held-call.md): A revoked token finished a call that it had held open.
+- [revoked-token-takes-a-backup](revoked-token-takes-a-backup.md): A revoked token took the master keys from a cut-off or restored controller.
 - [revoked-viewer-still-joins](revoked-viewer-still-joins.md): Overrides were confirmed before the site had them.
 - [ride-takes-a-claims-room](ride-takes-a-claims-room.md): A lower priority rode into a group that a waiting viewer needed closed.
 - [roll-back-skips-fallback](roll-back-skips-fallback.md): A roll-back to 0.3.0 skips a standing fallback.

@@ -20,6 +20,7 @@ public final class ClusterOption {
     }
 
     public OperatorClient client() {
-        return new OperatorClient(ClientProfile.load(file()));
+        return new OperatorClient(
+                ClientProfile.load(file()), file().toAbsolutePath().getParent());
     }
 }

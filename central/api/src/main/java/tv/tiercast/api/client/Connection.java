@@ -6,15 +6,20 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.Problem;
 import tv.tiercast.api.wire.Endpoint;
+import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.keys.Certificates;
+import tv.tiercast.runtime.keys.Permit;
 
 /** Blocking calls to one controller, over connections that the JDK keeps alive. */
 final class Connection {
@@ -24,13 +29,15 @@ final class Connection {
     final int id;
     private final String url;
     private final String authorization;
+    private final @Nullable Path keys;
     private final SSLSocketFactory sockets;
     private final Semaphore room = new Semaphore(MAX_CALLS_AT_ONCE);
 
-    Connection(int id, String url, String token, SSLSocketFactory sockets) {
+    Connection(int id, String url, String token, @Nullable Path keys, SSLSocketFactory sockets) {
         this.id = id;
         this.url = url;
         this.authorization = "Bearer " + token;
+        this.keys = keys;
         this.sockets = sockets;
     }
 
@@ -82,6 +89,9 @@ final class Connection {
         http.setRequestMethod(endpoint.method());
         http.setRequestProperty("Authorization", authorization);
         http.setRequestProperty("Accept", Endpoint.PROTOBUF);
+        if (keys != null && Endpoints.outlastsRevocation(endpoint)) {
+            Permit.signedIn(keys, Instant.now()).ifPresent(permit -> http.setRequestProperty(Permit.HEADER, permit));
+        }
         if (endpoint.hasBody()) {
             http.setRequestProperty("Content-Type", Endpoint.PROTOBUF);
             http.setDoOutput(true);

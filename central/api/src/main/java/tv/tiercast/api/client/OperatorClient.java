@@ -2,6 +2,7 @@ package tv.tiercast.api.client;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.Message;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -23,6 +24,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.AuditTrail;
 import tv.tiercast.api.model.BudgetAnswer;
 import tv.tiercast.api.model.BudgetOutcome;
@@ -45,6 +47,7 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.runtime.keys.Permit;
 
 /**
  * A cluster's API, through whichever controller answers. Any thread may call it. Calls fail with
@@ -80,20 +83,25 @@ public final class OperatorClient implements AutoCloseable {
     private volatile int preferred;
 
     public OperatorClient(ClientProfile profile) {
-        this(profile, Trust.only(profile.contents()));
+        this(profile, null);
+    }
+
+    /** @param keys a folder whose key, if it has one, signs a {@link Permit} for the calls that may need it */
+    public OperatorClient(ClientProfile profile, @Nullable Path keys) {
+        this(profile, keys, Trust.only(profile.contents()));
     }
 
     /** For a machine that knows only the fingerprint of the cluster's authority. */
     public static OperatorClient pinning(ClientProfile profile, byte[] fingerprint) {
-        return new OperatorClient(profile, Trust.pinning(fingerprint));
+        return new OperatorClient(profile, null, Trust.pinning(fingerprint));
     }
 
-    private OperatorClient(ClientProfile profile, SSLContext trust) {
+    private OperatorClient(ClientProfile profile, @Nullable Path keys, SSLContext trust) {
         SSLSocketFactory sockets = new SendOnceSockets(trust.getSocketFactory());
         profile.contents()
                 .getControllersList()
                 .forEach(listed -> controllers.add(new Connection(
-                        listed.getId(), listed.getUrl(), profile.contents().getToken(), sockets)));
+                        listed.getId(), listed.getUrl(), profile.contents().getToken(), keys, sockets)));
     }
 
     /** Starts loading the JDK's TLS, which takes a new JVM about as long as reading a profile does. */

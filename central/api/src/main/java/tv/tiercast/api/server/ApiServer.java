@@ -1,5 +1,6 @@
 package tv.tiercast.api.server;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.javalin.Javalin;
@@ -11,6 +12,7 @@ import io.javalin.util.JavalinBindException;
 import io.javalin.util.JavalinLogger;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +24,7 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.api.model.Problem;
+import tv.tiercast.api.server.SettingsGate.Need;
 import tv.tiercast.api.service.ApiException;
 import tv.tiercast.api.service.AuditLog;
 import tv.tiercast.api.service.Backend;
@@ -34,6 +37,7 @@ import tv.tiercast.api.service.StatusCalls;
 import tv.tiercast.api.service.TokenLease;
 import tv.tiercast.api.setup.KeyFolderTokens;
 import tv.tiercast.api.wire.Endpoint;
+import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.query.QueryWarmUp;
 import tv.tiercast.history.ControllerHistory;
@@ -41,6 +45,7 @@ import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.keys.Credentials;
+import tv.tiercast.runtime.keys.Permit;
 
 /** A controller's HTTPS port: the API, metrics and the console. */
 public final class ApiServer implements AutoCloseable {
@@ -62,6 +67,8 @@ public final class ApiServer implements AutoCloseable {
     private final PauseWatch pauses = new PauseWatch(System::nanoTime);
     private final Backend backend;
     private final SettingsGate settings;
+    private final Credentials credentials;
+    private final TokenLease lease;
     private final ApiAuthorizer gate;
     private final BodyReader bodies = new BodyReader();
     private final List<Route<?, ?>> routes;
@@ -73,7 +80,8 @@ public final class ApiServer implements AutoCloseable {
             ControllerNode node, ControllerHistory kept, Credentials credentials, Path keys, Address address) {
         backend = new Backend(node);
         settings = new SettingsGate(backend, credentials::identity);
-        TokenLease lease = new TokenLease(
+        this.credentials = credentials;
+        lease = new TokenLease(
                 backend,
                 Suppliers.memoizeWithExpiration(
                         () -> KeyFolderTokens.hashesIn(keys), Duration.ofSeconds(CERTIFICATE_CHECK_S)));
@@ -141,7 +149,14 @@ public final class ApiServer implements AutoCloseable {
             config.routes.addHttpHandler(
                     HandlerType.findOrCreate(route.endpoint().method()),
                     route.endpoint().path(),
-                    http -> route.serve(http, admit(http, route.endpoint().kind()), gate, settings, bodies, pauses));
+                    http -> route.serve(
+                            http,
+                            admit(http, route.endpoint().kind()),
+                            need -> authorize(http, route.endpoint(), need),
+                            gate,
+                            settings,
+                            bodies,
+                            pauses));
         }
         config.routes.get("/metrics", http -> {
             admit(http, Endpoint.Kind.READ);
@@ -170,6 +185,24 @@ public final class ApiServer implements AutoCloseable {
             listener.onToken(http, who);
         }
         return who;
+    }
+
+    private void authorize(Context http, Endpoint<?, ?> call, Need need) {
+        if (!call.kind().needsToken()) {
+            return;
+        }
+        boolean mustBeSure = Endpoints.outlastsRevocation(call)
+                && !Permit.isValid(
+                        Strings.nullToEmpty(http.header(Permit.HEADER)),
+                        credentials.material().wholeChain(),
+                        Instant.now());
+        if (mustBeSure && need != Need.CONFIRMED) {
+            lease.requireQuorum();
+        }
+        String who = gate.authorize(call.kind(), http.header("Authorization"));
+        if (mustBeSure) {
+            lease.requireReported(who);
+        }
     }
 
     /** Up to a thread for every connection, so that a declaration never queues behind callers who stall. */

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import tv.tiercast.api.model.EventPage;
 import tv.tiercast.api.model.Health;
@@ -32,15 +33,20 @@ record Route<Q extends Message, A extends Message>(
         this(endpoint, request -> need, handler);
     }
 
-    /** {@code who} has been admitted. Its token is checked again last of all, since the body may have taken any time. */
+    /** {@code who} has been admitted. {@code authorize} checks its token again last of all, since the body may have taken any time. */
     void serve(
-            Context http, String who, ApiAuthorizer gate, SettingsGate settings, BodyReader bodies, PauseWatch pauses) {
+            Context http,
+            String who,
+            Consumer<Need> authorize,
+            ApiAuthorizer gate,
+            SettingsGate settings,
+            BodyReader bodies,
+            PauseWatch pauses) {
         Function<byte[], A> call = body -> gate.run(endpoint.kind(), () -> {
             Q request = read(http, body);
-            return settings.answer(need.apply(request), () -> {
-                if (endpoint.kind().needsToken()) {
-                    gate.authorize(endpoint.kind(), http.header("Authorization"));
-                }
+            Need needed = need.apply(request);
+            return settings.answer(needed, () -> {
+                authorize.accept(needed);
                 try (OpenCall open = new OpenCall(http, pauses)) {
                     return Caller.serve(open::isGivenUp, () -> handler.apply(request, who));
                 }

@@ -7,11 +7,12 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import tv.tiercast.api.model.TokenHash;
+import tv.tiercast.runtime.keys.Permit;
 
 /**
  * A controller trusts its copy of the tokens only for a few seconds after a quorum has confirmed it, and a revocation
  * waits that long for a controller that it cannot reach. The tokens of the controller's own key folder need no lease, since
- * they are the way out of a lost quorum.
+ * they are the way out of a lost quorum. That does not hold for a call that would outlast their revocation.
  */
 public final class TokenLease {
     /** Longer than an election, so that a cut waits for no confirmation. */
@@ -21,6 +22,10 @@ public final class TokenLease {
     private static final long PATIENCE_MS = 3_000;
     private static final String REMEDY =
             ", so it accepts only the tokens of its key folder. To add one, copy its profile there";
+    private static final String NEEDS_KEY =
+            ", so this call needs a key too. Give the command a profile that lies in the folder from 'keys create', or in"
+                    + " that controller's key folder, on a machine whose clock is within " + Permit.LASTS.toMinutes()
+                    + " minutes of the controller's";
 
     /** The steady clock stands still while a machine sleeps, and the time of day may be set back. */
     private record Moment(long steadyMs, long wallMs) {
@@ -62,15 +67,38 @@ public final class TokenLease {
         }
         if (confirmed.ageMs() >= LASTS_MS
                 && !Backend.await(renew().completeOnTimeout(false, PATIENCE_MS, TimeUnit.MILLISECONDS))) {
-            throw ApiException.unanswerable(
-                    "controller " + backend.id() + " has no quorum to confirm the tokens" + REMEDY);
+            throw noQuorum(REMEDY);
         }
         if (token.getAwaitsSites()) {
-            throw new ApiException(
-                    401,
-                    "controller " + backend.id()
-                            + " was restored, and not every site has said which tokens were revoked" + REMEDY);
+            throw unreported(REMEDY);
         }
+    }
+
+    /** Brings the tokens up to date, or throws, whoever calls. */
+    public void requireQuorum() {
+        if (!backend.confirm(PATIENCE_MS)) {
+            throw noQuorum(NEEDS_KEY);
+        }
+    }
+
+    /** Throws if a site that has not reported may know the token of this name as revoked, even if the key folder has it. */
+    public void requireReported(String name) {
+        if (backend.access().getTokensList().stream()
+                .anyMatch(token -> token.getAwaitsSites() && token.getName().equals(name))) {
+            throw unreported(NEEDS_KEY);
+        }
+    }
+
+    private ApiException noQuorum(String remedy) {
+        return ApiException.unanswerable(
+                "controller " + backend.id() + " has no quorum to confirm the tokens" + remedy);
+    }
+
+    private ApiException unreported(String remedy) {
+        return new ApiException(
+                401,
+                "controller " + backend.id() + " was restored, and not every site has said which tokens were revoked"
+                        + remedy);
     }
 
     private boolean isVouchedFor(TokenHash token) {

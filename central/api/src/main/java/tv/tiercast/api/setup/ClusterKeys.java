@@ -55,7 +55,7 @@ public final class ClusterKeys {
     public static final int DEFAULT_DAYS = 365;
     static final String FOUNDING = "founding.json";
 
-    private static final String AUTHORITY = "ca";
+    private static final String AUTHORITY = Pki.FOLDER;
 
     private final Path folder;
     private final Pki pki;

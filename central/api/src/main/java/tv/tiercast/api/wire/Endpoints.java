@@ -376,4 +376,9 @@ public final class Endpoints {
             "Puts a tier back into service");
 
     private Endpoints() {}
+
+    /** Whether a revoked token could keep hold of the cluster through this call, with its master keys or its other tokens. */
+    public static boolean outlastsRevocation(Endpoint<?, ?> call) {
+        return call.equals(BACKUP) || call.equals(TOKEN_ADD) || call.equals(TOKEN_REVOKE);
+    }
 }

@@ -73,6 +73,13 @@ class RestoredClusterTest {
             restore(cluster, backup, folder);
 
             assertThat(cluster.call(token, "GET", "/v1/status", "").status()).isEqualTo(401);
+            assertThat(List.of(
+                            cluster.get("/v1/backup"),
+                            cluster.call("POST", "/v1/tokens", "{'name': 'mine', 'role': 'operator'}"),
+                            cluster.call("DELETE", "/v1/tokens/read-only", "")))
+                    .as("the key folder's token may have been revoked too")
+                    .allMatch(
+                            refusal -> refusal.status() == 401 && refusal.body().contains("needs a key too"));
         }
     }
 
@@ -90,7 +97,7 @@ class RestoredClusterTest {
     }
 
     private static String grant(ThreeControllers cluster) {
-        return cluster.call("POST", "/v1/tokens", "{'name': 'night-shift', 'role': 'operator'}")
+        return cluster.callWithKey("POST", "/v1/tokens", "{'name': 'night-shift', 'role': 'operator'}")
                 .json()
                 .get("token")
                 .asText();

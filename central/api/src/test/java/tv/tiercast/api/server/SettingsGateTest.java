@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,7 +24,6 @@ import tv.tiercast.api.server.ThreeControllers.Response;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.JsonFiles;
 import tv.tiercast.runtime.Address;
-import tv.tiercast.testing.OpenBug;
 
 /** The tests share a cluster, and each leaves less of it. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -109,7 +109,17 @@ class SettingsGateTest {
         assertThat(cluster.call("tct_new", "GET", "/v1/status", "").status()).isEqualTo(503);
         assertThat(cluster.get("/v1/status").json().path("settings_stale").asBoolean())
                 .isTrue();
-        assertThat(cluster.get("/v1/backup?without_quorum=true")
+        String backup = "/v1/backup?without_quorum=true";
+        Instant now = Instant.now();
+        assertThat(List.of(
+                        cluster.get(backup),
+                        cluster.callWithKey(cluster.keys.controllerKeys(2), now, "GET", backup, ""),
+                        cluster.callWithKey(cluster.keys.controllerKeys(0), now.minusSeconds(700), "GET", backup, ""),
+                        cluster.callWithKey(cluster.keys.controllerKeys(0), now, "GET", backup, "")))
+                .as("with no key, another controller's, its own too long ago, and its own")
+                .extracting(Response::status)
+                .containsExactly(503, 503, 503, 200);
+        assertThat(cluster.callWithKey("GET", backup, "")
                         .json()
                         .path("may_lack")
                         .asText())
@@ -147,7 +157,7 @@ class SettingsGateTest {
 
     @Test
     @Order(5)
-    void norDoesOneThatItsKeyFolderHas(@TempDir Path folder) throws Exception {
+    void oneThatItsKeyFolderHasGetsNoBackupThere(@TempDir Path folder) throws Exception {
         try (ThreeControllers three = new ThreeControllers(folder)) {
             String leaver = grant(three, "leaver");
             Profile profile =
@@ -162,10 +172,8 @@ class SettingsGateTest {
                         TokenName.newBuilder().setName("leaver").build());
             }
 
-            int status = three.call(leaver, "GET", "/v1/sites", "").status();
-            OpenBug.breaks(
-                    "A controller without a quorum accepts the tokens of its key folder.",
-                    () -> assertThat(status).isNotEqualTo(200));
+            Response refusal = three.call(leaver, "GET", "/v1/backup?without_quorum=true", "");
+            assertThat(refusal.status()).isEqualTo(503);
         }
     }
 

@@ -14,6 +14,7 @@ import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +38,7 @@ import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.keys.Credentials;
+import tv.tiercast.runtime.keys.Permit;
 import tv.tiercast.runtime.real.RealPlatform;
 
 /** A real cluster in this JVM, with the example network and no agents, and a plain JSON client of it. */
@@ -129,14 +131,32 @@ final class ThreeControllers implements AutoCloseable {
         return call(profile().contents().getToken(), method, path, body);
     }
 
+    /** As an operator who also has the authority's key. */
+    Response callWithKey(String method, String path, String body) {
+        return callWithKey(keys.profile().getParent(), Instant.now(), method, path, body);
+    }
+
+    Response callWithKey(Path folder, Instant signed, String method, String path, String body) {
+        return call(
+                profile().contents().getToken(),
+                method,
+                path,
+                body,
+                Permit.HEADER,
+                Permit.signedIn(folder, signed).orElseThrow());
+    }
+
     Response get(String path) {
         return call("GET", path, "");
     }
 
-    Response call(String token, String method, String path, String body) {
+    Response call(String token, String method, String path, String body, String... headers) {
         HttpRequest.Builder request = HttpRequest.newBuilder(
                         URI.create("https://" + members.get(0).apiAddress() + path))
                 .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
+        if (headers.length > 0) {
+            request.headers(headers);
+        }
         if (!token.isEmpty()) {
             request.header("Authorization", "Bearer " + token);
         }

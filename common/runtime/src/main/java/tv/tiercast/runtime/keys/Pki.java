@@ -23,7 +23,10 @@ import tv.tiercast.runtime.Identity;
 
 /** The cluster's certificate authority: {@code ca.pem} and {@code ca-key.pem} in one folder. */
 public final class Pki {
-    private static final String AUTHORITY_KEY = "ca-key.pem";
+    /** Its name in the operator's folder of keys. */
+    public static final String FOLDER = "ca";
+
+    static final String AUTHORITY_KEY = "ca-key.pem";
     private static final int AUTHORITY_DAYS = 3650;
 
     private static final SecureRandom RANDOM = new SecureRandom();
