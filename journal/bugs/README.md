@@ -137,7 +137,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [interrupted-add-cannot-be-repeated](interrupted-add-cannot-be-repeated.md): A repeated `cluster add` handed out half a key folder.
 - [interrupted-renewal-wedges-keys](interrupted-renewal-wedges-keys.md): An interrupted renewal left a folder that no command could mend.
 - [invented-addresses-at-a-bridge](invented-addresses-at-a-bridge.md): Invented addresses at a site that steers video.
-- [invented-marks-revoke-restored-tokens](invented-marks-revoke-restored-tokens.md): One site can have a restored cluster revoke its tokens.
+- [invented-marks-revoke-restored-tokens](invented-marks-revoke-restored-tokens.md): One site could have a restored cluster revoke its tokens.
 - [jitter-never-raises](jitter-never-raises.md): Readings that wobbled kept a recovered site low, and later rises put off earlier ones.
 - [join-after-a-pause-ignores-report](join-after-a-pause-ignores-report.md): A join after a minute's pause ignored its own report.
 - [join-beside-a-raise-overfills-a-line](join-beside-a-raise-overfills-a-line.md): A join and a neighbour's raise together overfilled their line.

@@ -1,5 +1,6 @@
 package tv.tiercast.api.service;
 
+import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -46,8 +47,9 @@ public final class RestoredTokens {
                 access -> access.getTokensBuilderList().stream()
                         .filter(TokenHash.Builder::getKept)
                         .forEach(token -> token.clearKept().setKeptWallMs(wallMs)));
+        boolean forgotten = mayHaveForgotten(settings, revoked);
         for (TokenHash token : Backend.accessOf(next).getTokensList()) {
-            if (isDisowned(token, revoked)) {
+            if (isDisowned(token, revoked, forgotten)) {
                 Settings without = TokenCalls.without(token, next);
                 String why = revoked.contains(BearerTokens.mark(token))
                         ? ", as the sites had it"
@@ -66,8 +68,9 @@ public final class RestoredTokens {
             return;
         }
         Set<Long> revoked = backend.tokensRevokedAtSites();
+        boolean forgotten = mayHaveForgotten(backend.settings(), revoked);
         List<TokenHash> due = backend.access().getTokensList().stream()
-                .filter(token -> token.getKept() || isDisowned(token, revoked))
+                .filter(token -> token.getKept() || isDisowned(token, revoked, forgotten))
                 .toList();
         if (due.isEmpty()) {
             releaseOnceReported();
@@ -110,9 +113,14 @@ public final class RestoredTokens {
                         .anyMatch(origin -> origin.getAwaitedIn() >= settings.getGeneration() && !origin.hasUnheard());
     }
 
-    private static boolean isDisowned(TokenHash token, Set<Long> revoked) {
-        return revoked.contains(BearerTokens.mark(token))
-                || (token.getAwaitsSites() && RevokedTokens.mayBeIncomplete(revoked));
+    private static boolean isDisowned(TokenHash token, Set<Long> revoked, boolean forgotten) {
+        return revoked.contains(BearerTokens.mark(token)) || (token.getAwaitsSites() && forgotten);
+    }
+
+    /** A site can make up a full list, but not the lost controllers' seal on how many marks they had sent it. */
+    private static boolean mayHaveForgotten(Settings settings, Set<Long> revoked) {
+        return settings.getLostTokenMarks() >= RevokedTokens.MOST_KEPT
+                && RevokedTokens.mayBeIncomplete(Sets.union(revoked, Set.copyOf(settings.getRevokedTokensList())));
     }
 
     private static boolean hasOperator(Settings settings) {

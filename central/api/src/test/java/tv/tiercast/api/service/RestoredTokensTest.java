@@ -16,7 +16,6 @@ import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.UnheardOverrides;
 import tv.tiercast.protocol.ticket.RevokedTokens;
-import tv.tiercast.testing.OpenBug;
 
 class RestoredTokensTest {
     private static final TokenHash FIRST = BearerTokens.record("first", Role.OPERATOR, "one");
@@ -61,7 +60,10 @@ class RestoredTokensTest {
     void aRevocationThatTheSitesHaveForgottenBringsNoTokenBack() {
         List<Long> later = LongStream.range(0, RevokedTokens.MOST_KEPT).boxed().toList();
         Set<Long> atSites = Set.copyOf(RevokedTokens.merged(List.copyOf(FIRST_REVOKED), later));
-        assertThat(names(restore(with(FIRST, SECOND), atSites, "second"))).containsExactly("second");
+        Settings sealedAsMany = with(FIRST, SECOND).toBuilder()
+                .setLostTokenMarks(RevokedTokens.MOST_KEPT)
+                .build();
+        assertThat(names(restore(sealedAsMany, atSites, "second"))).containsExactly("second");
 
         Settings full = later.stream().reduce(with(FIRST), SettingsEdits::withRevokedToken, (one, other) -> other);
         assertThatThrownBy(() -> restore(full, atSites)).hasMessageContaining("--keep");
@@ -72,11 +74,7 @@ class RestoredTokensTest {
         Set<Long> madeUp =
                 Set.copyOf(LongStream.range(0, RevokedTokens.MOST_KEPT).boxed().toList());
 
-        List<String> left = names(restore(with(FIRST, SECOND), madeUp, "second"));
-
-        OpenBug.breaks(
-                "A site that makes up 500 revocations has a restored cluster revoke every token that was not kept.",
-                () -> assertThat(left).contains("first"));
+        assertThat(names(restore(with(FIRST, SECOND), madeUp, "second"))).containsExactly("first", "second");
     }
 
     @Test

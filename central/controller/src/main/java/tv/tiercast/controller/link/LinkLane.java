@@ -208,7 +208,7 @@ final class LinkLane implements LinkHandler {
                 continue;
             }
             if (message.hasAttach() || (message.hasHello() && message.hasKeptKeys())) {
-                takeKept(message, fleet);
+                takeKept(agent, message, fleet);
             }
             if (message.hasClaim() && lostSettings.delays(message, loop.nowMs())) {
                 continue;
@@ -229,7 +229,7 @@ final class LinkLane implements LinkHandler {
         }
     }
 
-    private void takeKept(FromSite message, ClusterView fleet) {
+    private void takeKept(AgentLink agent, FromSite message, ClusterView fleet) {
         int site = message.getSite();
         SiteKeys kept = message.getKeptKeys();
         // The table that an agent has not read comes with the keys that an earlier one kept.
@@ -244,7 +244,7 @@ final class LinkLane implements LinkHandler {
                 ? message.getHello().getRevokedTokensList()
                 : message.getAttach().getRevokedTokensList();
         if (!marks.equals(fleet.settings().getRevokedTokensList())) {
-            lostSettings.onRevokedTokens(marks);
+            lostSettings.onRevokedTokens(marks, agent.certificate());
         }
     }
 

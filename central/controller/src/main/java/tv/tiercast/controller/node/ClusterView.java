@@ -158,6 +158,7 @@ public final class ClusterView {
                 .setKeysVersion(keysVersion(site))
                 .setConfigVersion(originOf(site).getConfigVersion())
                 .setOverridesVersion(overridesOf(site).getVersion())
+                .setTokenMarks(settings.getLostTokenMarks() + settings.getRevokedTokensCount())
                 .addAllTicketKeys(SettingsEdits.ticketKeyIds(settings));
         settings.getRetiredTicketKeysList().forEach(key -> kept.addRetiredTicketKeys(key.getId()));
         return (hasSite(site) ? kept.setConfig(sites.get(site)) : kept).build();

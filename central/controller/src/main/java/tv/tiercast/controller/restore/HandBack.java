@@ -19,6 +19,7 @@ import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.site.SiteSettings;
 import tv.tiercast.protocol.site.ViewerOverrides;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
+import tv.tiercast.protocol.ticket.RevokedTokens;
 import tv.tiercast.runtime.SiteSet;
 
 /**
@@ -38,6 +39,7 @@ final class HandBack {
     private NetworkConfig catalog;
     private boolean whole;
     private boolean mayPark;
+    private long tokenMarks;
 
     HandBack(Settings before) {
         this.before = before;
@@ -70,6 +72,9 @@ final class HandBack {
     void takeSite(SiteSettings kept, ViewerOverrides keptOverrides) {
         int site = kept.getSite();
         SiteOrigin.Builder origin = SiteOrigins.edit(origins, site);
+        if (origin.hasUnheard()) {
+            tokenMarks = Math.max(tokenMarks, tokenMarksOf(kept));
+        }
         if (kept.getConfigVersion() > origin.getConfigVersion()) {
             SiteConfig ours = kept.hasConfig() ? sites.put(site, kept.getConfig()) : sites.remove(site);
             if (!Objects.equals(ours, sites.get(site))) {
@@ -130,7 +135,9 @@ final class HandBack {
                     "the names of sites " + setOf(unnamed) + ": a later version gave them to other sites",
                     0);
         }
-        if (!changedSites.isEmpty() || !unnamed.isEmpty()) {
+        next.setLostTokenMarks(
+                (int) Math.min(RevokedTokens.MOST_KEPT, Math.max(tokenMarks, before.getLostTokenMarks())));
+        if (!changedSites.isEmpty() || !unnamed.isEmpty() || next.getLostTokenMarks() != before.getLostTokenMarks()) {
             next.setTicketKeysVersion(next.getTicketKeysVersion() + 1);
         }
         if (!overriddenSites.isEmpty()) {
@@ -179,6 +186,11 @@ final class HandBack {
                         .setVersion(Math.max(keptVersion, ours.getVersion()) + (edited.isEmpty() ? 0 : 1))
                         .setOverrides(merged.columns())
                         .build());
+    }
+
+    /** Releases up to 0.6.0 seal no count, but each of their marks raised the version of the keys. */
+    private static long tokenMarksOf(SiteSettings kept) {
+        return kept.hasTokenMarks() ? kept.getTokenMarks() : kept.getKeysVersion() - kept.getOverridesVersion();
     }
 
     private String describeConfig() {

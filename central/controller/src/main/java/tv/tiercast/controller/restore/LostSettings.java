@@ -6,7 +6,6 @@ import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,7 +42,6 @@ public final class LostSettings {
 
     private static final long AFTER_REFUSAL_MS = 1_000;
     private static final int MOST_CATALOGS = 8;
-    private static final int MOST_TOKEN_MARKS = 10_000;
 
     private final Platform platform;
     private final Operator operator;
@@ -55,7 +53,7 @@ public final class LostSettings {
     /** By site, the last offer that the settings were found to have taken in. */
     private final Map<Integer, SiteKeys> settled = new HashMap<>();
 
-    private final Set<Long> tokenMarks = new LinkedHashSet<>();
+    private final HeardTokenMarks tokenMarks = new HeardTokenMarks();
     private boolean due;
     private boolean working;
     private long waitEndsMs = Long.MAX_VALUE;
@@ -134,15 +132,12 @@ public final class LostSettings {
     }
 
     /** Takes the marks of revoked API tokens that a site knows. Only the API can tell whose they are. */
-    public synchronized void onRevokedTokens(List<Long> marks) {
-        tokenMarks.addAll(marks);
-        while (tokenMarks.size() > MOST_TOKEN_MARKS) {
-            tokenMarks.remove(tokenMarks.iterator().next());
-        }
+    public void onRevokedTokens(List<Long> marks, String agent) {
+        tokenMarks.add(agent, marks, Set.copyOf(operator.settings().getRevokedTokensList()));
     }
 
-    public synchronized Set<Long> revokedTokens() {
-        return Set.copyOf(tokenMarks);
+    public Set<Long> revokedTokens() {
+        return tokenMarks.all();
     }
 
     /** Has the settings looked at soon, as when a generation is due or a node has heard of a revocation. */

@@ -27,6 +27,7 @@ import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SiteKeys;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
+import tv.tiercast.protocol.ticket.RevokedTokens;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Placement;
 
@@ -245,6 +246,36 @@ class OffersTest {
                 .isEqualTo(PriorityOverrides.REVOKED);
         assertThat(SettingsEdits.overridesOf(withSiteOf(first, 0, again), 0).get(1))
                 .isEqualTo(Priority.PREMIUM);
+    }
+
+    @Test
+    void theSealsTellHowManyRevocationsASiteCanHaveHeardOfOverAllItsHistories() {
+        Settings lost = revoking(backedUp, 300);
+        Settings second = withSiteOf(lost, 0, restored);
+        assertThat(second.getLostTokenMarks()).isEqualTo(300);
+
+        second = revoking(second, 150);
+        assertThat(withSiteOf(second, 0, second))
+                .as("its own count is not added again")
+                .isEqualTo(second);
+        assertThat(withSiteOf(second, 0, restoredAt(NOW_MS + 500)).getLostTokenMarks())
+                .isEqualTo(450);
+    }
+
+    @Test
+    void anEarlierReleasesSealTellsItByTheVersionOfTheKeys() {
+        Settings lost = revoking(backedUp, RevokedTokens.MOST_KEPT);
+        SiteKeys.Builder kept = view(lost).keysOf(0).toBuilder();
+        kept.setSealed(
+                Seals.of(view(lost).settingsOf(0).toBuilder().clearTokenMarks().build(), kept.getOverrides(), lost));
+
+        assertThat(add(new Offers(false, List.of(), Map.of(0, kept.build()), List.of()), restored)
+                        .getLostTokenMarks())
+                .isEqualTo(RevokedTokens.MOST_KEPT);
+    }
+
+    private Settings revoking(Settings settings, int tokens) {
+        return random.longs(tokens).boxed().reduce(settings, SettingsEdits::withRevokedToken, (one, other) -> other);
     }
 
     @Test
