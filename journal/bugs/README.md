@@ -371,6 +371,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [shared-loss-walks-a-surfer-down](shared-loss-walks-a-surfer-down.md): Shared loss walked a surfing viewer down to its lowest tier.
 - [short-rule-ends-a-long-one](short-rule-ends-a-long-one.md): A short rule ended a long one.
 - [simulated-operator-undoes-its-own-change](simulated-operator-undoes-its-own-change.md): The restore mix says that the catalog is lost, after its own operator has replaced it.
+- [site-forges-declarations-after-a-restore](site-forges-declarations-after-a-restore.md): After a restore, a site could make up its declarations.
 - [site-put-back-second-is-not-awaited](site-put-back-second-is-not-awaited.md): A site that a second change put back after a restore was not awaited.
 - [sites-forget-old-revocations](sites-forget-old-revocations.md): A restore revives a token that was revoked over 500 revocations ago.
 - [sleeper-never-finds-moved-agent](sleeper-never-finds-moved-agent.md): A viewer that slept while its only agent moved never found it.

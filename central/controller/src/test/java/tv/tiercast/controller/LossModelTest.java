@@ -115,7 +115,8 @@ class LossModelTest {
     }
 
     private Settings backUp() {
-        Settings.Builder saved = cluster.operator(0).settings().toBuilder().clearRestoredDeclarations();
+        Settings.Builder saved =
+                Generations.backedUp(cluster.operator(0).settings()).toBuilder().clearRestoredDeclarations();
         for (Site site : sites) {
             for (Declaration one : dueAt(site).getDeclarationsList()) {
                 saved.addRestoredDeclarationsBuilder().setSite(site.agent.site).setDeclaration(one);

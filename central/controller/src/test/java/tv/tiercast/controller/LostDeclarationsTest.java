@@ -167,6 +167,51 @@ class LostDeclarationsTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSiteCanNeitherMakeUpNorAlterADeclarationAfterARestore(boolean altered) {
+        Runnable loss = prepareLoss(true);
+        declare(declaration(1, 20_000));
+        agent.machine.kill();
+        SiteSnapshot.Builder table = agent.ledger.snapshot().toBuilder();
+        Declaration.Builder forged =
+                altered ? table.getBudget().getDeclarations(0).toBuilder() : declaration(1, 20_000);
+        table.getBudgetBuilder().addDeclarations(forged.setSource("forged"));
+        loss.run();
+
+        TestAgent liar = cluster.agent(0);
+        liar.ledger = Ledger.fromSnapshot(table.build());
+        cluster.await("the opening", liar::owns);
+
+        assertThat(cluster.read(0, 0, SiteView::dueBudget).getDeclarationsList())
+                .extracting(Declaration::getSource)
+                .containsExactly("noc");
+    }
+
+    @Test
+    void aCutOutlastsARestoreThatLosesTheKeyThatSealedIt() {
+        Runnable loss = prepareLoss(true);
+        replaceTheKey();
+        declare(declaration(1, 20_000));
+        loss.run();
+        assertBudgetIs(20_000);
+    }
+
+    @Test
+    void anUnsealedCutOutlastsTheRestoreOfAnEarlierReleasesBackup() {
+        agent.machine.kill();
+        SiteSnapshot.Builder table = agent.ledger.snapshot().toBuilder();
+        table.getBudgetBuilder().addDeclarations(declaration(1, 500_000));
+        cluster.found(Generations.restored(TestCluster.firstSettings()));
+
+        TestAgent upgraded = cluster.agent(0);
+        upgraded.ledger = Ledger.fromSnapshot(table.build());
+        cluster.await("the opening", upgraded::owns);
+
+        assertThat(Budgets.effectiveKbps(cluster.read(0, 0, SiteView::dueBudget)))
+                .isEqualTo(500_000);
+    }
+
     private void replaceTheKey() {
         List<TicketKey> next = List.of(MasterKeys.generate(2, () -> 8));
         cluster.await(cluster.operator(0)
@@ -211,7 +256,7 @@ class LostDeclarationsTest {
                     .toArray(SimDisk.Copy[]::new);
             return () -> cluster.restartWith(old);
         }
-        Settings.Builder backup = TestCluster.firstSettings().toBuilder();
+        Settings.Builder backup = Generations.backedUp(TestCluster.firstSettings()).toBuilder();
         cluster.read(0, 0, SiteView::dueBudget)
                 .getDeclarationsList()
                 .forEach(one -> backup.addRestoredDeclarationsBuilder().setDeclaration(one));

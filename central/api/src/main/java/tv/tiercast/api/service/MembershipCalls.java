@@ -17,6 +17,7 @@ import tv.tiercast.api.model.Empty;
 import tv.tiercast.api.wire.JsonFiles;
 import tv.tiercast.api.wire.MemberAddresses;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
@@ -76,13 +77,12 @@ public final class MembershipCalls {
         Directory directory = backend.directory();
         Collection<ShardQueries.Answer> answers = parts.declarations().values();
         List<AuditEntry> trail = parts.trail().getEntriesList();
-        Settings.Builder settings =
-                SettingsWriter.withAccess(
-                                backend.settings(),
-                                access -> access.clearAudit().addAllAudit(trail))
-                        .toBuilder()
-                        .clearRestoredDeclarations()
-                        .addAllFormerPeers(backend.cluster().formerPeers());
+        Settings.Builder settings = SettingsWriter.withAccess(
+                        Generations.backedUp(backend.settings()),
+                        access -> access.clearAudit().addAllAudit(trail))
+                .toBuilder()
+                .clearRestoredDeclarations()
+                .addAllFormerPeers(backend.cluster().formerPeers());
         answers.forEach(
                 answer -> settings.addAllRestoredDeclarations(answer.reply().getDeclarationsList()));
         audit.note(who, "backup", parts.mayLack().isEmpty() ? "" : "without a quorum");

@@ -16,20 +16,39 @@ import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 
-/** Seals declarations under a live ticket key, so that a site can hand back a lost one and cannot make one up. */
+/**
+ * Seals declarations, so that a site can hand back a lost one and cannot make one up. One seal is under the newest ticket key.
+ * A restore may lose that key, so a lasting one is under the oldest, which a backup has too.
+ */
 public final class DeclarationSeals {
     private final NavigableMap<Integer, HashFunction> live;
     private final NavigableMap<Integer, HashFunction> retired;
+    private final NavigableMap<Integer, HashFunction> all;
 
     public DeclarationSeals(Settings settings) {
         live = sealersFrom(settings.getTicketKeysList());
         retired = sealersFrom(settings.getRetiredTicketKeysList());
+        all = sealersFrom(List.of(settings.getFoundingKey()));
+        all.putAll(retired);
+        all.putAll(live);
     }
 
     public Declaration sealed(int site, Declaration declaration) {
-        return declaration.toBuilder()
-                .setSeal(sealOf(live.lastEntry().getValue(), site, declaration))
+        return sealedAs(site, declaration, declaration);
+    }
+
+    /** The call, with the seals of what it will be once it is taken. */
+    public Declaration sealedAs(int site, Declaration call, Declaration taken) {
+        return call.toBuilder()
+                .setSeal(sealOf(live.lastEntry().getValue(), site, taken))
+                .setLastingSeal(sealOf(all.firstEntry().getValue(), site, taken))
                 .build();
+    }
+
+    /** Its key may be retired, so this counts only while the site reports after a loss. */
+    public boolean hasLastingSeal(int site, Declaration declaration) {
+        return all.values().stream()
+                .anyMatch(sealer -> sealOf(sealer, site, declaration) == declaration.getLastingSeal());
     }
 
     /** A retired key may have leaked, so it counts only from {@code sitesKey} on: until the site has been given newer seals. */
@@ -58,17 +77,21 @@ public final class DeclarationSeals {
     /** Puts such copies in place of their originals, where those have not changed since. */
     public static Budget replaceIn(Budget budget, List<Declaration> copies) {
         Map<Declaration, Declaration> byOriginal = new HashMap<>();
-        copies.forEach(copy -> byOriginal.put(copy.toBuilder().clearSeal().build(), copy));
+        copies.forEach(copy -> byOriginal.put(unsealed(copy).build(), copy));
         Budget.Builder next = budget.toBuilder().clearDeclarations();
         budget.getDeclarationsList()
                 .forEach(one -> next.addDeclarations(
-                        byOriginal.getOrDefault(one.toBuilder().clearSeal().build(), one)));
+                        byOriginal.getOrDefault(unsealed(one).build(), one)));
         return next.build();
+    }
+
+    private static Declaration.Builder unsealed(Declaration declaration) {
+        return declaration.toBuilder().clearSeal().clearLastingSeal();
     }
 
     /** It leaves out what time and the site's share make of a declaration. */
     private static long sealOf(HashFunction sealer, int site, Declaration declaration) {
-        Declaration.Builder asked = declaration.toBuilder().clearSeal().clearFoundNothing();
+        Declaration.Builder asked = unsealed(declaration).clearFoundNothing();
         if (asked.getUplinkKbps() > 0) {
             asked.clearKbps();
         }

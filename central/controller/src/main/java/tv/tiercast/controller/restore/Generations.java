@@ -37,6 +37,14 @@ public final class Generations {
         return Math.max(version + 1, Math.max(settings.getGeneration(), wallMs - FIRST_MS));
     }
 
+    /** Releases up to 0.6.0 sealed no declaration. A backup has all of theirs, unless a site has yet to hand them back. */
+    public static Settings backedUp(Settings settings) {
+        return settings.toBuilder()
+                .setDeclarationsSealed(settings.getDeclarationsSealed()
+                        || settings.getSiteOriginsList().stream().noneMatch(SiteOrigin::hasUnheard))
+                .build();
+    }
+
     /** A backup's settings as a restored cluster starts with them. They read no clock, so every founder's are alike. */
     public static Settings restored(Settings backedUp) {
         return begin(SiteOrigins.dated(backedUp), 0, 0, 0).toBuilder()

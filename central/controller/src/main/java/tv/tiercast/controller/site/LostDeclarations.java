@@ -77,8 +77,8 @@ final class LostDeclarations {
 
     private @Nullable Declaration believed(Declaration sites, @Nullable Declaration ours) {
         ClusterView fleet = host.node().fleet();
-        // After a restore the keys that sealed them may be lost too, so the site is taken at its word until its grant.
-        if (log.awaitsClaim(fleet)) {
+        boolean reporting = log.awaitsClaim(fleet);
+        if (reporting && mayLackUnsealed(fleet)) {
             return sites;
         }
         // A seal does not show whether a declaration has ended, so our copy stands in.
@@ -87,7 +87,14 @@ final class LostDeclarations {
         }
         return (log.hasInheritedOwner() && Budgets.isNewer(sites, ours))
                         || fleet.seals().isGenuine(log.site(), sites, log.sealingKey())
+                        || (reporting && fleet.seals().hasLastingSeal(log.site(), sites))
                 ? sites
                 : ours;
+    }
+
+    /** Whether the lost controllers may have been of a release up to 0.6.0, which sealed nothing. The site has no say in that. */
+    private boolean mayLackUnsealed(ClusterView fleet) {
+        return !fleet.settings().getDeclarationsSealed()
+                && (log.keeper().granted().getEpoch() == 0 || log.hasInheritedOwner());
     }
 }

@@ -171,11 +171,9 @@ final class SiteRevisions {
             if (!next.equals(budget)) {
                 // The seal is for the call as it will stand. If another gets in first, it is sealed again.
                 Declaration taken = requireNonNullElse(Budgets.find(next, call.getSource()), call);
-                long seal =
-                        host.node().fleet().seals().sealed(log.site(), taken).getSeal();
                 queue.addRevision(SiteWrite.newBuilder()
                         .setGeneration(unreportedIn)
-                        .setDeclaration(call.toBuilder().setSeal(seal)));
+                        .setDeclaration(host.node().fleet().seals().sealedAs(log.site(), call, taken)));
             }
             budget = next;
         }

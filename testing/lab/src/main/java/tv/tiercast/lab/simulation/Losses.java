@@ -128,7 +128,7 @@ final class Losses {
 
     private Backup now() {
         return new Backup(
-                watch.newest(),
+                Generations.backedUp(watch.newest()),
                 seat.newestDeclarations(),
                 fleet.founders().stream()
                         .map(host -> host.machine().disk().copy())
