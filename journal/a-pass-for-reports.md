@@ -10,6 +10,6 @@
 | Put it in the answer to a tune | A tune may come with a redirect's pass, which would then buy a lasting one. |
 | Have the controllers issue it with the ticket | Every subscriber system would have to carry a second string to the player. |
 
-**What a stolen pass can do.** It can lower or raise its viewer within the viewer's own priority, keep the session alive, and read the assignment.
+**What a stolen pass can do.** It can lower or raise its viewer within the viewer's own priority, keep the session alive, and at first read the assignment. The set-ups have since [taken it out of their URLs](bugs/pass-in-a-log-sends-false-reports.md).
 
 `?ticket=` still works, as the manual of 0.5.0 promised. The test is `WebPlayersTest.aReportPassHoldsNoSecretAndCanOnlyReportAtAnyAgent`.

@@ -3,12 +3,18 @@
 
 // How each standard player reports its link; see docs/players.md.
 
-/** The `target` for these set-ups. URLs end up in logs, so it holds a pass that can only report, and not the ticket. */
+/** The `target` for these set-ups. Its pass can only report, and is in the fragment, which no request carries. */
 async function cmcdTarget(agentUrl, ticket) {
   const response = await fetch(`${agentUrl}/v1/pass`, { headers: { Authorization: `Bearer ${ticket}` } });
   const { pass, error } = await response.json();
   if (!pass) throw new Error(error);
-  return `${agentUrl}/v1/cmcd?pass=${pass}`;
+  return `${agentUrl}/v1/cmcd#${pass}`;
+}
+
+/** URLs end up in logs, so the pass goes in a header. */
+function partsOfTarget(target) {
+  const [url, pass] = target.split("#");
+  return { url, headers: pass ? { "Tiercast-Pass": pass } : {} };
 }
 
 /** For each target, the site's clock as it was last read. */
@@ -18,18 +24,27 @@ const siteClocks = new Map();
 async function readClock(target) {
   const clock = { ...siteClocks.get(target), askedMs: performance.now() };
   siteClocks.set(target, clock);
-  const answer = await fetch(target).then(response => response.json()).catch(() => ({}));
+  const { url, headers } = partsOfTarget(target);
+  const answer = await fetch(url, { headers }).then(response => response.json()).catch(() => ({}));
   if (answer.clock) Object.assign(clock, { id: answer.clock, aheadMs: answer.now_ms - performance.now() });
 }
 
 /**
+ * Gives a request its URL and its pass.
  * With `sent`, the agent can tell an event's age however wrong this device's clock is. With the site's time, it also knows
  * how long the call was on its way, without which it raises no player behind a proxy.
  */
-function dated(target, nowMs) {
+function addressed(request, target, nowMs) {
+  const { url, headers } = partsOfTarget(target);
   const { id, aheadMs, askedMs = -Infinity } = siteClocks.get(target) ?? {};
   if (performance.now() - askedMs > 10_000) readClock(target);
-  return `${target}&sent=${Math.round(nowMs)}` + (id ? `&clock=${id}&sent_ms=${Math.floor(performance.now() + aheadMs)}` : "");
+  const dates = `sent=${Math.round(nowMs)}` + (id ? `&clock=${id}&sent_ms=${Math.floor(performance.now() + aheadMs)}` : "");
+  return Object.assign(request, { url: url + (url.includes("?") ? "&" : "?") + dates, headers: { ...request.headers, ...headers } });
+}
+
+function postCmcd(request, target) {
+  const { url, ...options } = addressed({ ...request }, target, Date.now());
+  return fetch(url, options);
 }
 
 // A player would send each failed event again with every later one, without bound, though it is too old to be of use.
@@ -40,23 +55,23 @@ const DELIVERED = { status: 200 };
 function hlsCmcdConfig(target) {
   return {
     version: 2,
-    eventTargets: [{ url: target, events: ["t"], interval: 1 }],
-    loader: ({ url, ...request }) => fetch(dated(url, Date.now()), request).then(() => DELIVERED, () => DELIVERED),
+    eventTargets: [{ url: partsOfTarget(target).url, events: ["t"], interval: 1 }],
+    loader: request => postCmcd(request, target).then(() => DELIVERED, () => DELIVERED),
   };
 }
 
 /** dash.js sends only the keys that are listed, and has `mtp` only in the event for a response. */
 function reportFromDash(player, target) {
   const enabledKeys = ["mtp", "br", "bl", "bs", "ot", "sta", "su", "ts", "ttlb"];
-  const eventTargets = [{ enabled: true, url: target, events: ["rr"], enabledKeys }];
+  const { url } = partsOfTarget(target);
+  const eventTargets = [{ enabled: true, url, events: ["rr"], enabledKeys }];
   player.updateSettings({ streaming: { cmcd: { version: 2, eventTargets } } });
   player.addRequestInterceptor(async request => {
     // Such events are dated on the page's clock, which may have slept.
-    if (request.url.startsWith(target)) request.url = dated(target, performance.timeOrigin + performance.now());
-    return request;
+    return request.url.startsWith(url) ? addressed(request, target, performance.timeOrigin + performance.now()) : request;
   });
   player.addResponseInterceptor(async response => (
-    response.request?.url.startsWith(target) ? Object.assign(response, DELIVERED) : response));
+    response.request?.url.startsWith(url) ? Object.assign(response, DELIVERED) : response));
 }
 
 /** Shaka's own CMCD has no `mtp`, so this posts its estimate after each segment. */
@@ -67,6 +82,6 @@ function reportFromShaka(player, target) {
     const bufferS = (player.getBufferedInfo().total.at(-1)?.end ?? 0) - player.getMediaElement().currentTime;
     const body = `mtp=${Math.round(estimatedBandwidth / 1000)},br=${Math.round(streamBandwidth / 1000)}`
       + `,bl=${Math.max(0, Math.round(bufferS * 1000))},ts=${Date.now()}`;
-    fetch(dated(target, Date.now()), { method: "POST", body }).catch(() => {}); // the next segment brings another
+    postCmcd({ method: "POST", body }, target).catch(() => {}); // the next segment brings another
   });
 }

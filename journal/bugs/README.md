@@ -236,6 +236,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [parked-beside-a-recovered-link](parked-beside-a-recovered-link.md): Viewers were parked though one whose link had recovered could share their group.
 - [parked-for-a-weak-link](parked-for-a-weak-link.md): One viewer's weak link parked others.
 - [parked-to-resume-an-equal](parked-to-resume-an-equal.md): A viewer was parked to resume its equal on another channel.
+- [pass-in-a-log-sends-false-reports](pass-in-a-log-sends-false-reports.md): Whoever found a pass in a log could send false reports.
 - [past-viewer-at-the-wrong-site](past-viewer-at-the-wrong-site.md): `why --at` said that a watching viewer was not admitted.
 - [past-viewer-has-the-former-cause](past-viewer-has-the-former-cause.md): `why --at` gave the former cause.
 - [pause-ends-cut-early](pause-ends-cut-early.md): After a pause, a timed cut ended early.

@@ -71,7 +71,8 @@ class RealPlayersIT {
                         + ".some(call => call.name.includes('&sent_ms=') && call.responseStatus == 200)"))
                 .as("a call dated in site time")
                 .isEqualTo(true);
-        assertThat(browser.script("return " + calls + ".some(call => call.name.includes('ticket='))"))
+        assertThat(browser.script("return " + calls + ".some(call => call.name.includes('tc1.'))"))
+                .as("a ticket or a pass in a URL")
                 .isEqualTo(false);
     }
 

@@ -161,6 +161,29 @@ class WebPlayersTest extends WebPlayerRig {
     }
 
     @Test
+    void aPassInAHeaderLeavesNothingOfUseInAnyUrl() {
+        settled("/v1/tune", TUNE);
+        String[] header = {
+            "Tiercast-Pass", call("/v1/pass", null).body().get("pass").asText()
+        };
+        String report = "/v1/cmcd?CMCD=mtp%3D50000";
+        String own = ticket;
+        ticket = "none";
+
+        assertThat(send(report, null, header).join().status()).isEqualTo(200);
+        assertThat(call(report, null).status()).isEqualTo(401);
+        expect(403, "only report", send("/v1/leave", "{}", header).join());
+
+        ticket = own;
+        Address next = site.startAgent(WebSettings.PLAIN);
+        awaitReply(report, reply -> reply.status() == 307);
+        ticket = "none";
+        assertThat(send(report, null, header).join().location())
+                .startsWith("http://" + next + report)
+                .doesNotContain("tc1.");
+    }
+
+    @Test
     void aStandbyNamesTheOwnerToAPlayerThatIsBehind() throws Exception {
         long epoch = settled("/v1/tune", TUNE).body().get("epoch").asLong();
         Address next = site.startAgent(WebSettings.PLAIN);

@@ -26,6 +26,9 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
     /** Set by a player that sends its {@code Authorization} again after a redirect. */
     private static final String KEEPS_TICKET_HEADER = "Tiercast-Keeps-Ticket";
 
+    /** Holds a pass for reports. It is in no URL, and unlike {@code Authorization} it follows a redirect. */
+    private static final String PASS_HEADER = "Tiercast-Pass";
+
     /** In a redirect's URL: for how long its undated report may have been on its way already. */
     private static final String WAITED = "waited_ms";
 
@@ -234,7 +237,8 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
             FullHttpRequest request, String path, Map<String, List<String>> query, boolean onlyReports) {
         String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
         List<String> given = query.get("ticket");
-        List<String> passes = query.get("pass");
+        List<String> passes =
+                request.headers().contains(PASS_HEADER) ? request.headers().getAll(PASS_HEADER) : query.get("pass");
         if (header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             try {
                 return Proof.of(PlayerJson.ticket(header.substring(BEARER.length())));
