@@ -20,5 +20,5 @@ made `/healthz` and a budget time out at 4 s, and the stalled bodies got the bud
 3,000 idle connections, 28 ms beside 1,200 stalled bodies and 5 ms beside 250 deaf callers. A dry-run budget's median over TLS
 did not change: 1.8 and 2.0 ms before, 1.7 and 1.6 ms after (2,000 calls a run).
 
-What remains: a flood from more addresses than the pool holds, fast enough to turn the pool over within one handshake. That
-is a job for a firewall.
+What remains: a flood from more addresses than the pool holds, fast enough to turn the pool over within one handshake. It
+now [reaches only callers at new addresses](bugs/flood-locks-out-api-callers.md).

@@ -106,7 +106,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [fleet-test-counts-a-broken-machines-retries](fleet-test-counts-a-broken-machines-retries.md): The fleet's test counted a broken machine's own retries.
 - [flipped-bit-changes-history](flipped-bit-changes-history.md): A flipped bit silently changed the history's answers.
 - [flipped-bit-ends-controller](flipped-bit-ends-controller.md): A flipped bit in a history file ended the controller.
-- [flood-locks-out-api-callers](flood-locks-out-api-callers.md): A flood from many addresses locks callers out of the API.
+- [flood-locks-out-api-callers](flood-locks-out-api-callers.md): A flood from many addresses locked callers out of the API.
 - [flushed-rules-let-a-query-out](flushed-rules-let-a-query-out.md): A query could leave while the firewall was reloaded.
 - [follow-ends-at-an-outage](follow-ends-at-an-outage.md): `events --follow` ended at the first call that failed.
 - [forgotten-source-takes-late-cut](forgotten-source-takes-late-cut.md): A late cut took effect once 64 other sources had come and gone.

@@ -16,4 +16,7 @@ The list is a message, not a repeated field, so it is absent until a controller 
 
 **Cost.** Commands of 0.4.0 cannot read a profile that has the list.
 
-**Left.** Earlier profiles, browsers and other HTTP clients still trust the certificate. A forwarder learns of a revocation only from an agent, as it has no other link. We see no fix for either: nothing has reached them that could tell them. `TrustTest.anEarlierProfileSendsNoTokenToARevokedController` is expected to fail.
+**Left.** Earlier profiles, browsers and other HTTP clients still trust the certificate. A forwarder learns of a revocation only from an agent, as it has no other link. These are limits, for this reason.
+
+Take a client or a node that has heard from nobody else since the revocation. In one history the peer is honest and the only survivor, and the manual promises that it is talked to. In the other the peer is the thief, and the rest are out of reach. The same key signs the same handshake in both, so no rule can accept the one and refuse the other.
+Only time can tell them apart, when the certificate expires. `keys renew --days` chooses that time. Controllers' certificates could renew themselves every few hours only under an authority that is online, whose key would then be what the thief takes, and a partition that outlasted them would stop the cluster.

@@ -55,6 +55,10 @@ public final class ConnectionPool<C> {
         close.accept(evicted);
     }
 
+    public synchronized boolean contains(C connection) {
+        return byConnection.containsKey(connection);
+    }
+
     /** Returns whether it was here. */
     public synchronized boolean remove(C connection) {
         Share share = byConnection.remove(connection);

@@ -210,8 +210,8 @@ public final class ApiServer implements AutoCloseable {
         int calls = Arrays.stream(Endpoint.Kind.values())
                 .mapToInt(kind -> kind.callsAtOnce)
                 .sum();
-        QueuedThreadPool threads =
-                new QueuedThreadPool(2 * HttpsListener.MAX_CONNECTIONS + calls + SPARE_THREADS, SPARE_THREADS / 2);
+        QueuedThreadPool threads = new QueuedThreadPool(
+                ApiConnections.POOLS * HttpsListener.MAX_CONNECTIONS + calls + SPARE_THREADS, SPARE_THREADS / 2);
         threads.setReservedThreads(SPARE_THREADS);
         threads.setMaxEvictCount(HttpsListener.MAX_CONNECTIONS / 10);
         threads.setName("api");

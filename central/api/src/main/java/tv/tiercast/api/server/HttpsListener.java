@@ -17,12 +17,11 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Address;
-import tv.tiercast.runtime.ConnectionPool;
 import tv.tiercast.runtime.keys.Credentials;
 
 /** The API's port: TLS 1.3 with the controller's certificate. On loopback alone, it takes plain HTTP too. */
 final class HttpsListener {
-    /** Of those that have shown no token, and as many again of those that have. */
+    /** In each pool of the {@link ApiConnections}. */
     static final int MAX_CONNECTIONS = 1000;
 
     private static final Logger LOG = LoggerFactory.getLogger(HttpsListener.class);
@@ -31,8 +30,7 @@ final class HttpsListener {
     private final Credentials credentials;
     private final Address address;
     private final SslContextFactory.Server tls = new SslContextFactory.Server();
-    private final ConnectionPool<EndPoint> byAddress = new ConnectionPool<>(MAX_CONNECTIONS, EndPoint::close);
-    private final ConnectionPool<EndPoint> byToken = new ConnectionPool<>(MAX_CONNECTIONS, EndPoint::close);
+    private final ApiConnections<EndPoint> connections = new ApiConnections<>(MAX_CONNECTIONS, EndPoint::close);
     private Credentials.Material material;
 
     HttpsListener(Credentials credentials, Address address) {
@@ -55,17 +53,12 @@ final class HttpsListener {
                     @Override
                     protected void onEndPointOpened(EndPoint socket) {
                         super.onEndPointOpened(socket);
-                        byAddress.add(
-                                socket,
-                                socket.getRemoteSocketAddress() instanceof InetSocketAddress from
-                                        ? from.getAddress()
-                                        : socket);
+                        connections.onOpened(socket, hostOf(socket));
                     }
 
                     @Override
                     protected void onEndPointClosed(EndPoint socket) {
-                        byAddress.remove(socket);
-                        byToken.remove(socket);
+                        connections.onClosed(socket);
                         super.onEndPointClosed(socket);
                     }
                 };
@@ -85,11 +78,14 @@ final class HttpsListener {
         while (socket instanceof EndPoint.Wrapper secured) {
             socket = secured.unwrap();
         }
-        byAddress.remove(socket);
-        byToken.add(socket, token);
+        connections.onToken(socket, hostOf(socket), token);
         if (!socket.isOpen()) {
-            byToken.remove(socket);
+            connections.onClosed(socket);
         }
+    }
+
+    private static Object hostOf(EndPoint socket) {
+        return socket.getRemoteSocketAddress() instanceof InetSocketAddress from ? from.getAddress() : socket;
     }
 
     /** Takes up a renewed certificate for new connections. */

@@ -41,6 +41,7 @@ final class LinkLane implements LinkHandler {
     private final NodeContext node;
     private final LinkGuard guard;
     private final SiteTraffic traffic;
+    private final LinkQuota quota;
     private final ProbePort probes;
     private final LostSettings lostSettings;
     private final Announcements announcements;
@@ -61,6 +62,7 @@ final class LinkLane implements LinkHandler {
             NodeContext node,
             LinkGuard guard,
             SiteTraffic traffic,
+            LinkQuota quota,
             ProbePort probes,
             LostSettings lostSettings,
             Announcements announcements,
@@ -70,6 +72,7 @@ final class LinkLane implements LinkHandler {
         this.node = node;
         this.guard = guard;
         this.traffic = traffic;
+        this.quota = quota;
         this.probes = probes;
         this.lostSettings = lostSettings;
         this.announcements = announcements;
@@ -111,6 +114,10 @@ final class LinkLane implements LinkHandler {
         AgentLink agent = new AgentLink(link, node.counters());
         if (link.peer().role() != Identity.Role.AGENT) {
             agent.drop("its certificate is not an agent's");
+            return;
+        }
+        if (!quota.admit(link.peer(), node.fleet())) {
+            agent.drop(LinkQuota.EXCEEDED);
             return;
         }
         announceNetwork();
@@ -166,6 +173,7 @@ final class LinkLane implements LinkHandler {
         AgentLink agent = links.remove(link);
         if (agent != null) {
             agent.onClosed();
+            quota.onClosed(link.peer());
             probes.withdraw(agent.probeKey);
             linkCount = links.size();
         }

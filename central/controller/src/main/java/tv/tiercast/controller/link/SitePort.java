@@ -41,12 +41,14 @@ public final class SitePort implements LinkHandler {
                 .mapToObj(i -> platform.newLoop("sites-" + i))
                 .toList();
         SiteTraffic traffic = new SiteTraffic(loops.get(0).nowMs());
+        LinkQuota quota = new LinkQuota();
         for (Loop loop : loops) {
             lanes.add(new LinkLane(
                     loop,
                     node,
                     network.guard(),
                     traffic,
+                    quota,
                     probes,
                     lostSettings,
                     announcements,
