@@ -19,6 +19,10 @@ A session held the ticket that spoke last, the one before it, the newest, and a 
 
 **A sweep that evicts ended tickets** lost on reading. `PriorityKeeper` runs neither on a standby nor at a cut-off site.
 
+## The model
+
+`TicketModelTest` at first called the web adapter, so its "HTTP" and "socket" differed only in how long they stayed. It now sends requests, messages and CMCD as text through the agent's own handlers, on a channel whose clock stands still.
+
 ## Costs and what is left
 
 - If a renewal is never recorded, its agent is replaced, and the new ticket ends before any owner has heard it, the viewer needs another ticket within 260 s.

@@ -6,11 +6,13 @@ import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
 import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.agent.web.SimulatedBrowser;
 import tv.tiercast.agent.web.SimulatedWebPort;
 import tv.tiercast.agent.web.SimulatedWebPort.Connection;
 import tv.tiercast.protocol.ledger.Priority;
@@ -130,6 +132,25 @@ class EndedTicketsTest {
     }
 
     @Test
+    void aLeaveUnderATicketThatHasExpiredCanBeRepeatedAndEndsNoLaterSession() {
+        Ticket expiring = next(STANDARD, 10, "");
+        tune(expiring, 5).close();
+        rig.run(15_000);
+        String again = "{'id': " + post("/v1/leave", "{}", expiring).get("id") + "}";
+        assertThat(rig.holdings).isEmpty();
+
+        assertThat(post("/v1/leave", again, expiring).path("outcome").asText()).isEqualTo("admitted");
+        assertThat(post("/v1/tune", "{'channel': 5, 'device': 'tv'}", expiring)
+                        .path("error")
+                        .asText())
+                .contains("expired");
+
+        tune(next(STANDARD, 0, ""), 6).close();
+        assertThat(post("/v1/leave", again, expiring).path("error").asText()).contains("expired");
+        assertThat(rig.holdings).containsKey(1L);
+    }
+
+    @Test
     void aTicketThatWasShownBetweenSessionsDoesNotSetTheNextOnesPriority() {
         Ticket own = next(CRITICAL, 0, "");
         greet(web.connect(next(STANDARD, 0, "")));
@@ -225,6 +246,13 @@ class EndedTicketsTest {
         connection.tune(channel);
         rig.run(1_000);
         return connection;
+    }
+
+    private JsonNode post(String path, String body, Ticket ticket) {
+        SimulatedBrowser browser = web.browser();
+        browser.post(path, body, "Authorization", "Bearer " + ticket.toText());
+        rig.run(1_000);
+        return browser.takeHeard().get(0);
     }
 
     private List<ToViewer> greet(Connection connection) {

@@ -3,6 +3,7 @@ package tv.tiercast.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.SITE;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -10,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tv.tiercast.agent.web.SimulatedBrowser;
 import tv.tiercast.agent.web.SimulatedWebPort;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Priority;
@@ -19,7 +21,6 @@ import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Assignment;
-import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 
@@ -34,6 +35,7 @@ class TicketModelTest {
         DATAGRAMS,
         HTTP,
         SOCKET,
+        /** CMCD, with a pass. */
         PASS
     }
 
@@ -47,7 +49,7 @@ class TicketModelTest {
 
     private final List<Ticket> tickets = new ArrayList<>();
     private final List<Listener> listeners = new ArrayList<>();
-    private final List<SimulatedWebPort.Connection> sockets = new ArrayList<>();
+    private final List<SimulatedBrowser> sockets = new ArrayList<>();
     private final List<String> story = new ArrayList<>();
     private AgentRig rig;
     private Random random;
@@ -182,34 +184,41 @@ class TicketModelTest {
     }
 
     private boolean call(Way way, Ticket ticket, int wish) {
-        SimulatedWebPort.Connection connection = way == Way.PASS ? web.connectWithPassOf(ticket) : web.connect(ticket);
-        if (wish == SHOW) {
-            connection.greet();
+        SimulatedBrowser browser = web.browser();
+        String bearer = "Bearer " + ticket.toText();
+        String tune = "'device': 'tv', 'channel': " + wish;
+        if (way == Way.SOCKET) {
+            browser.say("{'type': 'hello', 'ticket': '" + ticket.toText() + "'}");
+            if (wish != SHOW) {
+                browser.say(wish == LEAVE ? "{'type': 'leave'}" : "{'type': 'tune', " + tune + "}");
+            }
+        } else if (way == Way.PASS) {
+            browser.post("/v1/pass", "", "Authorization", bearer);
+            browser.post(
+                    "/v1/cmcd?CMCD=ot%3Dv",
+                    "", "Tiercast-Pass", browser.takeHeard().get(0).get("pass").asText());
+        } else if (wish > LEAVE) {
+            browser.post("/v1/tune", "{" + tune + "}", "Authorization", bearer);
         } else {
-            connection.tune(wish);
+            browser.post(wish == LEAVE ? "/v1/leave" : "/v1/assignment", "", "Authorization", bearer);
         }
         rig.run(3_000);
-        List<ToViewer> heard = connection.takeHeard();
-        if (way == Way.PASS) {
-            assertThat(heard).as("%s", story).noneMatch(ToViewer::hasAssignment);
-        }
+        List<JsonNode> heard = browser.takeHeard();
+        assertThat(heard).as("%s", story).isNotEmpty().noneMatch(told -> way == Way.PASS && told.has("assignment"));
         if (way == Way.SOCKET) {
-            keepOpen(ticket, connection);
+            keepOpen(ticket, browser);
         } else {
-            connection.close();
+            browser.close();
         }
-        return !heard.isEmpty();
+        return heard.stream().anyMatch(told -> !told.has("error"));
     }
 
-    private void keepOpen(Ticket ticket, SimulatedWebPort.Connection socket) {
+    private void keepOpen(Ticket ticket, SimulatedBrowser socket) {
         sockets.add(socket);
         if (sockets.size() > MOST_SOCKETS) {
             sockets.remove(0).close();
         }
-        listeners.add(new Listener(
-                ticket,
-                () -> socket.takeHeard().stream()
-                        .anyMatch(told -> told.getAssignment().getChannel() != 0)));
+        listeners.add(new Listener(ticket, () -> socket.takeHeard().stream().anyMatch(told -> told.has("channel"))));
     }
 
     private void openWebPort() {

@@ -8,12 +8,16 @@ import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.runtime.real.Lobby;
 
-/** The web port of a simulated agent. It leaves out only the sockets and their text. */
+/** The web port of a simulated agent. A {@link Connection} leaves out the text of its calls. */
 public final class SimulatedWebPort {
     private final WebProtocolAdapter adapter;
 
     public SimulatedWebPort(Entrance lane) {
         adapter = new WebProtocolAdapter(lane, new WebConnections(new Lobby(), 1));
+    }
+
+    public SimulatedBrowser browser() {
+        return new SimulatedBrowser(adapter);
     }
 
     public Connection connect(Ticket ticket) {
