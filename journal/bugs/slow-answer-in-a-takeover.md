@@ -11,3 +11,5 @@ The second was redirected after 1.2 s, and the site was open after 2 s. Its view
 **Likely cause.** It is the tool's own starvation, but that is not shown. The part needs a run on eight cores or more before anything can be said.
 
 **Test.** None. The five long parts are not yet in CI, since none has been played ten times. One round of all five takes this machine about seven minutes.
+
+**A smaller audience does not help.** With 800 viewers the part still kept 3.6 of four cores busy, since its cost is in starting nodes and reading ledgers, and the run was spoiled. Its first late answers, of 6.6 s, came when an owner was killed together with its forwarder. The standby then cannot see that death, and waits until the controllers grant it the site.

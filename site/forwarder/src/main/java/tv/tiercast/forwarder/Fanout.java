@@ -184,6 +184,12 @@ final class Fanout implements Holdings {
         return handoffs;
     }
 
+    /** Its viewer's rank as it is now, which the very records that moved it may have changed. */
+    int rankOf(Handoff handoff) {
+        int slot = ledger.slotOf(handoff.viewer());
+        return slot == Ledger.NONE ? Integer.MAX_VALUE : ledger.plannedRank(slot);
+    }
+
     OpenGroups traffic() {
         return traffic;
     }
@@ -289,13 +295,8 @@ final class Fanout implements Holdings {
             handoffs.end(running);
             recount(running.group());
         } else if (GroupKey.kbps(group) != 0 && plane.handoffUs() > 0) {
-            wanted.add(new Handoff(
-                    viewer,
-                    group,
-                    ledger.address(slot),
-                    ledger.source(slot),
-                    ledger.plannedRank(slot),
-                    nowUs + plane.handoffUs()));
+            wanted.add(
+                    new Handoff(viewer, group, ledger.address(slot), ledger.source(slot), nowUs + plane.handoffUs()));
         }
         return group;
     }
@@ -309,7 +310,7 @@ final class Fanout implements Holdings {
             }
         }
         long withinKbps = handoffRoomKbps(nowUs);
-        wanted.sort(Comparator.comparingInt(Handoff::rank));
+        wanted.sort(Comparator.comparingInt(this::rankOf));
         for (Handoff handoff : wanted) {
             long loadKbps = traffic.loadKbps();
             grantIfItHelps(handoff, withinKbps, ports);

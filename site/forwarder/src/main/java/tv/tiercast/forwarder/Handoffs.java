@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A site's viewers that still receive the group that they are leaving, oldest first. */
 final class Handoffs {
-    record Handoff(long viewer, long group, long address, int source, int rank, long endsAtUs) {}
+    record Handoff(long viewer, long group, long address, int source, long endsAtUs) {}
 
     private final Map<Long, Handoff> byViewer = new LinkedHashMap<>();
     private final Long2IntOpenHashMap leaversByGroup = new Long2IntOpenHashMap(0);

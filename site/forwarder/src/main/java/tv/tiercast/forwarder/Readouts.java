@@ -99,7 +99,7 @@ final class Readouts {
         if (byGroup) {
             Map<Long, Handoff> topLeavers = new HashMap<>();
             for (Handoff handoff : fanout.handoffs().all()) {
-                topLeavers.merge(handoff.group(), handoff, (a, b) -> a.rank() <= b.rank() ? a : b);
+                topLeavers.merge(handoff.group(), handoff, (a, b) -> fanout.rankOf(a) <= fanout.rankOf(b) ? a : b);
             }
             for (long group : traffic.groups()) {
                 GroupCounter.Builder counter = groupCounter(fanout, group, topLeavers);
@@ -135,7 +135,7 @@ final class Readouts {
         int topRank = Priorities.COUNT - 1;
         Handoff leaver = topLeavers.get(key);
         if (leaver != null) {
-            topRank = leaver.rank();
+            topRank = fanout.rankOf(leaver);
             counter.setAddress(leaver.address()).setSource(leaver.source());
         }
         Groups groups = fanout.ledger().groups();

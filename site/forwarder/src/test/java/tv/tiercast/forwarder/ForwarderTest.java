@@ -220,6 +220,22 @@ class ForwarderTest {
     }
 
     @Test
+    void aGroupThatIsBeingLeftCarriesItsViewersPresentPriority() {
+        Change promoted = place(1, 7, 2_500, REQUESTED).toBuilder()
+                .setPriority(Priority.CRITICAL)
+                .build();
+        rig.world.runFor(ofMillis(500));
+        agent.install(install(5, record(0, 2, 10_000, place(1, 7, 2_500, BUDGET)), record(0, 3, 10_000, promoted)));
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(monitor.events)
+                .filteredOn(event -> event.getCounters().getGroupsCount() == 2)
+                .flatExtracting(event -> event.getCounters().getGroupsList())
+                .extracting(group -> group.getPrecedence())
+                .containsOnly(Priority.CRITICAL);
+    }
+
+    @Test
     void aRejectedInstallHasNoEffect() {
         assertThat(causeOf(install(4, record(0, 2, 10_000)))).isEqualTo(Cause.OLD_EPOCH);
         assertThat(causeOf(install(6, record(0, 3, 10_000)))).isEqualTo(Cause.WRONG_VERSION);
