@@ -34,6 +34,7 @@ public final class AppendLog {
     private final Loop writer;
     private final Loop upkeep;
     private final Segments segments;
+    private final AbandonedEnd abandonedEnd;
     private final Queue<byte[]> unwritten = new ArrayDeque<>();
     private final Queue<Waiter> waiters = new ArrayDeque<>();
     private long end;
@@ -79,6 +80,7 @@ public final class AppendLog {
         writer = loops.writer();
         upkeep = loops.upkeep();
         lastFinishedMs = writer.nowMs();
+        abandonedEnd = new AbandonedEnd(disk, new SegmentNames(name));
         segments = new Segments(disk, new SegmentNames(name), found, reserveBytes, copy, upkeep, onFailure);
     }
 
@@ -111,6 +113,7 @@ public final class AppendLog {
             throws IOException {
         LogCopy copy = new LogCopy(disk, new SegmentNames(name), loops.upkeep());
         copy.mend();
+        new AbandonedEnd(disk, new SegmentNames(name)).enforce();
         return new AppendLog(
                 disk,
                 name,
@@ -121,8 +124,13 @@ public final class AppendLog {
                 onFailure);
     }
 
-    /** Writes and deletes nothing more. From now on {@link #afterSync} does not wait, nor do the tasks that it holds. */
-    public void abandon() {
+    /**
+     * Writes and deletes nothing more. From now on {@link #afterSync} does not wait, nor do the tasks that it holds. The records
+     * that are not yet durable will not be read back, if the disk takes a note of that.
+     *
+     * @param spare writes that note, since the log's own loops may hang. Let it finish before the log is opened again.
+     */
+    public void abandon(Loop spare) {
         synchronized (this) {
             if (abandoned) {
                 return;
@@ -131,6 +139,10 @@ public final class AppendLog {
             unwritten.clear();
             segments.stop();
             writer.execute(segments::close);
+            if (durable < end) {
+                long position = durable;
+                spare.execute(() -> abandonedEnd.mark(position));
+            }
         }
         releaseWaiters();
     }

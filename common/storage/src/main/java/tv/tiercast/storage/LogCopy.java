@@ -118,6 +118,10 @@ final class LogCopy {
         }));
     }
 
+    static String nameFor(String file) {
+        return file + SUFFIX;
+    }
+
     /** Call it before the file itself goes, or the copy would bring that back. */
     static void deleteFor(Disk disk, String file) throws IOException {
         disk.delete(file + SUFFIX);

@@ -1,13 +1,16 @@
 package tv.tiercast.forwarder;
 
+import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Disk;
+import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.Release;
 import tv.tiercast.runtime.Urgency;
@@ -25,6 +28,7 @@ final class TableFolder {
 
     private final Disk disk;
     private final AppendLog.Loops loops;
+    private final Supplier<Loop> spare;
     private final long compactAfterBytes;
     private volatile TableLog log;
     // The writer's loop owns this.
@@ -36,8 +40,9 @@ final class TableFolder {
         loops = new AppendLog.Loops(
                 platform.newLoop(TableLog.NAME + "-sync", Urgency.STEERING),
                 platform.newLoop(TableLog.NAME + "-upkeep"));
+        spare = Suppliers.memoize(() -> platform.newLoop(TableLog.NAME + "-spare"));
         compactAfterBytes = settings.compactAfterBytes();
-        log = new TableLog(compactAfterBytes);
+        log = new TableLog(compactAfterBytes, spare);
         try {
             log.open(loops, disk, tables);
         } catch (IOException e) {
@@ -80,22 +85,27 @@ final class TableFolder {
 
     /** Compacts the log, or replaces one that has failed. Call it about once a second. */
     void tend(List<ForwarderLane> lanes) {
-        if (log.failure() == null) {
-            log.compactIfDue(lanes);
+        TableLog present = log;
+        IOException failure = present.failure();
+        if (failure == null) {
+            present.compactIfDue(lanes);
         } else {
-            // Through both loops, so that the failed log has finished with the files.
-            loops.upkeep().execute(() -> loops.writer().execute(() -> reopenIfDue(lanes)));
+            present.onFailure(failure); // the thread that met it may not have given the log up yet
+            // Through all three loops, so that the failed log has finished with the files.
+            spare.get()
+                    .execute(() ->
+                            loops.upkeep().execute(() -> loops.writer().execute(() -> reopenIfDue(present, lanes))));
         }
     }
 
-    private void reopenIfDue(List<ForwarderLane> lanes) {
+    private void reopenIfDue(TableLog failed, List<ForwarderLane> lanes) {
         long nowMs = loops.writer().nowMs();
         try {
-            if (log.failure() == null || nowMs < retryAtMs || disk.freeBytes() < ROOM_BYTES) {
+            if (!log.equals(failed) || nowMs < retryAtMs || disk.freeBytes() < ROOM_BYTES) {
                 return;
             }
             retryAtMs = nowMs + RETRY_MS;
-            TableLog next = new TableLog(compactAfterBytes);
+            TableLog next = new TableLog(compactAfterBytes, spare);
             next.open(loops, disk, new TreeMap<>());
             LOG.info("The disk takes writes again; saving every table");
             log = next;

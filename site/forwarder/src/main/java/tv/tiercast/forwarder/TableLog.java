@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,13 +27,16 @@ final class TableLog {
     static final String NAME = "tables";
 
     private final long compactAfterBytes;
+    private final Supplier<Loop> spare;
     private final AtomicBoolean compacting = new AtomicBoolean();
     private final AtomicReference<@Nullable IOException> failure = new AtomicReference<>();
     private volatile @Nullable AppendLog opened;
     private volatile @Nullable DiskWatch watch;
     private volatile long compactAt;
 
-    TableLog(long compactAfterBytes) {
+    /** @param spare see {@link AppendLog#abandon} */
+    TableLog(long compactAfterBytes, Supplier<Loop> spare) {
+        this.spare = spare;
         this.compactAfterBytes = compactAfterBytes;
     }
 
@@ -56,7 +60,7 @@ final class TableLog {
         opened = log;
         watch = new DiskWatch(log);
         if (failure() != null) {
-            log.abandon();
+            log.abandon(spare.get());
         }
     }
 
@@ -84,7 +88,7 @@ final class TableLog {
         }
         AppendLog log = opened;
         if (log != null) {
-            log.abandon();
+            log.abandon(spare.get());
         }
     }
 

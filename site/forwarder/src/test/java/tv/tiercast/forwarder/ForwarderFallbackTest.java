@@ -144,6 +144,27 @@ class ForwarderFallbackTest {
         assertDelivers(2, 0, 4_500, 800);
     }
 
+    @Test
+    void oneThatWasRefusedWhileItsSyncHungIsNotFoundAfterARestart() {
+        rig.forwarder.disk().setSyncTime(ofSeconds(20));
+        agent.send(0, ForwarderCall.newBuilder().setInstall(fallback(FIRST)));
+        rig.world.runFor(ofSeconds(2));
+        rig.forwarder.disk().setSyncTime(ofMillis(1));
+        rig.forwarder.disk().fill(1 << 20); // too little to save the tables anew
+        rig.world.runFor(ofSeconds(31));
+        assertThat(agent.last(ForwarderEvent::hasRejected, ForwarderEvent::getRejected)
+                        .getCause())
+                .isEqualTo(Cause.UNSAVED);
+
+        restart();
+
+        assertDelivers(1, 0, 4_500, 4_500);
+        agent = rig.connect(Role.AGENT, "all");
+        agent.install(install(1, record(0, 2, 6_000, move(2, 2, 800))));
+        restart();
+        assertDelivers(2, 0, 4_500, 800);
+    }
+
     private void fillTheDisk() {
         rig.forwarder.disk().fill(0);
         for (int i = 0; i < 5; i++) {
