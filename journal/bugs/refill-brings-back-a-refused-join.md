@@ -8,5 +8,6 @@
 
 **Test.** The search `BUG_THAT_IS_OPEN` in `tools/model/chain.searches` expects the violation.
 
-**Left from the same reading.** The fuzzer's `ChainJudge` takes any opening that lowers the load for a cut, even one that brings joins, and lets a cut raise some viewers. It should demand nobody new, nobody on another channel and nobody higher.
-`OpeningTest.anOwnerWithAnUnconfirmedInstall…` also lost its case with `refusesEarlierRequests`.
+**From the same reading.** The fuzzer's `ChainJudge` took any opening that lowered the load for a cut, even one that brought joins, and let a cut raise some viewers. It now demands nobody new, nobody on another channel and nobody higher, at the controllers and at the forwarder. 9,000 seeds pass that.
+A scripted history does not: an opening that [carries out a stored join](mend-guesses-after-a-lost-table.md) is installed above a link that has shrunk again, since it still lowers the load. Holding it back would leave the site further above its link, so that is an expected failure of that bug.
+`OpeningTest` has its case with `refusesEarlierRequests` back, and demands that the answer, the table and the log agree.

@@ -121,15 +121,16 @@ final class ChainJudge {
                 count(Case.VOID, step.hasRecord() && step.getRecord().getParent() != version - 1);
             }
         }
-        long loadBeforeKbps = site.shard.base().loadKbps();
-        for (Chain.Entry entry : keeper.chain().entries()) {
-            boolean cuts = Budgets.effectiveKbps(entry.budget()) < loadBeforeKbps
-                    && entry.step().getRecord().getThroughSeq() == 0;
-            loadBeforeKbps = entry.loadKbps();
+        Chain chain = keeper.chain();
+        long parent = chain.base().version();
+        for (Chain.Entry entry : chain.entries()) {
             require(
-                    entry.version() <= beforeVersion || cuts || entry.loadKbps() <= site.shard.declaredKbps,
+                    entry.version() <= beforeVersion
+                            || entry.loadKbps() <= site.shard.declaredKbps
+                            || isCut(chain.at(parent), chain.at(entry.version())),
                     "stored above the declared figure",
                     entry.version());
+            parent = entry.version();
         }
         passed.forEach(
                 step -> require(delivered.contains(Steps.versionOf(step)), "the base was never delivered", step));
@@ -254,10 +255,8 @@ final class ChainJudge {
     }
 
     private void judgeBudget(Install install, Ledger before, Ledger after) {
-        boolean cuts = after.loadKbps() < before.loadKbps()
-                && install.getRecordsList().stream().allMatch(record -> record.getThroughSeq() == 0);
         require(
-                cuts || after.loadKbps() <= sentUnder.get(install),
+                after.loadKbps() <= sentUnder.get(install) || isCut(before, after),
                 "installed above the link's reading",
                 after.version());
         boolean superseded = after.budget().getRevision() > inForceRevision;
@@ -338,6 +337,16 @@ final class ChainJudge {
         if (cameUp) {
             cases.merge(kind, 1, Integer::sum);
         }
+    }
+
+    /** Whether the load has fallen, with nobody new, nobody on another channel and nobody higher. */
+    private static boolean isCut(Ledger before, Ledger after) {
+        Map<Long, Place> earlier = Contents.of(before).places;
+        return after.loadKbps() < before.loadKbps()
+                && Contents.of(after).places.entrySet().stream().allMatch(now -> {
+                    Place was = earlier.get(now.getKey());
+                    return was != null && was.channel == now.getValue().channel && was.kbps >= now.getValue().kbps;
+                });
     }
 
     private static boolean onlySkips(Install install) {

@@ -1,6 +1,7 @@
 package tv.tiercast.core.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -176,6 +177,21 @@ class OpeningTest extends ScriptedChain {
         OpenBug.breaks(
                 "A restarted forwarder's disk may be an old one, so the join may have been answered, and is carried out.",
                 () -> assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS));
+    }
+
+    @Test
+    void norIsItThenDeliveredAboveALinkThatKeepsShrinking() {
+        storeUnheard(newcomer, 2);
+        owner.kill();
+        site.readLink(5_000);
+        ModelAgent successor = startAllAgain(forwarder.ownDisk());
+        await(() -> shard.end().owner().getEpoch() == 2);
+        site.readLink(2_000);
+
+        OpenBug.breaks(
+                "An opening that lowers the load is installed with a join that may have been answered, though it is too shallow.",
+                () -> assertThatCode(() -> site.time.runUntil(successor::owns, 1_000))
+                        .doesNotThrowAnyException());
     }
 
     @Test
@@ -430,8 +446,10 @@ class OpeningTest extends ScriptedChain {
         assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
     }
 
-    @Test
-    void aJoinThatAnOldDiskLostBeforeItWasConfirmedIsPlannedAgain() {
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aJoinThatAnOldDiskLostBeforeItWasConfirmedIsPlannedAgainOrRefusedForGood(boolean refused) {
+        site.refusesEarlierRequests = refused;
         int oldDisk = forwarder.ownDisk();
         owner.forwarderEvents.hold(true);
         Request join = site.ask(newcomer, 2);
@@ -440,7 +458,12 @@ class OpeningTest extends ScriptedChain {
         forwarder.restart(oldDisk);
         owner.forwarderEvents.hold(false);
 
-        await(() -> newcomer.admitted == join);
+        await(() -> newcomer.pending == null);
+
+        assertThat(refused ? newcomer.refused : newcomer.admitted).isSameAs(join);
+        assertThat(holds(forwarder.table, join)).isEqualTo(!refused);
+        await(startAllAgain(0)::owns);
+        assertThat(holds(forwarder.table, join)).as("from the log alone").isEqualTo(!refused);
     }
 
     @Test
