@@ -5,7 +5,10 @@ import static tv.tiercast.agent.ScriptedControllers.SITE;
 import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
 import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ticket.SiteKey;
@@ -80,6 +83,46 @@ class InheritedFactsTest {
         rig.run(2_500);
 
         assertHearsOfAMoveAfterATakeover();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6_000, 60_000})
+    void aViewerBehindANatThatWasOfflineWhenTheStandbyCameHearsIt(int offlineMs) {
+        viewer.behindNat = true;
+        viewer.deaf = true;
+        viewer.mute = true;
+        rig.startStandby("standby", SECOND);
+        rig.run(offlineMs);
+        viewer.deaf = false;
+        viewer.mute = false;
+        rig.run(18_000);
+
+        assertHearsOfAMoveAfterATakeover();
+    }
+
+    @Test
+    void aViewerBehindANatWhoseOwnerDiesBeforeItsFirstCheckInFindsTheNewOne() {
+        checkIn();
+        Player newcomer = rig.player(2);
+        newcomer.behindNat = true;
+        newcomer.tune(5);
+        assertThat(newcomer.checkIns).isEmpty();
+        rig.controllers.declare(800);
+        rig.agent.kill();
+
+        rig.await("the move", 2_000, () -> newcomer.assignment.getKbps() == 800);
+    }
+
+    @Test
+    void soDoesOneThatWasGivenTheAddressOfASpareAgent() {
+        viewer.behindNat = true;
+        viewer.others = List.of(SECOND.resolve());
+        rig.run(60_000);
+        rig.agent.kill();
+        rig.controllers.declare(800);
+        rig.startStandby("second", SECOND);
+
+        rig.await("the move", 25_000, () -> viewer.assignment.getKbps() == 800);
     }
 
     @Test

@@ -18,13 +18,13 @@ import tv.tiercast.runtime.Allowance;
  * viewer over. It goes round at the lane's pace, so that their replies do not hold up those who wait for something.
  */
 final class StandbyAnnouncer {
-    /** A notice is not confirmed, so it is sent twice. */
+    /** A notice is not confirmed, so it is sent twice. The second waits until the viewer is heard, as it may be offline. */
     private static final int STANDBY_NOTICES = 2;
 
     /** A viewer that changes agent says Hello, confirms and checks in, so sending it on counts as this many notices. */
     private static final int NOTICES_IN_A_CALL = 4;
 
-    /** After these, the rounds go on only for stranded viewers, which may be asleep and have no other way to find us. */
+    /** After these, the rounds go on only for viewers that may be asleep, and have no other way to find us or the standby. */
     private static final int ROUNDS = 6;
 
     private static final long FIRST_PAUSE_MS = 1_000;
@@ -61,7 +61,10 @@ final class StandbyAnnouncer {
     private long callWaitingMs;
     private int round;
     private int next;
-    private boolean calledStranded;
+    private boolean owesRound;
+
+    /** On the sessions' clock: when the first round ended. */
+    private long announcedMs;
 
     StandbyAnnouncer(
             Sessions sessions, AssignmentAnnouncer announcer, Keyring keyring, Standing site, ViewerLane lane) {
@@ -225,20 +228,24 @@ final class StandbyAnnouncer {
             Session session = all.get(next);
             ViewerEndpoint to = session.endpoint();
             boolean stranded = session.isMember() && session.lastAgent != null && agents.toUs() != null;
-            if (to != null && needsNotice(session, nowMs) && (round < ROUNDS || stranded)) {
+            boolean unsure = round > 0 && agents.toUs() != null && !session.away && needsNotice(session, nowMs);
+            if (unsure && session.heardAtRunningMs() <= announcedMs) {
+                owesRound = true;
+            } else if (to != null && needsNotice(session, nowMs) && (round < ROUNDS || stranded || unsure)) {
                 boolean allowed =
                         session.away ? calls.take() : notices.draw(owner != null ? NOTICES_IN_A_CALL : 1, nowMs);
                 if (!allowed || to.isCongested()) {
                     return;
                 }
                 notify(session, to, nowMs);
-                calledStranded |= stranded;
+                owesRound |= stranded;
             }
         }
         next = 0;
+        announcedMs = round == 0 ? sessions.runningMs() : announcedMs;
         round = Math.min(ROUNDS, round + 1);
-        dueMs = round < ROUNDS || calledStranded ? nowMs + (FIRST_PAUSE_MS << Math.min(round - 1, ROUNDS - 2)) : NEVER;
-        calledStranded = false;
+        dueMs = round < ROUNDS || owesRound ? nowMs + (FIRST_PAUSE_MS << Math.min(round - 1, ROUNDS - 2)) : NEVER;
+        owesRound = false;
     }
 
     private void callWaiting(long nowMs) {
