@@ -18,6 +18,8 @@ So `DrivenPlane` is a plane of its own, which only swaps. It has one order under
 | Order first, and reject the install if that fails | A switch is not atomic, so a rejected install would have had an effect. |
 | **Save, order, and hold the confirmation** | To the agent it is a slow disk, which it knows already. |
 
+That holds for cuts. A join or a move that the site can do without is [tried out first](bugs/refused-join-blocks-a-site.md), and rejected once a whole order has undone it.
+
 What is held is all that says what is delivered: the answers to installs, a new agent's table, the standbys' copies and the watchers' view. Counters and alarms pass.
 
 A restart makes a hole in that. A change that was saved and never carried out comes back from the disk as the table, and an agent takes that for delivered. At first a reloaded table was held until the driver had taken it, or an agent that already had that version proved it confirmed (`6507178f`).

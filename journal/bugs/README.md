@@ -271,8 +271,8 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [refill-brings-back-a-refused-join](refill-brings-back-a-refused-join.md): A refill can bring back a join that was refused.
 - [refused-budget-takes-effect](refused-budget-takes-effect.md): A refused declaration took effect after a change of leader.
 - [refused-channel-ends-phones-session](refused-channel-ends-phones-session.md): A phone that was refused a channel lost the one that it had.
-- [refused-cut-returns-after-a-restart](refused-cut-returns-after-a-restart.md): A cut that the forwarder refused is delivered after its restart.
-- [refused-join-blocks-a-site](refused-join-blocks-a-site.md): One join that a switch refuses blocks its site (open).
+- [refused-cut-returns-after-a-restart](refused-cut-returns-after-a-restart.md): A cut that the forwarder refused was delivered after its restart.
+- [refused-join-blocks-a-site](refused-join-blocks-a-site.md): One join that a switch refused blocked its site.
 - [refused-withdrawal-takes-effect](refused-withdrawal-takes-effect.md): A refused withdrawal took effect.
 - [region-cut-misses-sites](region-cut-misses-sites.md): A region's cut missed sites whose region differed in punctuation.
 - [relay-blames-the-line-for-its-own-faults](relay-blames-the-line-for-its-own-faults.md): The relay took its machine's faults for the line's loss, and missed the real loss.

@@ -1,13 +1,28 @@
-# One join that a switch refuses blocks its site (open)
+# One join that a switch refused blocked its site
 
 **Found by** the `players` tester, a model (players-5).
 
 **How it showed.** A driver answered `table full` to one join. That join was never refused, and the site's later cuts and joins stayed pending.
 
-**Cause.** The join is stored before the switch is asked. Every later order repeats the whole table with that join in it, and confirmations go out in order.
+**Cause.** The join entered the table before the switch was asked. Every later order repeated the table with that join in it, and confirmations go out in order.
 
-**Fix.** None was built, for lack of time. Ordering the table without the new groups would bring cuts to the switch, but could confirm none, since that would confirm the join before them. Confirming it anyway would tell a viewer of a group that it does not get. A fix needs the forwarder to name the refused groups to the owner, the owner to park or refuse their viewers in a record, and both records to be confirmed together.
+**Fix, at the forwarder.** An install already had a moment in which it could be taken back: after its write and before its delivery, where an unsaved cut is refused. The switch is now asked there (`SwitchTrials`).
+Installs that have gathered are tried in one order. If that fails, a whole order undoes it, and they are tried one by one. One that then fails alone is rejected, and the table is saved again without it.
+A driver that is simply down fails the undoing order too, so nothing is refused for it.
 
-**Test.** `DrivenPlaneTest.aJoinThatTheSwitchRefusesHoldsUpNoOtherMove` is an expected failure.
+**Fix, at the owner.** It voids, as after any rejection, and must then not plan the same again. A driver does not say what it lacks, so each refusal rules more out for 10 s (`SwitchRoom`). A record that runs into that is confined to the groups that are open. It then needs no uplink, so no rule of the budget can be broken.
 
-**Cost.** None.
+| Weighed, and not built | Why not |
+|---|---|
+| Mend forwards, by a record that removes the joiner, and confirm both together. | The history and the standby would show an admission, and a channel change could not be undone once its old room was spent. |
+| Roll the delivered table back. | Every held answer, copy and watcher's view would have to be rewritten. |
+| Ask the switch before the write. | A compaction saves all that was accepted, so the later entry would be read twice. |
+| Report the refused groups as dead tiers. | A channel's lowest tier is used even when dead, and a new channel would cost a refusal for each of its tiers. |
+
+**A fix that failed.** The first version passed six scripted tests, and four of five seeds of the random one hung. In a shortage a record is of one kind only, and requests wait for raises and resumptions. The planner proposed the impossible raise for ever. Such a request is now planned without the budget, and confined like the rest. After that 80 seeds passed.
+
+**Tests.** `FullSwitchTest` and two in `DrivenPlaneTest`, which fail without the fix. The tester's script passes on real processes.
+
+**Cost.** A refusal takes four orders. A cut can wait for one more order than before, that of the joins ahead of it. Room in the switch goes to whoever came first, not by priority. An innocent group or viewer in a refused install is ruled out too.
+
+**What is left.** A forwarder that restarts between the write and the taking back finds the join in its table. An opening keeps it, since it [may have been answered](mend-guesses-after-a-lost-table.md), and a new forwarder knows of no table that the switch did take. The site then waits for room as before. `FullSwitchTest` expects that failure.

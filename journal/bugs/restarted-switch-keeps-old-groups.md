@@ -10,4 +10,8 @@
 
 **Test.** `DrivenPlaneTest.aWholeOrderLeavesAllThatFailedOrdersMayHaveLeftJoined`.
 
-**Cost.** A driver may be told to leave a group that it never joined. If the forwarder too restarts between saving a cut and carrying it out, the old groups are still forgotten.
+**Cost.** A driver may be told to leave a group that it never joined.
+
+**If the forwarder restarted too,** between saving a cut and carrying it out, the old groups were still forgotten, since its table no longer had them. Saving the joined groups would have cost a write before each order, and would fail with an empty disk.
+So a new forwarder suspects every group of the catalog, and its first whole order leaves those that are not wanted. That order is longer, by about 2,000 groups for 400 channels. It misses only a group that left the catalog in the same moment.
+`DrivenPlaneTest.aNewForwarderLeavesTheGroupsThatTheLastHadYetToLeave` fails without it. A script with the tester's mock driver showed the bug and the fix on real processes.

@@ -32,25 +32,30 @@ final class ChainWriter implements Tenure {
     /** So many requests gain nothing by waiting for more. */
     private static final int FULL_BATCH = 64;
 
+    /** The planner knows nothing of the switch, and would ask for the same moves again at once. */
+    private static final long REST_AFTER_CONFINING_MS = 500;
+
     private final SiteParts parts;
     private final SiteWorld world;
     private final Appender appender;
     private final Chain chain;
     private final TailInstaller installer;
     private final SitePlanner planner = new SitePlanner();
+    private final SwitchRoom room = new SwitchRoom();
     /** The last turn ended with work left, which has gathered long enough. */
     private boolean interrupted;
 
     private boolean owesRecord;
     private boolean plansBlind;
     private long plannedSeq;
+    private long restsUntilMs;
 
     ChainWriter(SiteParts parts, Appender appender, Ledger opened) {
         this.parts = parts;
         this.world = parts.world();
         this.appender = appender;
         this.chain = new Chain(opened);
-        this.installer = new TailInstaller(parts, appender, chain);
+        this.installer = new TailInstaller(parts, appender, chain, room);
         this.owesRecord = parts.copy().staysDoubted();
         appender.onDelivered(opened.version());
     }
@@ -115,7 +120,9 @@ final class ChainWriter implements Tenure {
         if (requests >= FULL_BATCH) {
             return 0;
         }
-        long dueMs = requests > 0 ? 0 : planner.dueAtMs(chain.end(), settings().catalog(), world.measurements());
+        long dueMs = requests > 0
+                ? 0
+                : Math.max(restsUntilMs, planner.dueAtMs(chain.end(), settings().catalog(), world.measurements()));
         return interrupted ? dueMs : Math.max(dueMs, appender.gathersUntilMs());
     }
 
@@ -162,26 +169,51 @@ final class ChainWriter implements Tenure {
                 interrupted = true;
                 return;
             }
-            List<SiteRequest> requests = unplanned();
-            plansBlind &= !requests.isEmpty();
-            Work work = new Work(requests, newBudget());
-            Measurements measurements = plansBlind ? new Measurements() : world.measurements();
-            SiteRecord.Builder record = planner.plan(
-                    chain.end(), catalog, measurements, plansBlind ? work.unmeasured() : work, world.nowMs());
-            if (plansBlind || world.outlastsReports()) {
-                record = MissedRides.avoid(
-                        record,
-                        work,
-                        chain.end(),
-                        less -> planner.plan(
-                                chain.end(), catalog, new Measurements(), less.unmeasured(), world.nowMs()));
-            }
+            Work work = new Work(unplanned(), newBudget());
+            plansBlind &= !work.requests().isEmpty();
+            SiteRecord.Builder record =
+                    room.isShort(world.nowMs()) ? planWithinTheSwitch(work, catalog) : plan(work, catalog);
             if (record == null && !owesRecord) {
                 break;
             }
             write(record == null ? SiteRecord.newBuilder() : record, chain.end().version());
         }
         interrupted = false;
+    }
+
+    private SiteRecord.@Nullable Builder plan(Work work, Lineup catalog) {
+        SiteRecord.Builder record = plansBlind
+                ? planBlind(work, catalog)
+                : planner.plan(chain.end(), catalog, world.measurements(), work, world.nowMs());
+        return plansBlind || world.outlastsReports()
+                ? MissedRides.avoid(record, work, chain.end(), less -> planBlind(less, catalog))
+                : record;
+    }
+
+    private SiteRecord.@Nullable Builder planBlind(Work work, Lineup catalog) {
+        return planner.plan(chain.end(), catalog, new Measurements(), work.unmeasured(), world.nowMs());
+    }
+
+    private SiteRecord.@Nullable Builder planWithinTheSwitch(Work work, Lineup catalog) {
+        boolean newTerms = work.budget() != null || chain.end().configVersion() != catalog.version();
+        SiteRecord.Builder planned =
+                newTerms ? planBlind(new Work(List.of(), work.budget()), catalog) : plan(work, catalog);
+        if (planned == null || !room.rulesOut(planned, chain.end())) {
+            return planned;
+        }
+        planner.onRecordAltered();
+        restsUntilMs = world.nowMs() + REST_AFTER_CONFINING_MS;
+        SiteRecord.Builder record = room.confine(planned, chain.end(), catalog);
+        if (newTerms || record.getChangesCount() > 0 || record.getThroughSeq() > 0) {
+            return record;
+        }
+        if (work.requests().isEmpty()) {
+            return null;
+        }
+        // In a shortage the planner has requests wait for those moves.
+        planned =
+                SitePlanner.planUnrationed(chain.end(), catalog, work.requests().get(0), world.nowMs());
+        return room.confine(planned, chain.end(), catalog);
     }
 
     private boolean mayPlan() {

@@ -22,11 +22,12 @@ final class TailInstaller {
     private static final int VOIDS_BEFORE_DRAINING = 2;
 
     private static final Set<Rejected.Cause> MENDED_BY_A_VOID =
-            Set.of(Rejected.Cause.EXPIRED, Rejected.Cause.BUSY, Rejected.Cause.UNSAVED);
+            Set.of(Rejected.Cause.EXPIRED, Rejected.Cause.BUSY, Rejected.Cause.UNSAVED, Rejected.Cause.SWITCH_REFUSED);
 
     private final SiteParts parts;
     private final Appender appender;
     private final Chain chain;
+    private final SwitchRoom room;
     private long sentVersion;
     private int underWay;
     private Outcome outcome = Outcome.GOES_ON;
@@ -43,10 +44,11 @@ final class TailInstaller {
     private Chain.@Nullable Entry lastVoid;
     private long uncutLoadKbps;
 
-    TailInstaller(SiteParts parts, Appender appender, Chain chain) {
+    TailInstaller(SiteParts parts, Appender appender, Chain chain, SwitchRoom room) {
         this.parts = parts;
         this.appender = appender;
         this.chain = chain;
+        this.room = room;
         this.sentVersion = chain.base().version();
     }
 
@@ -238,7 +240,13 @@ final class TailInstaller {
         if (catalog != null) {
             install.putAllPortKbps(catalog.config().getPolicy().getPortKbpsMap());
         }
-        parts.calls().install(install, answer -> onAnswer(answer, version, early));
+        parts.calls().install(install, answer -> {
+            if (answer.getRejected().getCause() == Rejected.Cause.SWITCH_REFUSED) {
+                room.onRefused(
+                        install.getRecordsList(), chain.base(), parts.world().nowMs());
+            }
+            onAnswer(answer, version, early);
+        });
     }
 
     private void onAnswer(ForwarderEvent answer, long version, boolean early) {

@@ -6,7 +6,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.ledger.SiteRecordOrBuilder;
 
 /**
  * Decides whether a forwarder takes an install for a site. It judges against everything accepted so far, which runs
@@ -57,6 +59,7 @@ public final class InstallValidator {
     private long acceptedInstalls;
     private long writtenInstalls;
     private long withdrawnThrough;
+    private Rejected.Cause withdrawnFor = Rejected.Cause.UNSAVED;
 
     /** The table is shared with the caller, which applies records to it once they are saved. */
     public InstallValidator(Ledger table, @Nullable FallbackOverlay fallback, long epoch, ByteString note) {
@@ -71,6 +74,20 @@ public final class InstallValidator {
         int records = install.getRecordsCount();
         return install.hasFallback()
                 || (records > 0 && install.getRecords(records - 1).getEarly());
+    }
+
+    /** Whether the owner can plan this record otherwise, should a switch refuse it. */
+    public static boolean isDispensable(SiteRecordOrBuilder record) {
+        return record.hasOldestMeasurementMs()
+                || record.getChangesList().stream().anyMatch(InstallValidator::isDispensable);
+    }
+
+    /** Whether the owner can do without this change, which no budget or catalog forces. */
+    public static boolean isDispensable(Change change) {
+        return switch (change.getReason()) {
+            case BUDGET, PRIORITY, CONSOLIDATION, CATALOG -> false;
+            default -> change.getKbps() > 0;
+        };
     }
 
     public Outcome offer(Install install, long nowUs, long wallMs) {
@@ -130,12 +147,27 @@ public final class InstallValidator {
         } else {
             refused = !saved && isEarlyCut(install) && !install.getRestores();
             if (refused) {
-                withdrawnThrough = acceptedInstalls;
-                startFrom(delivered);
-                fallback = standing;
+                takeBack(Rejected.Cause.UNSAVED, delivered, standing);
             }
         }
-        return refused ? refuse(Rejected.Cause.UNSAVED, "the disk has failed").rejected() : null;
+        Rejected.Cause cause = withdrawnFor;
+        // The switch has said nothing against the installs behind the first.
+        withdrawnFor = cause == Rejected.Cause.SWITCH_REFUSED ? Rejected.Cause.WRONG_VERSION : cause;
+        String detail = cause == Rejected.Cause.UNSAVED ? "the disk has failed" : "the switch has refused an install";
+        return refused ? refuse(cause, detail).rejected() : null;
+    }
+
+    /** Has {@link #onWritten} refuse every accepted install that it has yet to be called for. */
+    public void takeBack(Rejected.Cause cause, Ledger delivered, @Nullable FallbackOverlay standing) {
+        withdrawnThrough = acceptedInstalls;
+        withdrawnFor = cause;
+        startFrom(delivered);
+        fallback = standing;
+    }
+
+    /** Whether the install for which {@link #onWritten} will next be called has been taken back. */
+    public boolean isNextTakenBack() {
+        return writtenInstalls < withdrawnThrough;
     }
 
     /** One install that stands for all that has been accepted. */

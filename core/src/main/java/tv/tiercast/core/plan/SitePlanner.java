@@ -3,6 +3,7 @@ package tv.tiercast.core.plan;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
@@ -24,6 +25,7 @@ import tv.tiercast.core.plan.ration.Rationing;
 import tv.tiercast.core.plan.ration.SiteSurvey;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.SiteRecord;
+import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.UnheardCut;
 
 /**
@@ -183,6 +185,25 @@ public final class SitePlanner {
         SiteRecord.Builder record = FallbackPlanner.plan(ledger, catalog, budget).toBuilder();
         holds.saveUplink(record);
         return record;
+    }
+
+    /** Settles one request as if uplink and groups had no limit. The caller must confine the record to the open groups. */
+    public static SiteRecord.Builder planUnrationed(
+            Ledger ledger, Lineup catalog, SiteRequest request, long siteNowMs) {
+        Lineup lineup = catalog.under(ledger.budget());
+        LinkSource links = new Measurements().asSource(false, siteNowMs);
+        Draft draft;
+        do {
+            draft = new Draft(ledger, lineup, links, new CohortRoster(lineup, false), new BarredRises());
+            AmplePlan.plan(draft, null, List.of(request), Long.MAX_VALUE);
+        } while (draft.overfillsLine() || draft.misusesLine());
+        return RecordWriter.write(draft, new MoveReasons(Priorities.COUNT, false), true)
+                .setThroughSeq(request.getSeq());
+    }
+
+    /** The caller has changed the last record, in ways that its load and size need not show. */
+    public void onRecordAltered() {
+        expected = null;
     }
 
     /**

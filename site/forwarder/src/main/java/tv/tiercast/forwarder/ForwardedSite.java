@@ -57,6 +57,7 @@ final class ForwardedSite {
     private final SiteReadings readings;
     private final MonitorWatch monitors;
     private final OwnReading own;
+    private final @Nullable SwitchTrials trials;
     private final LateReadings late = new LateReadings();
     private final List<Link> agents = new ArrayList<>();
     private final List<Watcher> watchers = new ArrayList<>();
@@ -81,11 +82,12 @@ final class ForwardedSite {
         this.readings = new SiteReadings(saved.readings(), delivered.ledger().budget());
         this.capacity = readings.capacity();
         this.monitors = new MonitorWatch(capacity.hasKbps() && !readings.has(OwnReading.NAME), nowUs);
-        this.own = new OwnReading(readings, nowUs);
+        this.own = new OwnReading(readings, saved.ledger().version() == 0, nowUs);
         this.colleagues = new SiteAgents(id, outbox, pulses);
         this.tiers = plane.steersVideo()
                 ? TierFacts.tidied(saved.ledger().budget().getTiers())
                 : SiteTiers.getDefaultInstance();
+        this.trials = plane.confirmer() == null ? null : new SwitchTrials(this, outbox);
         plane.reportTiers(this::onTiers);
         plane.readNote(validator::note);
         Optional.ofNullable(plane.confirmer()).ifPresent(confirmer -> outbox.confirmThrough(id, confirmer));
@@ -113,6 +115,29 @@ final class ForwardedSite {
 
     SiteAgents colleagues() {
         return colleagues;
+    }
+
+    /** Runs the answer to a saved install once the earlier answers have run, and the switch has had its say. */
+    void inTurn(Install accepted, Runnable answer) {
+        if (trials == null) {
+            answer.run();
+        } else {
+            trials.add(accepted, answer);
+        }
+    }
+
+    /** Gives an answer that changes no table its place among those. */
+    Runnable inTurn(Runnable answer) {
+        return () -> inTurn(Install.getDefaultInstance(), answer);
+    }
+
+    boolean deliversNextInstall() {
+        return delivered.isReleased() && !validator.isNextTakenBack();
+    }
+
+    /** The switch will not take the next install. */
+    void onSwitchRefusal() {
+        validator.takeBack(Rejected.Cause.SWITCH_REFUSED, delivered.committed(), delivered.fallback());
     }
 
     /** The disk holds the table through this version. */
@@ -190,10 +215,10 @@ final class ForwardedSite {
     }
 
     /** Returns whether an accepted install is refused after all. See {@link InstallValidator#onWritten}. */
-    boolean refusesUnsaved(Link from, Install sent, boolean saved) {
+    boolean refusesAfterAll(Link from, Install sent, boolean saved) {
         Rejected rejected = validator.onWritten(sent, saved, delivered.committed(), delivered.fallback());
         if (rejected != null) {
-            diskRefuses = true;
+            diskRefuses |= rejected.getCause() == Rejected.Cause.UNSAVED;
             outbox.add(from, event().setRejected(rejected));
         }
         return rejected != null;
@@ -201,6 +226,7 @@ final class ForwardedSite {
 
     void open(Link agent, Open open, long epoch, ByteString note, long nowUs) {
         if (reloaded) {
+            own.onHandedBack(open);
             readings.onHandedBack(
                     open.getReadings(),
                     open.getHaveVersion(),

@@ -126,7 +126,7 @@ final class ForwarderLane {
                 case OPEN -> {
                     long epoch = site.validator().epoch();
                     ByteString note = site.validator().note();
-                    answers.add(() -> site.open(link, call.getOpen(), epoch, note, nowAt(site)));
+                    answers.add(site.inTurn(() -> site.open(link, call.getOpen(), epoch, note, nowAt(site))));
                 }
                 case WATCH -> site.watch(link, call.getWatch(), nowAt(site));
                 case ATTEND -> {
@@ -134,7 +134,7 @@ final class ForwarderLane {
                         site.colleagues().attend(link, call.getAttend());
                     }
                 }
-                case BRIEF -> answers.add(() -> site.colleagues().brief(link, call.getBrief()));
+                case BRIEF -> answers.add(site.inTurn(() -> site.colleagues().brief(link, call.getBrief())));
                 case SET_CAPACITY -> read(link, site, call.getSetCapacity(), entries, answers);
                 case SET_LOSS -> site.plane().assumeLoss(call.getSetLoss());
                 case RELAY_BEAT ->
@@ -172,7 +172,11 @@ final class ForwarderLane {
     void onClose(Link link) {
         relays.forEach((site, known) -> known.onClose(link, clockUs.getAsLong())
                 .ifPresent(next -> order(next.getKey(), site, next.getValue())));
-        afterSaving(List.of(), List.of(() -> sites.forEach(site -> site.forget(link, clockUs.getAsLong()))));
+        afterSaving(
+                List.of(),
+                sites.stream()
+                        .map(site -> site.inTurn(() -> site.forget(link, clockUs.getAsLong())))
+                        .toList());
     }
 
     /** Writes every site's whole table to the log, a few at a time, so that older entries can go. */
@@ -231,20 +235,27 @@ final class ForwarderLane {
             Runnable durability = durability(site);
             TableLog writtenTo = log;
             return () -> {
-                if (site.refusesUnsaved(link, install, writtenTo.failure() == null)) {
-                    saveAgain(site);
-                    return;
-                }
-                durability.run();
-                site.onSaved(link, install, accepted, acceptedUs, nowAt(site));
+                boolean saved = writtenTo.failure() == null;
+                site.inTurn(install, () -> {
+                    if (site.refusesAfterAll(link, install, saved)) {
+                        saveAgain(site);
+                        return;
+                    }
+                    durability.run();
+                    site.onSaved(link, install, accepted, acceptedUs, nowAt(site));
+                    if (install.hasSnapshot()) {
+                        site.ownReading().onTable();
+                        reviewOwnReading(site);
+                    }
+                });
             };
         }
         Rejected rejected = ((InstallValidator.Refused) outcome).rejected();
-        return () ->
-                outbox.add(link, ForwarderEvent.newBuilder().setSite(site.id()).setRejected(rejected));
+        return site.inTurn(() ->
+                outbox.add(link, ForwarderEvent.newBuilder().setSite(site.id()).setRejected(rejected)));
     }
 
-    /** A new log may have begun with a table that has the installs which were taken back. */
+    /** The log may have the installs that were taken back, even if it is a new one. */
     private void saveAgain(ForwardedSite site) {
         followLog();
         if (log.failure() == null) {

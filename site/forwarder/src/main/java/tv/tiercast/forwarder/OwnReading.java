@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.forwarder.Open;
 import tv.tiercast.protocol.vitals.Concern;
 
 /**
@@ -27,7 +28,13 @@ final class OwnReading {
     private long countsFromUs;
     private boolean counts;
 
-    OwnReading(SiteReadings readings, long nowUs) {
+    /** The disk was empty, and neither an agent nor a monitor has since given cause to wait for a monitor. */
+    private boolean knowsOfNoMonitor;
+
+    private boolean hasTable;
+
+    OwnReading(SiteReadings readings, boolean emptyDisk, long nowUs) {
+        this.knowsOfNoMonitor = emptyDisk;
         this.readings = readings;
         this.countsFromUs = nowUs + MONITORS_DIAL_US;
     }
@@ -36,15 +43,26 @@ final class OwnReading {
         newest = reading.toBuilder().setRun(RUN).build();
     }
 
+    /** Takes what an agent remembers from before the start. */
+    void onHandedBack(Open open) {
+        knowsOfNoMonitor &= open.getHaveVersion() == 0 || open.getReadings().getOwnCounts();
+    }
+
+    /** A whole table has come, which names every monitor that has a figure. */
+    void onTable() {
+        hasTable = true;
+    }
+
     void onMonitor(LinkCapacity reading, long nowUs) {
+        knowsOfNoMonitor = false;
         countsFromUs = SiteReadings.withdraws(reading) ? nowUs + MONITORS_DIAL_US : MONITORED;
     }
 
     /** Gives the reading or takes it back, and returns whether it has done either. */
     boolean review(long nowUs, long wallMs) {
         boolean stands = readings.has(NAME) || (readings.ownCounts() && readings.isEmpty());
-        LinkCapacity due =
-                countsFromUs != MONITORED && (stands || (nowUs >= countsFromUs && readings.isEmpty())) ? newest : null;
+        boolean waited = nowUs >= countsFromUs || (hasTable && knowsOfNoMonitor);
+        LinkCapacity due = countsFromUs != MONITORED && (stands || (waited && readings.isEmpty())) ? newest : null;
         counts = due != null;
         readings.setOwnCounts(counts || (stands && countsFromUs != MONITORED && nowUs < countsFromUs));
         // A saved reading outlasts a restart, unless it turns out that nothing reads the uplink any more.

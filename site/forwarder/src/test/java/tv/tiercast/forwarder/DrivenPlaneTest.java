@@ -14,22 +14,24 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.forwarder.plane.DrivenPlane;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.forwarder.plane.SwitchDriver.Order;
 import tv.tiercast.forwarder.plane.SwitchDriver.Result;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.Open;
+import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.forwarder.Watch;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Identity.Role;
-import tv.tiercast.testing.OpenBug;
 
 /** Record N moves a viewer to group N, so the switch shows how far it has been brought. */
 class DrivenPlaneTest {
@@ -200,18 +202,70 @@ class DrivenPlaneTest {
     }
 
     @Test
+    void aNewForwarderLeavesTheGroupsThatTheLastHadYetToLeave() {
+        NetworkConfig.Builder network = NetworkConfig.newBuilder();
+        network.addChannelsBuilder()
+                .setNumber(1)
+                .addTiersBuilder()
+                .setKbps(1_001)
+                .setAddress(1 << 16);
+        agent.giveCatalog(network.build());
+        move(1);
+        error = "restarting";
+        move(1);
+        rig.world.runFor(ofSeconds(2));
+
+        rig.restart();
+        error = null;
+        orders.clear();
+        rig.world.runFor(ofSeconds(40));
+
+        assertThat(orders).flatMap(Order::leave).containsExactly(new Flow(1, 0));
+    }
+
+    @Test
     void aJoinThatTheSwitchRefusesHoldsUpNoOtherMove() {
         mostGroups = 1;
         agent.open(0);
         move(1);
-        move(2);
-        move(1);
-        rig.world.runFor(ofSeconds(10));
+        join(2);
+        rig.world.runFor(ofSeconds(2));
 
+        assertThat(rejections()).containsExactly(Rejected.Cause.SWITCH_REFUSED);
+        assertThat(entries).containsExactly(new Entry("p1", new Flow(1, 0)));
         assertThat(alarmsOf(agent)).singleElement().asString().contains("table full");
-        OpenBug.breaks(
-                "One join that a switch refuses blocks every cut of its site.",
-                () -> assertThat(joined).containsExactly(new Flow(3, 0)));
+
+        version = 1;
+        move(1);
+        assertThat(heardBy(agent)).isEqualTo(2);
+        assertThat(entries).containsExactly(new Entry("p1", new Flow(2, 0)));
+    }
+
+    @Test
+    void ofJoinsThatHaveGatheredOnlyTheOneTooManyIsBlamedAndARestartDoesNotBringItBack() {
+        mostGroups = 3;
+        move(1);
+        delayMs = 200;
+        LongStream.rangeClosed(2, 5).forEach(this::join);
+        rig.world.runFor(ofSeconds(5));
+
+        assertThat(heardBy(agent)).isEqualTo(3);
+        assertThat(rejections()).containsExactly(Rejected.Cause.SWITCH_REFUSED, Rejected.Cause.WRONG_VERSION);
+        delayMs = 1;
+        rig.restart();
+        assertThat(rig.connect(Role.AGENT, "again", "0").open(0).getSnapshot().getViewerList())
+                .containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    void joinsThatHaveGatheredTakeOneOrder() {
+        move(1);
+        orders.clear();
+        delayMs = 200;
+        LongStream.rangeClosed(2, 5).forEach(this::join);
+        rig.world.runUntil("all are confirmed", ofSeconds(5), () -> heardBy(agent) == 5);
+
+        assertThat(orders).map(order -> order.join().size()).containsExactly(1, 3);
     }
 
     /** An order that fails is done in part. An empty one never fails. */
@@ -234,12 +288,31 @@ class DrivenPlaneTest {
         });
     }
 
+    private List<Rejected.Cause> rejections() {
+        return agent.events.stream()
+                .filter(ForwarderEvent::hasRejected)
+                .map(event -> event.getRejected().getCause())
+                .toList();
+    }
+
     private void move(long viewer) {
+        send(viewer, Reason.BUDGET);
+    }
+
+    private void join(long viewer) {
+        send(viewer, Reason.REQUESTED);
+    }
+
+    private void send(long viewer, Reason reason) {
         version++;
-        Change change = place(viewer, 1, 1_000 + version, Reason.BUDGET).toBuilder()
+        Change change = place(viewer, 1, 1_000 + version, reason).toBuilder()
                 .setAddress((long) version << 16)
                 .build();
-        agent.call(0, ForwarderCall.newBuilder().setInstall(install(1, record(0, version, 100_000, change))));
+        agent.call(
+                0,
+                ForwarderCall.newBuilder()
+                        .setInstall(
+                                install(1, record(0, version, 100_000, change)).setChained(true)));
     }
 
     /** The newest version that the peer has been told is delivered. */

@@ -7,9 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.forwarder.Open;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.runtime.Identity.Role;
 
 /** When the forwarder's reading of its own uplink counts, and when it gives way. */
@@ -53,6 +57,39 @@ class OwnReadingTest {
         restart();
         read(kbps(300));
         assertThat(told()).containsExactly(300L);
+    }
+
+    @Test
+    void withAnEmptyDiskItCountsAsSoonAsTheSiteHasATable() {
+        read(kbps(300));
+        giveTable(Budgets.of(10_000));
+
+        assertThat(told()).containsExactly(300L);
+    }
+
+    @Test
+    void unlessThatNamesAMonitor() {
+        read(kbps(300));
+        giveTable(Budgets.of(10_000).toBuilder()
+                .setLinkKbps(1_000)
+                .setLinkMonitor("monitor")
+                .build());
+
+        assertThat(told()).containsExactly(1_000L);
+    }
+
+    @Test
+    void orAnAgentRemembersThatItDidNotCount() {
+        read(kbps(300));
+        agent.call(0, ForwarderCall.newBuilder().setOpen(Open.newBuilder().setHaveVersion(5)));
+        giveTable(Budgets.of(10_000));
+
+        assertThat(told()).isEmpty();
+    }
+
+    private void giveTable(Budget budget) {
+        agent.install(ForwarderRig.install(1)
+                .setSnapshot(SiteSnapshot.newBuilder().setVersion(5).setBudget(budget)));
     }
 
     @Test

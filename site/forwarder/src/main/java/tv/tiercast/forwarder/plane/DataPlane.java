@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.PortList;
 import tv.tiercast.protocol.forwarder.SavedSkews;
+import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Loop;
@@ -75,6 +76,14 @@ public interface DataPlane {
      */
     default @Nullable Executor confirmer() {
         return null;
+    }
+
+    /**
+     * Asks the switch to make these changes before they are delivered, and says on the site's loop whether it has. If so,
+     * {@code then} must deliver them. If not, the switch is as it was. Only one trial is under way at a time.
+     */
+    default void tryOut(List<Change> changes, Consumer<Boolean> then) {
+        then.accept(true);
     }
 
     /** The longest that a handoff may last, or 0 if there are none. */

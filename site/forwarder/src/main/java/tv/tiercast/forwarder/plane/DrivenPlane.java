@@ -8,6 +8,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ import tv.tiercast.forwarder.plane.SwitchDriver.Order;
 import tv.tiercast.forwarder.plane.SwitchDriver.Result;
 import tv.tiercast.protocol.forwarder.LinePackages;
 import tv.tiercast.protocol.forwarder.PortList;
+import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Loop;
 
@@ -41,11 +44,14 @@ public final class DrivenPlane implements DataPlane {
 
     private static final long SLOW_US = 2_000_000;
     private static final long LOG_EVERY_US = 30_000_000;
+    private static final long REFUSAL_ALARMS_US = 30_000_000;
 
     /** What the switch is to have once so many changes have been made. */
     private record State(long changes, Set<Entry> entries, Set<Flow> flows, long loadKbps) {}
 
     private record Confirmation(long changes, Runnable send) {}
+
+    private record Trial(List<Change> changes, Consumer<Boolean> then) {}
 
     private final SwitchDriver driver;
     private final Supplier<Map<Long, String>> table;
@@ -60,6 +66,8 @@ public final class DrivenPlane implements DataPlane {
     /** A switch that has restarted has forgotten its joins, but the one upstream has not. */
     private final Set<Flow> mayBeJoined = new HashSet<>();
 
+    private final Set<Flow> catalogued = new HashSet<>();
+    private Supplier<Collection<Feed>> allTiers = List::of;
     private Map<Long, String> listed = Map.of();
     private @Nullable Set<String> present;
 
@@ -81,6 +89,9 @@ public final class DrivenPlane implements DataPlane {
     private long loggedUs;
     private long wholeDueUs = Long.MIN_VALUE;
     private @Nullable String error;
+    private @Nullable Trial nextTrial;
+    private @Nullable String refusal;
+    private long refusedUs;
 
     /** @param table each viewer's port, which is asked again every second */
     public DrivenPlane(SwitchDriver driver, Supplier<Map<Long, String>> table, Loop loop, LongSupplier clockUs) {
@@ -102,6 +113,7 @@ public final class DrivenPlane implements DataPlane {
         if (!hasTable) {
             changes++;
             readPorts(); // an agent may just have brought them
+            suspectNewTiers();
         }
         hasTable = true;
         loadKbps = holdings.loadKbps();
@@ -119,6 +131,17 @@ public final class DrivenPlane implements DataPlane {
     public void recall(Supplier<Map<Long, Feed>> reloaded) {
         awaitsTable = true;
         reloaded.get().values().stream().filter(feed -> feed.kbps() > 0).forEach(feed -> mayBeJoined.add(feed.flow()));
+    }
+
+    @Override
+    public void readAllTiers(Supplier<Collection<Feed>> tiers) {
+        allTiers = tiers;
+    }
+
+    @Override
+    public void tryOut(List<Change> wanted, Consumer<Boolean> then) {
+        nextTrial = new Trial(wanted, then);
+        sendChanges();
     }
 
     @Override
@@ -163,13 +186,21 @@ public final class DrivenPlane implements DataPlane {
 
     @Override
     public List<Concern> concerns() {
-        if (error == null && !(underWay && clockUs.getAsLong() - sentUs > SLOW_US)) {
-            return List.of();
+        if (error != null || (underWay && clockUs.getAsLong() - sentUs > SLOW_US)) {
+            return alarm("joins and cuts wait for the switch's driver: " + (error == null ? "it is slow" : error));
         }
+        return hasLatelyRefused() ? alarm("the switch has refused a join or a move: " + refusal) : List.of();
+    }
+
+    private boolean hasLatelyRefused() {
+        return refusal != null && clockUs.getAsLong() - refusedUs < REFUSAL_ALARMS_US;
+    }
+
+    private static List<Concern> alarm(String detail) {
         return List.of(Concern.newBuilder()
                 .setName("multicast")
                 .setCritical(true)
-                .setDetail("joins and cuts wait for the switch's driver: " + (error == null ? "it is slow" : error))
+                .setDetail(detail)
                 .build());
     }
 
@@ -210,8 +241,18 @@ public final class DrivenPlane implements DataPlane {
                 .build();
     }
 
+    /** No disk shows what the last forwarder had yet to leave, so each group of the catalog is left once unless it is wanted. */
+    private void suspectNewTiers() {
+        for (Feed tier : allTiers.get()) {
+            if (catalogued.add(tier.flow()) && mayBeJoined.add(tier.flow())) {
+                wholeDueUs = Long.MIN_VALUE;
+            }
+        }
+    }
+
     /** Even an empty order shows that the driver lives. */
     private void tend() {
+        suspectNewTiers();
         readPorts();
         if (!underWay) {
             send();
@@ -220,7 +261,7 @@ public final class DrivenPlane implements DataPlane {
 
     /** After a failure, the next try waits for its second. */
     private void sendChanges() {
-        if (!underWay && error == null && changes > done.changes) {
+        if (!underWay && error == null && (changes > done.changes || nextTrial != null)) {
             send();
         }
     }
@@ -228,7 +269,9 @@ public final class DrivenPlane implements DataPlane {
     private void send() {
         underWay = true;
         sentUs = clockUs.getAsLong();
-        State next = new State(changes, Set.copyOf(entries.elementSet()), Set.copyOf(flows.elementSet()), loadKbps);
+        Trial trial = error == null ? nextTrial : null;
+        nextTrial = trial == null ? nextTrial : null;
+        State next = trial == null ? state() : stateWith(trial.changes);
         boolean whole = hasTable && sentUs >= wholeDueUs;
         wholeDueUs = whole ? sentUs + WHOLE_EVERY_US : wholeDueUs;
         Set<Flow> leave = Set.copyOf(Sets.difference(whole ? mayBeJoined : done.flows, next.flows));
@@ -241,32 +284,82 @@ public final class DrivenPlane implements DataPlane {
                         Sets.difference(next.entries, done.entries),
                         Sets.difference(done.entries, next.entries),
                         Sets.difference(next.flows, done.flows));
-        driver.send(order, result -> loop.execute(() -> onResult(next, order, result)));
+        driver.send(order, result -> loop.execute(() -> onResult(next, order, trial, result)));
     }
 
-    private void onResult(State ordered, Order order, Result result) {
-        underWay = false;
+    private State state() {
+        return new State(changes, Set.copyOf(entries.elementSet()), Set.copyOf(flows.elementSet()), loadKbps);
+    }
+
+    private State stateWith(List<Change> wanted) {
+        long delivered = changes;
+        Map<Long, @Nullable Flow> before = new HashMap<>();
+        wanted.forEach(change -> before.put(change.getViewer(), seats.get(change.getViewer())));
+        for (Change change : wanted) {
+            Feed feed = new Feed(change.getChannel(), change.getKbps(), change.getAddress(), change.getSource());
+            seat(change.getViewer(), feed.kbps() == 0 ? null : feed.flow());
+        }
+        State tried = state();
+        before.forEach(this::seat);
+        changes = delivered;
+        return new State(delivered, tried.entries, tried.flows, loadKbps);
+    }
+
+    private void onResult(State ordered, Order order, @Nullable Trial trial, Result result) {
         if (result.error() == null) {
-            done = ordered;
+            onDone(ordered);
             awaitsTable &= !order.whole();
             mayBeJoined.removeAll(order.leave());
-            counted.setLoad(done.loadKbps, clockUs.getAsLong());
         } else {
             wholeDueUs = Long.MIN_VALUE;
             changes++;
         }
-        // An error may hold the time, and must not fill the log.
-        if ((error == null) != (result.error() == null) || (error != null && sentUs - loggedUs > LOG_EVERY_US)) {
-            loggedUs = sentUs;
-            error = result.error();
-            LOG.warn("The switch's driver {}", error == null ? "works again" : "has failed: " + error);
+        if (trial == null) {
+            noteError(result.error());
+        } else if (result.error() == null) {
+            onTaken(trial);
+        } else {
+            onRefused(trial, result.error());
         }
+        underWay = false;
         if (result.ports() != null && !result.ports().equals(present)) {
             present = result.ports();
             followPorts();
         }
         confirmWhatIsDone();
         sendChanges();
+    }
+
+    private void onDone(State state) {
+        done = state;
+        counted.setLoad(state.loadKbps, clockUs.getAsLong());
+    }
+
+    /** An error may hold the time, and must not fill the log. */
+    private void noteError(@Nullable String next) {
+        if ((error == null) != (next == null) || (error != null && sentUs - loggedUs > LOG_EVERY_US)) {
+            loggedUs = sentUs;
+            error = next;
+            LOG.warn("The switch's driver {}", error == null ? "works again" : "has failed: " + error);
+        }
+    }
+
+    /** The switch has what is now delivered, so that needs no second order. */
+    private void onTaken(Trial trial) {
+        trial.then.accept(true);
+        if (done.entries.equals(entries.elementSet()) && done.flows.equals(flows.elementSet())) {
+            onDone(new State(changes, done.entries, done.flows, loadKbps));
+        }
+    }
+
+    /** The answer waits for the whole order that undoes whatever part was done. */
+    private void onRefused(Trial trial, String cause) {
+        if (!hasLatelyRefused()) {
+            LOG.warn("The switch has refused a join or a move: {}", cause);
+        }
+        refusal = cause;
+        refusedUs = clockUs.getAsLong();
+        waiting.add(new Confirmation(changes, () -> trial.then.accept(false)));
     }
 
     private void confirmWhatIsDone() {
