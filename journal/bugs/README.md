@@ -91,6 +91,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [expired-certificate-clears-its-alarm](expired-certificate-clears-its-alarm.md): The `certificate` alarm went away when the certificate expired.
 - [expired-pass-works-in-later-session](expired-pass-works-in-later-session.md): An expired pass works again in every later session.
 - [expired-ticket-401-after-site-reboot](expired-ticket-401-after-site-reboot.md): An agent without its table told web players that their sessions were gone.
+- [expired-ticket-leaves-at-a-restarted-agent](expired-ticket-leaves-at-a-restarted-agent.md): An expired ticket ended a later session at a restarted agent.
 - [export-to-full-disk-succeeds](export-to-full-disk-succeeds.md): Commands exited with 0 when their output could not be written.
 - [failed-sync-read-as-saved](failed-sync-read-as-saved.md): Bytes whose sync had failed were read back as saved.
 - [failed-trials-never-back-off](failed-trials-never-back-off.md): A seldom reporter's failed trials never back off.
@@ -284,6 +285,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [removed-device-wedges-fallen-site](removed-device-wedges-fallen-site.md): Removing a device wedged a site that had fallen back.
 - [removed-sites-overrides-take-room](removed-sites-overrides-take-room.md): The overrides of a removed site took room for good.
 - [renamed-region-ends-its-rules](renamed-region-ends-its-rules.md): Renaming a region ended its rules.
+- [renewal-by-pass-is-ignored](renewal-by-pass-is-ignored.md): A renewal that only its pass showed left the old ticket in charge.
 - [renewal-fails-over-to-the-standby](renewal-fails-over-to-the-standby.md): Every renewal of a certificate made the standby take over.
 - [renewal-opens-every-site-again](renewal-opens-every-site-again.md): Renewing an owner's certificate opened all its sites again.
 - [repeat-keeps-old-expiry](repeat-keeps-old-expiry.md): A cut with no end was confirmed, and expired all the same.

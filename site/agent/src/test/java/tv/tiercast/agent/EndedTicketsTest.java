@@ -16,6 +16,7 @@ import tv.tiercast.agent.web.SimulatedBrowser;
 import tv.tiercast.agent.web.SimulatedWebPort;
 import tv.tiercast.agent.web.SimulatedWebPort.Connection;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.SiteKey;
@@ -151,6 +152,38 @@ class EndedTicketsTest {
     }
 
     @Test
+    void aRenewalThatOnlyItsPassShowsTakesTheSessionOver() {
+        Ticket old = next(CRITICAL, 10, "");
+        tune(old, 5).close();
+
+        greet(web.connectWithPassOf(next(STANDARD, 0, "")));
+        rig.run(15_000);
+
+        assertThat(rig.holdings.get(1L).getPriority()).isEqualTo(STANDARD);
+        assertThat(greet(web.connectWithPassOf(old))).isEmpty();
+        tune(old, 0);
+        assertThat(rig.holdings).containsKey(1L);
+    }
+
+    @Test
+    void anExpiredTicketEndsNoSessionAtAnAgentThatHasYetToReadTheTable() {
+        Ticket old = next(STANDARD, 1, "");
+        rig.run(3_000);
+        tune(next(STANDARD, 0, ""), 5).close();
+        var apart = rig.world.network().partition(rig.agent, rig.forwarder);
+        restartAgent();
+
+        Player stale = new Player(rig, old);
+        stale.ask(0);
+        rig.run(2_000);
+        apart.heal();
+        rig.run(15_000);
+
+        assertThat(rig.holdings).containsKey(1L);
+        assertThat(stale.settled.getReason()).isEqualTo(Reason.TICKET_EXPIRED);
+    }
+
+    @Test
     void aTicketThatWasShownBetweenSessionsDoesNotSetTheNextOnesPriority() {
         Ticket own = next(CRITICAL, 0, "");
         greet(web.connect(next(STANDARD, 0, "")));
@@ -198,14 +231,15 @@ class EndedTicketsTest {
     }
 
     @Test
-    void aPassHearsNoAssignmentAndTakesNeitherThePriorityNorTheNewsFromItsViewer() {
+    void anOlderPassHearsNoAssignmentAndTakesNeitherThePriorityNorTheNewsFromItsViewer() {
+        Ticket older = next(STANDARD, 0, "");
         Player viewer = new Player(rig, next(CRITICAL, 0, ""));
         viewer.tune(5);
         rig.run(4_000);
         viewer.reporting = false;
         rig.run(100);
 
-        List<ToViewer> heard = greet(web.connectWithPassOf(next(STANDARD, 0, "")));
+        List<ToViewer> heard = greet(web.connectWithPassOf(older));
         rig.controllers.declare(800);
         rig.run(2_000);
 

@@ -157,7 +157,10 @@ class TicketModelTest {
         if (wish == LEAVE && mayHear(ticket)) {
             governing = null;
             shownInSession.clear();
-        } else if (isValid(ticket) && way != Way.PASS && (governing != null || wish != SHOW)) {
+        } else if (way == Way.PASS) {
+            governing =
+                    governing != null && isValid(ticket) && issuedUs(ticket) > issuedUs(governing) ? ticket : governing;
+        } else if (isValid(ticket) && (governing != null || wish != SHOW)) {
             shownInSession.add(ticket);
             if (governing == null || !isValid(governing) || issuedUs(ticket) > issuedUs(governing)) {
                 governing = ticket;

@@ -89,6 +89,21 @@ record Entitlement(Priority priority, TicketTerm term) {
         session.reviewTickets();
     }
 
+    /**
+     * Notes the ticket of a pass for reports, and returns whether it now governs. A player may show its renewal in no other
+     * way. But a pass may come from a log, so it neither wins a tie nor brings an older ticket back.
+     */
+    static boolean weighPass(Session session, Credential ticket, Keyring keyring) {
+        Credential shown = governing(session, keyring);
+        boolean renews = session.isMember()
+                && !keyring.expired(ticket)
+                && ticket.issuedUs() > (shown != null ? shown.issuedUs() : session.ticketIssuedUs);
+        if (renews) {
+            weigh(session, ticket, false, keyring);
+        }
+        return renews;
+    }
+
     /** Null unless it has been shown to this agent. For a member it is then the one in the ledger. */
     private static @Nullable Credential governing(Session session, Keyring keyring) {
         Credential shown = session.newestTicket;

@@ -335,6 +335,9 @@ public final class ViewerMessageHandler {
     private void onRequest(Session session, Credential ticket, FromViewer message, ViewerEndpoint from, long nowMs) {
         hadRequests = true;
         Request request = message.getRequest();
+        if (request.getChannel() == 0 && !site.caughtUp() && !session.isMember() && keyring.expired(ticket)) {
+            return; // the site may yet turn out to have a session that another ticket governs
+        }
         // A retry from before this clock may still bear a report that is dated on the old one.
         boolean datedHere = request.getMadeUnder() == clockId(session);
         if (datedHere && request.hasReport() && request.getReport().getMeasuredMs() <= nowMs + MAX_LEAD_MS) {
@@ -418,6 +421,9 @@ public final class ViewerMessageHandler {
     private void settle(Session session, Credential ticket, ViewerEndpoint from) {
         if (from.onlyReports()) {
             session.setContactChanged(session.contactChanged() || session.lastAgent != null);
+            if (Entitlement.weighPass(session, ticket, keyring)) {
+                sessions.doubtPriority(session);
+            }
             return;
         }
         boolean moved = session.proven() && session.fingerprint() != from.fingerprint();

@@ -225,6 +225,9 @@ public final class ViewerUdpPort implements ViewerLane.Door {
             shedder.onBadTicket(from, nowMs);
             return Cause.BAD_TICKET;
         }
+        if (message.hasHello() && reception.keyring().expired(ticket) && !reception.canAnswer()) {
+            return Cause.NOT_READY;
+        }
         if (session != null && !session.honours(ticket)) {
             if (message.hasCheckIn() || reception.keyring().isRetired(ticket.keyId())) {
                 return Cause.BAD_TICKET;
