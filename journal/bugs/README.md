@@ -319,6 +319,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [restore-revives-withdrawn-tiers](restore-revives-withdrawn-tiers.md): A restore brought withdrawn tiers back.
 - [restore-revokes-tokens-late](restore-revokes-tokens-late.md): After a quick restore, a revoked token worked for up to 30 s.
 - [restore-shrinks-uplink-parks-viewers](restore-shrinks-uplink-parks-viewers.md): A restore put a site's old uplink back.
+- [restore-stops-the-replacement](restore-stops-the-replacement.md): A restore stopped the machine that had replaced a stopped one.
 - [restore-undoes-applied-uplink](restore-undoes-applied-uplink.md): A network that was applied after a restore was undone, or undid too much.
 - [restore-undoes-change-made-during-upgrade](restore-undoes-change-made-during-upgrade.md): A restore undid an uplink that a controller of 0.4.0 had changed.
 - [restore-voids-leave-to-park](restore-voids-leave-to-park.md): A restore voided a leave to park, and confused lost versions.

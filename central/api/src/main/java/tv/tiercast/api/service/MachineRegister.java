@@ -139,10 +139,10 @@ final class MachineRegister {
         }
     }
 
-    /** It follows the last order since it enrolled. A stop of the machine that it replaced may have been meant for it too. */
+    /** It follows the last order since it enrolled. An earlier stop was meant for the machine that it replaced. */
     void takeBack(MachineRecord handedBack) {
         MachineRecord known = find(handedBack.getSite(), handedBack.getName());
-        boolean stopped = known.getEnrolled().getStopped();
+        boolean stopped = false;
         for (RenewalOrder order : orders) {
             if (order.getWallS() >= handedBack.getEnrolled().getWallS()
                     && isFor(order.getMachine(), handedBack.getName())
