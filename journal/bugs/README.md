@@ -18,6 +18,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [backup-lacks-confirmed-budgets](backup-lacks-confirmed-budgets.md): A backup without a quorum lacked confirmed budgets.
 - [bad-last-batch-passes-for-torn](bad-last-batch-passes-for-torn.md): A bad byte in a log's last batch passed for a torn write.
 - [basic-viewers-marks-go-stale](basic-viewers-marks-go-stale.md): The report misjudged `basic` viewers.
+- [box-keeps-its-old-row](box-keeps-its-old-row.md): A box kept its old priority if its row changed while the relay restarted.
 - [bridge-forgets-a-draining-groups-bursts](bridge-forgets-a-draining-groups-bursts.md): A bursty group's gap is forgotten while it drains.
 - [bridge-handoff-takes-the-new-tier-back](bridge-handoff-takes-the-new-tier-back.md): A handoff took the new tier back.
 - [bridge-hidden-entry-after-adding-source](bridge-hidden-entry-after-adding-source.md): A line kept two groups after a group was given a source.
@@ -111,6 +112,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [flushed-rules-let-a-query-out](flushed-rules-let-a-query-out.md): A query could leave while the firewall was reloaded.
 - [follow-ends-at-an-outage](follow-ends-at-an-outage.md): `events --follow` ended at the first call that failed.
 - [forgotten-source-takes-late-cut](forgotten-source-takes-late-cut.md): A late cut took effect once 64 other sources had come and gone.
+- [forwarder-misses-wrong-checksums](forwarder-misses-wrong-checksums.md): The forwarder took damaged RTP for whole.
 - [forwarder-restart-costs-the-owner-its-sites](forwarder-restart-costs-the-owner-its-sites.md): On a thin link, a forwarder's restart cost a healthy owner some of its sites.
 - [founder-starts-without-its-peer](founder-starts-without-its-peer.md): A grown cluster's founder started without `--peer`.
 - [founders-old-disk-splits-cluster](founders-old-disk-splits-cluster.md): A founder's old disk made a second cluster.
@@ -130,6 +132,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [hls-example-leaves-its-tier](hls-example-leaves-its-tier.md): The hls example left its tier after one failed segment.
 - [hls-example-measures-the-pace](hls-example-measures-the-pace.md): The hls example took a low-latency stream's pace for its link.
 - [hls-page-loses-site-after-takeover](hls-page-loses-site-after-takeover.md): The hls example lost its site at the first change after a takeover.
+- [hls-waits-at-a-hung-relay](hls-waits-at-a-hung-relay.md): An HLS player waited for ever at a relay that hung.
 - [hold-down-ends-early-after-a-pause](hold-down-ends-early-after-a-pause.md): After a record had expired, hold-downs ended over a second early.
 - [holds-stand-still](holds-stand-still.md): Room was kept for over 10 s after an agent's clock stood still.
 - [hung-disk-stops-moving-shard](hung-disk-stops-moving-shard.md): A leader with a hung disk stops its shards.
@@ -228,6 +231,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [opening-carries-out-what-nobody-was-told](opening-carries-out-what-nobody-was-told.md): An opening carried out what nobody had been told.
 - [overload-refuses-critical-for-basic](overload-refuses-critical-for-basic.md): Under overload, critical joins were refused while basic viewers were served.
 - [override-asked-for-ever](override-asked-for-ever.md): An override on a removed channel was asked for every 2 s.
+- [overtaken-rtp-counts-as-lost](overtaken-rtp-counts-as-lost.md): An RTP datagram that was overtaken counted as lost.
 - [own-loss-under-the-peak-strands-viewers](own-loss-under-the-peak-strands-viewers.md): Own loss just above a shared one strands viewers on the lowest tier.
 - [own-overflow-under-the-peak-is-never-lowered](own-overflow-under-the-peak-is-never-lowered.md): An overflow that a quarter of the viewers have is never lowered.
 - [owner-cut-from-viewers-drops-them](owner-cut-from-viewers-drops-them.md): An owner that its viewers could not reach dropped them all.
@@ -278,7 +282,10 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [region-cut-misses-sites](region-cut-misses-sites.md): A region's cut missed sites whose region differed in punctuation.
 - [relay-blames-the-line-for-its-own-faults](relay-blames-the-line-for-its-own-faults.md): The relay took its machine's faults for the line's loss, and missed the real loss.
 - [relay-does-not-follow-its-site](relay-does-not-follow-its-site.md): A relay lost its site after a takeover or a move.
+- [relay-ends-a-session-on-the-same-channel](relay-ends-a-session-on-the-same-channel.md): The relay ended a session that another player had joined on the same channel.
 - [relay-ends-another-players-session](relay-ends-another-players-session.md): The relay retuned and ended another player's session.
+- [relay-queries-without-a-sender](relay-queries-without-a-sender.md): A snooping switch learnt no router port from the relay's queries.
+- [relay-slews-its-clock-too-far](relay-slews-its-clock-too-far.md): A relayed stream's clock left MPEG-TS's tolerance.
 - [remade-token-inherits-sequence](remade-token-inherits-sequence.md): A token that was made again inherited its name's sequence.
 - [remove-leaves-two-controllers](remove-leaves-two-controllers.md): `cluster remove` could leave two controllers.
 - [removed-controllers-number-given-again](removed-controllers-number-given-again.md): A removed controller's number was given again.
@@ -288,6 +295,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [renewal-by-pass-is-ignored](renewal-by-pass-is-ignored.md): A renewal that only its pass showed left the old ticket in charge.
 - [renewal-fails-over-to-the-standby](renewal-fails-over-to-the-standby.md): Every renewal of a certificate made the standby take over.
 - [renewal-opens-every-site-again](renewal-opens-every-site-again.md): Renewing an owner's certificate opened all its sites again.
+- [renewed-phone-loses-its-picture](renewed-phone-loses-its-picture.md): A phone that renewed its ticket lost its picture at its next move.
 - [repeat-keeps-old-expiry](repeat-keeps-old-expiry.md): A cut with no end was confirmed, and expired all the same.
 - [repeated-hour-is-read-as-the-first](repeated-hour-is-read-as-the-first.md): In the repeated hour, `why --at` looked an hour too early.
 - [repeated-mends-choke-the-link](repeated-mends-choke-the-link.md): One cut at a large site filled its control link with copies of its table.
@@ -352,6 +360,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [rollback-is-not-what-was-shown](rollback-is-not-what-was-shown.md): A rollback gives something other than its preview.
 - [room-taken-from-a-lossy-viewer](room-taken-from-a-lossy-viewer.md): A lower priority took the room of a viewer that had been lowered for loss.
 - [rounded-mtp-strands-a-paced-player](rounded-mtp-strands-a-paced-player.md): A rounded `mtp` kept a paced player on its lowest tier.
+- [rtp-numbers-lost-with-the-notes](rtp-numbers-lost-with-the-notes.md): An RTP box froze when the relay's notes were lost.
 - [rtp-numbers-start-again](rtp-numbers-start-again.md): An RTP receiver froze whenever its stream was opened again.
 - [run-passes-though-nobody-is-raised](run-passes-though-nobody-is-raised.md): The checker passed a run in which half of the viewers were never raised.
 - [safe-to-restart-on-old-news](safe-to-restart-on-old-news.md): The API called a restart safe on news that was 3 s old.
@@ -484,6 +493,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [withdrawn-change-old-address](withdrawn-change-old-address.md): A withdrawn change of channel gave a whole group its old address back.
 - [withdrawn-reading-returns](withdrawn-reading-returns.md): A withdrawn reading came back after a forwarder's restart.
 - [wobble-counts-as-recovery](wobble-counts-as-recovery.md): A tick of 10 kbit/s counted as a recovery.
+- [woken-relay-retunes-boxes](woken-relay-retunes-boxes.md): A replaced relay that woke changed boxes' channels.
 - [wrong-agent-clock-judges-tickets](wrong-agent-clock-judges-tickets.md): Tickets expired by the agent's own clock.
 - [wrong-clock-blocks-cuts](wrong-clock-blocks-cuts.md): One fast clock silenced a source.
 - [wrong-cursor-fills-heap](wrong-cursor-fills-heap.md): A wrong cursor ran the controller out of memory.

@@ -8,6 +8,6 @@
 
 **Fix.** Those filters are read. A netdev rule with `limit` or `fwd` is a shaper of unknown rate, unless it is for another protocol than UDP. Without that exception a common limit on ICMP would stop a monitor from starting.
 
-**Limit.** The kernel shows nftables only with `CAP_NET_ADMIN`. A forwarder has that. A monitor under the shipped unit does not, and still misses such rules.
+**Limit.** The kernel shows nftables only with `CAP_NET_ADMIN`. A forwarder has that. The monitor's unit had not, and now has, though a monitor that is broken into can then change the host's network. The kernel has no right to read alone. Refusing to start without it lost on reading: it would stop every monitor that is run by hand, or under 0.6.0's unit, for a rule that few hosts have. No test runs the unit under systemd.
 
 **Test.** `KernelStateIT`, the story `sharedFiltersAndTheFirewallsShapersAreSeen`.

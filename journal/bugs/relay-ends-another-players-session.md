@@ -8,6 +8,6 @@
 
 **Fix.** It leaves only a session in which its own request was admitted, or which it has from the last relay. A phone whose channel is changed by another gives up without leaving. A lapsed ticket starts nothing.
 
-**Still open.** If the other player joins the same channel, the relay hears nothing of it, and leaves 15 s after the phone. Only the agent can tell, by knowing who asked last.
+**Left for later:** a player that joins [the same channel](relay-ends-a-session-on-the-same-channel.md).
 
 **Test.** `PhonesTest.aSessionThatAnotherPlayerHasTunedIsLeftToIt` and the two after it.

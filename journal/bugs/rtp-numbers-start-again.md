@@ -8,7 +8,7 @@
 
 **Fix.** The numbers belong to the line and the address (`RtpNumbers`), and go into the relay's notes. The next relay goes on 2,500 further, which is more than 40 Mbit/s send between two notes and less than RFC 3550's restart. The SSRC is the group.
 
-**Not done.** Numbers cannot come from the clock, since they must follow on at any rate. So they still start again if the forwarder loses the notes as the relay fails (`rtpNumbersGoOnWithoutTheLastRelaysNotes`, an expected failure).
+**Not done.** Numbers cannot come from the clock, since they must follow on at any rate. Without notes, they [go looking for the box](rtp-numbers-lost-with-the-notes.md).
 Of two boxes with one address, the one that stays still pauses for 0.2 s when the other changes channel. Keeping its stream until it answers would make every change on such a line a second session, which a full site refuses.
 
 **Test.** `UnusualBoxesTest.rtpNumbersGoOnThroughAFlapARejoinAndATakeover`.

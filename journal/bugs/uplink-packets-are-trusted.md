@@ -8,6 +8,6 @@
 
 **Fix.** `UdpUnpacker` cuts joined RTP at the second header, and verifies a checksum for which neither the kernel nor the card vouches. Numbers go back only after two in a row.
 
-**Still open.** The forwarder copies only the start of RTP, so only the relay sees its wrong checksums. An overtaken datagram is still dropped, since keeping it takes a buffer that delays all others. The relay's clock is still slewed by up to 500 in a million, where the standard has 30: an existing test demands that a sender which is 100 off be followed. The last two have expected failures.
+**Left for later,** and since fixed: [the forwarder's checksums](forwarder-misses-wrong-checksums.md), [overtaken datagrams](overtaken-rtp-counts-as-lost.md) and [the clock](relay-slews-its-clock-too-far.md).
 
 **Test.** `UdpUnpackerTest`, and `PacketReaderTest.oneStaleDatagramIsNeitherPlayedNorARestartButTwoInARowAre`. None of this was run on a whole site.

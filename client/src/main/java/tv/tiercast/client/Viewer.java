@@ -66,7 +66,7 @@ public final class Viewer {
     /** The port's, as this viewer last read or wrote them. */
     private ViewerPort.Whereabouts shared;
 
-    private record Wish(int channel, CompletableFuture<Answer> answer) {}
+    private record Wish(int channel, long endsKey, CompletableFuture<Answer> answer) {}
 
     /** @param device a name that the operator defined, such as {@code tv} */
     public Viewer(Platform platform, Address agent, Ticket ticket, String device, ViewerListener listener) {
@@ -140,12 +140,21 @@ public final class Viewer {
         if (channel < 1 || channel > MAX_CHANNEL) {
             throw new BadInputException("channel " + channel + " is not from 1 to " + MAX_CHANNEL);
         }
-        return ask(channel);
+        return ask(channel, 0);
     }
 
     /** Ends the session. Without it the site keeps the viewer's place for 260 s. */
     public CompletableFuture<Answer> leave() {
-        return ask(0);
+        return leave(0);
+    }
+
+    /**
+     * The same, but refused as superseded if another player has been admitted as this viewer since.
+     *
+     * @param requestKey {@code made_under ^ id} of the answer that admitted this player; 0 for any
+     */
+    public CompletableFuture<Answer> leave(long requestKey) {
+        return ask(0, requestKey);
     }
 
     /** Says Hello without asking for anything. If the viewer has a place from before, the listener is told of it. */
@@ -165,8 +174,8 @@ public final class Viewer {
         abandon();
     }
 
-    private CompletableFuture<Answer> ask(int channel) {
-        Wish wish = new Wish(channel, new CompletableFuture<>());
+    private CompletableFuture<Answer> ask(int channel, long endsKey) {
+        Wish wish = new Wish(channel, endsKey, new CompletableFuture<>());
         owed.add(wish);
         if (stopped) {
             abandon();
@@ -199,7 +208,7 @@ public final class Viewer {
     private void askNext() {
         noticeSleep();
         if (!session.busy() && !wishes.isEmpty()) {
-            session.request(wishes.get(0).channel(), nowUs());
+            session.request(wishes.get(0).channel(), wishes.get(0).endsKey(), nowUs());
         }
     }
 

@@ -98,6 +98,7 @@ public final class ViewerSession {
     private boolean heardAnswer;
     private boolean heardPending;
     private long madeUnder;
+    private long endsKey;
     private long requestId;
     private long requestSinceUs;
     private long requestAtUs = NEVER;
@@ -152,10 +153,16 @@ public final class ViewerSession {
 
     /** Joins or changes to a channel, or leaves for channel 0, and keeps asking until it is settled. */
     public void request(int channel, long nowUs) {
+        request(channel, 0, nowUs);
+    }
+
+    /** @param endedKey unless 0, a leave ends only a session that was last asked for under this key */
+    public void request(int channel, long endedKey, long nowUs) {
         if (busy() || channel < 0) {
             throw new IllegalStateException("cannot ask for channel " + channel + (busy() ? " while busy" : ""));
         }
         wantedChannel = channel;
+        endsKey = endedKey;
         firstRetryUs = nowUs - repliedUs > SLOW_REPLY_COUNTS_US ? FIRST_RETRY_US : firstRetryUs;
         if (welcomed && !moving) {
             sendRequest(nowUs);
@@ -499,6 +506,7 @@ public final class ViewerSession {
                 .setMadeUnder(madeUnder)
                 .setId(requestId)
                 .setChannel(wantedChannel)
+                .setEndsKey(endsKey)
                 .setDevice(device);
         Report report = newestReport();
         Request request = (report == null ? builder : builder.setReport(report)).build();

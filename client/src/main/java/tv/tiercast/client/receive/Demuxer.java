@@ -58,7 +58,7 @@ final class Demuxer implements PieceSource {
 
     void onDatagram(byte[] data, int length, long nowMs) {
         heardMs = nowMs;
-        reader.onDatagram(data, length);
+        reader.onDatagram(data, length, nowMs);
     }
 
     @Override
@@ -73,6 +73,7 @@ final class Demuxer implements PieceSource {
 
     @Override
     public void flush() {
+        reader.flush();
         framesByPid.values().forEach(FrameAssembler::flush);
     }
 

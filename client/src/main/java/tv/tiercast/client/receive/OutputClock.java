@@ -21,11 +21,12 @@ final class OutputClock {
     /** Longer than one tier waits for another, or a network holds a stream up. */
     private static final long LATE_FOR_MS = 1_500;
 
-    /** A delay that is 10 ms out of bounds changes the rate by 50 in a million. */
+    /** A delay that is 2 ms out of bounds changes the rate by 10 in a million. */
     private static final double SLEW_PER_MS = 5e-6;
+    /** What ISO/IEC 13818-1 allows. Only to keep up with the sender's own clock does it go further from the machine's. */
+    private static final double MOST_SLEW = 30e-6;
 
-    private static final double MOST_SLEW = 500e-6;
-
+    private final SenderDrift drift = new SenderDrift();
     private boolean running;
     private boolean jumped;
     private double aheadTicks;
@@ -62,7 +63,9 @@ final class OutputClock {
             return delayMs > 0;
         }
         long excessMs = delayMs - Longs.constrainToRange(delayMs, LEAST_DELAY_MS / 2, MOST_DELAY_MS);
-        double slew = Doubles.constrainToRange(excessMs * SLEW_PER_MS, -MOST_SLEW, MOST_SLEW);
+        drift.onPicture((double) delayMs + aheadTicks / TICKS_PER_MS, nowMs);
+        double slew = Doubles.constrainToRange(
+                excessMs * SLEW_PER_MS, Math.min(-MOST_SLEW, drift.rate()), Math.max(MOST_SLEW, drift.rate()));
         aheadTicks += slew * Math.max(0, nowMs - followedMs) * TICKS_PER_MS;
         followedMs = nowMs;
         return false;

@@ -18,7 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.client.receive.StreamPiece.ClockReading;
 import tv.tiercast.protocol.ts.TsPackets;
-import tv.tiercast.testing.OpenBug;
 
 class PacedPlayerTest {
     /** The 33 bits of a timestamp run out after 3 s. */
@@ -186,16 +185,17 @@ class PacedPlayerTest {
     }
 
     @Test
-    void theClockStaysWithinThirtyInAMillion() {
+    void theClockStaysWithinThirtyInAMillionWhateverStepsItsDelayTakes() {
         OutputClock clock = new OutputClock();
         clock.set(0, 0);
-        for (long atMs = 0; atMs <= 10_000; atMs += 40) {
-            assertThat(clock.follow((atMs + 50) * TICKS_PER_MS, atMs)).isFalse();
+        for (long fromMs = 0; fromMs < 3_600_000; fromMs += 10_000) {
+            long before = clock.ticksAt(fromMs);
+            long delayMs = 50 - fromMs / 600_000 * 20;
+            for (long atMs = fromMs; atMs < fromMs + 10_000; atMs += 40) {
+                assertThat(clock.follow((atMs + delayMs) * TICKS_PER_MS, atMs)).isFalse();
+            }
+            assertThat(since(before, clock.ticksAt(fromMs))).isBetween(-28L, 28L);
         }
-
-        OpenBug.breaks(
-                "A relayed stream's clock is slewed by more than MPEG-TS allows.",
-                () -> assertThat(clock.ticksAt(10_000) - 10_000 * TICKS_PER_MS).isBetween(-28L, 28L));
     }
 
     private TierCache send(Broadcast broadcast) {

@@ -14,19 +14,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.client.Measurement;
 import tv.tiercast.client.receive.Broadcast.Datagram;
 import tv.tiercast.protocol.ts.PacketReader;
-import tv.tiercast.testing.OpenBug;
 
 class PacketReaderTest {
     private final List<Datagram> sent = Broadcast.lettered('A', 0).datagrams();
     private final LossMeter meter = new LossMeter(0);
     private final ByteArrayOutputStream read = new ByteArrayOutputStream();
     private final PacketReader reader = new PacketReader(meter, (data, at) -> read.write(data, at, 188));
+    private long nowMs;
 
     @Test
     void bareDatagramsAreCountedByContinuity() {
         for (int i = 0; i < 400; i++) {
             if (i % 20 != 10) {
-                reader.onDatagram(sent.get(i).bytes(), 1316);
+                reader.onDatagram(sent.get(i).bytes(), 1316, nowMs);
             }
         }
 
@@ -129,12 +129,25 @@ class PacketReaderTest {
     }
 
     @Test
-    void aDatagramThatIsOvertakenIsNoLoss() {
-        List.of(1, 3, 2, 4).forEach(this::rtp);
+    void datagramsThatAreOvertakenAreReadInOrderAndAreNoLoss() {
+        byte[] stream = noise(8);
+        for (int i : new int[] {0, 2, 1, 5, 4, 5, 6, 3, 7}) {
+            ByteBuffer datagram = ByteBuffer.allocate(12 + 188).putShort((short) 0x8021);
+            datagram.putShort((short) (65_533 + i)).putLong(0).put(stream, i * 188, 188);
+            reader.onDatagram(datagram.array(), datagram.position(), nowMs += 5);
+        }
 
-        OpenBug.breaks(
-                "An RTP datagram that is overtaken is dropped, and counts as lost.",
-                () -> assertThat(meter.take(1000).lossPpm()).isZero());
+        assertThat(read.toByteArray()).isEqualTo(stream);
+        assertThat(meter.take(1000).lossPpm()).isZero();
+    }
+
+    @Test
+    void oneThatIsLostHoldsTheRestUpOnlyBriefly() {
+        assertThat(List.of(rtp(1), rtp(3))).containsExactly(true, false);
+        nowMs += 30;
+
+        assertThat(List.of(rtp(4), rtp(2))).containsExactly(true, false);
+        assertThat(meter.take(1000).lossPpm()).isEqualTo(250_000);
     }
 
     private boolean rtp(int sequence) {
@@ -145,13 +158,13 @@ class PacketReaderTest {
         ByteBuffer datagram = ByteBuffer.allocate(12 + 1316).putShort((short) 0x8021);
         datagram.putShort((short) sequence).putLong(sender).put(sent.get(0).bytes());
         read.reset();
-        reader.onDatagram(datagram.array(), datagram.position());
+        reader.onDatagram(datagram.array(), datagram.position(), nowMs);
         return read.size() > 0;
     }
 
     private void send(byte[] stream, int from, int until) {
         byte[] datagram = Arrays.copyOfRange(stream, from, Math.min(until, stream.length));
-        reader.onDatagram(datagram, datagram.length);
+        reader.onDatagram(datagram, datagram.length, nowMs);
     }
 
     /** Packets of one PID with random payloads, so that a datagram may start with any byte. */

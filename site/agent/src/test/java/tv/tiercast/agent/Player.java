@@ -118,6 +118,12 @@ final class Player implements SessionHost {
         return outcome(2_000);
     }
 
+    Answer leaveAfter(Answer admission) {
+        settled = null;
+        loop.execute(() -> session.request(0, admission.getMadeUnder() ^ admission.getId(), nowUs()));
+        return outcome(2_000);
+    }
+
     Answer outcome(long limitMs) {
         rig.await("a final answer", limitMs, () -> settled != null);
         return settled;

@@ -23,6 +23,18 @@ class RequestsTest {
     private final AgentRig rig = new AgentRig();
 
     @Test
+    void aLeaveThatNamesItsAdmissionEndsNoLaterOne() {
+        Player viewer = rig.player(1);
+        Answer first = viewer.tune(119);
+        Answer later = viewer.tune(119);
+
+        assertThat(viewer.leaveAfter(first).getReason()).isEqualTo(Reason.SUPERSEDED);
+        assertThat(viewer.assignment.getChannel()).isEqualTo(119);
+        assertThat(viewer.leaveAfter(later).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+        assertThat(viewer.assignment.getChannel()).isZero();
+    }
+
+    @Test
     void aViewerJoinsChangesChannelAndLeaves() {
         Player viewer = rig.player(1);
         assertThat(viewer.tune(5).getOutcome()).isEqualTo(ADMITTED);

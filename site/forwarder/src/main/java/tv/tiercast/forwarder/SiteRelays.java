@@ -17,6 +17,7 @@ import tv.tiercast.protocol.relay.BoxList;
 import tv.tiercast.protocol.relay.ChannelGuide;
 import tv.tiercast.protocol.relay.RelayBeat;
 import tv.tiercast.protocol.relay.RelayOrders;
+import tv.tiercast.protocol.relay.RelayProcess;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Link;
@@ -35,6 +36,9 @@ final class SiteRelays {
     /** A relay that served under the last forwarder has dialled again by now. */
     private static final long RETURN_US = 1_000_000;
 
+    /** A relay that was only held up closes its connections by itself. An HLS player has 6 s of pictures. */
+    private static final long HUNG_US = 3_000_000;
+
     private static final long ALARM_AFTER_US = 5_000_000;
     private static final int MAX_NOTE_BYTES = 8 << 20;
     private static final int MAX_FAULT_CHARS = 2_000;
@@ -50,6 +54,10 @@ final class SiteRelays {
         BoxList told;
 
         ChannelGuide toldGuide = ChannelGuide.getDefaultInstance();
+
+        /** While it may have phones' connections. */
+        @Nullable
+        RelayProcess holder;
 
         KnownRelay(Link link) {
             this.link = link;
@@ -101,7 +109,8 @@ final class SiteRelays {
             LOG.info("Site {}: relay {} serves the boxes", site, link.peer().name());
             serving = relay;
         }
-        RelayOrders.Builder orders = RelayOrders.newBuilder().setServe(relay.equals(serving));
+        RelayOrders.Builder orders =
+                RelayOrders.newBuilder().setServe(relay.equals(serving)).setBeat(beat.getNumber());
         if (!orders.getServe()) {
             backedUs = nowUs;
         } else if (beat.getServing()) {
@@ -113,6 +122,12 @@ final class SiteRelays {
             notes = beat.hasNotes() && beat.getNotes().size() <= MAX_NOTE_BYTES ? beat.getNotes() : notes;
         } else {
             orders.setNotes(notes);
+        }
+        if (beat.hasProcess()) {
+            relay.holder = orders.getServe() || beat.getServing() ? beat.getProcess() : null;
+        }
+        if (orders.getServe()) {
+            nameHung(relay, orders, nowUs);
         }
         BoxList boxes = tickets.current().orElse(null);
         if (boxes != null && !Objects.equals(boxes, relay.told)) {
@@ -172,9 +187,22 @@ final class SiteRelays {
         return concern.getDetail().isEmpty() ? List.of() : List.of(concern.build());
     }
 
+    private void nameHung(KnownRelay successor, RelayOrders.Builder orders, long nowUs) {
+        for (KnownRelay other : byRun.values()) {
+            if (other.holder != null && silenceUs(other, successor, nowUs) >= HUNG_US) {
+                orders.addHung(other.holder);
+                other.holder = null;
+            }
+        }
+    }
+
+    private static long silenceUs(KnownRelay silent, KnownRelay witness, long nowUs) {
+        return nowUs - Math.max(silent.heardUs, witness.steadySinceUs);
+    }
+
     private boolean mayTakeOver(KnownRelay relay, RelayBeat beat, long nowUs) {
         return serving == null
                 ? beat.getServing() || nowUs - openedUs >= RETURN_US
-                : nowUs - Math.max(serving.heardUs, relay.steadySinceUs) >= SILENT_US;
+                : silenceUs(serving, relay, nowUs) >= SILENT_US;
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -103,6 +104,21 @@ class SiteRelaysTest {
     }
 
     @Test
+    void aReplacedRelayThatStaysSilentIsNamedToItsSuccessorOnce() {
+        beatBothFor(15);
+
+        assertThat(hungNamedTo(second, 20)).isEmpty();
+        assertThat(hungNamedTo(second, 40)).containsExactly(1L);
+    }
+
+    @Test
+    void aSilentStandbyHoldsNoPhoneAndIsLeftAlone() {
+        beatBothFor(15);
+
+        assertThat(hungNamedTo(first, 60)).isEmpty();
+    }
+
+    @Test
     void theForwardersOwnPauseOrRestartReplacesNoRelay() {
         beatBothFor(15);
         rig.forwarder.pause();
@@ -188,6 +204,15 @@ class SiteRelaysTest {
                 .toList();
     }
 
+    private List<Long> hungNamedTo(ForwarderRig.Peer relay, int beats) {
+        List<Long> named = new ArrayList<>();
+        for (int i = 0; i < beats; i++) {
+            beat(relay, ordersOf(relay).getServe()).getHungList().forEach(hung -> named.add(hung.getId()));
+            rig.world.runFor(ofMillis(80));
+        }
+        return named;
+    }
+
     private void beatBothFor(int beats) {
         for (int i = 0; i < beats; i++) {
             beat(first, true);
@@ -199,6 +224,7 @@ class SiteRelaysTest {
     private RelayOrders beat(ForwarderRig.Peer relay, boolean serving) {
         RelayBeat.Builder beat =
                 RelayBeat.newBuilder().setRun(relay.equals(first) ? 1 : 2).setServing(serving);
+        beat.getProcessBuilder().setId(beat.getRun());
         relay.call(0, ForwarderCall.newBuilder().setRelayBeat(serving ? beat.setNotes(NOTES) : beat));
         return ordersOf(relay);
     }

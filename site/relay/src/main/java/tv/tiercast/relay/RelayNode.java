@@ -28,6 +28,7 @@ import tv.tiercast.relay.phone.PhoneDoor;
 import tv.tiercast.relay.phone.Phones;
 import tv.tiercast.relay.play.ChannelSlates;
 import tv.tiercast.relay.play.Showings;
+import tv.tiercast.relay.play.StallGuard;
 import tv.tiercast.relay.play.UplinkTiers;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
@@ -60,6 +61,7 @@ public final class RelayNode implements LinkHandler {
     private final UplinkTiers tiers;
     private final Showings showings;
     private final ViewerPort agent;
+    private final StallGuard stalls;
     private final long run;
     private @Nullable Link forwarder;
 
@@ -87,6 +89,7 @@ public final class RelayNode implements LinkHandler {
         tiers = new UplinkTiers(loop::nowMs, settings.cacheBytes());
         showings = new Showings(platform, loop, tiers, new ChannelSlates(settings.slate(), () -> guide, tiers));
         agent = new ViewerPort(platform, loop, settings.agent(), settings.standby());
+        stalls = new StallGuard(loop);
         ports.tapUplink(tiers);
         ports.listen((port, records) -> loop.execute(() -> onReport(port, records)));
         new Redialer(platform.network(), settings.forwarder(), loop, SILENCE_MS, this);
@@ -124,12 +127,13 @@ public final class RelayNode implements LinkHandler {
     }
 
     private void obey(RelayOrders orders) throws InvalidProtocolBufferException {
+        stalls.onAnswer(orders.getBeat());
         boxes = orders.hasBoxes() ? orders.getBoxes() : boxes;
         guide = orders.hasGuide() ? orders.getGuide() : guide;
         if (orders.getServe() && lines == null) {
             RelayNotes notes = RelayNotes.parseFrom(orders.getNotes());
             skips = tiers.skips(); // no box was harmed by those
-            lines = new BoxLines(loop, agent, ports, showings, settings.addresses());
+            lines = new BoxLines(loop, agent, stalls, ports, showings, settings.addresses());
             lines.setRows(boxes);
             lines.resume(notes);
             openDoor(lines, notes);
@@ -144,12 +148,15 @@ public final class RelayNode implements LinkHandler {
         } else if (lines != null && orders.hasBoxes()) {
             lines.setRows(boxes);
         }
+        if (door != null) {
+            orders.getHungList().forEach(door::evict);
+        }
         ready.complete(null);
     }
 
     private void openDoor(BoxLines served, RelayNotes notes) {
         if (door != null) {
-            Phones opened = new Phones(loop, agent, showings, settings, () -> guide, served::hasViewer);
+            Phones opened = new Phones(loop, agent, stalls, showings, settings, () -> guide, served::hasViewer);
             opened.resume(notes.getPhonesList());
             door.open(call -> loop.execute(() -> opened.onCall(call)));
             phones = opened;
@@ -173,9 +180,13 @@ public final class RelayNode implements LinkHandler {
     private void beat() {
         RelayBeat.Builder beat = RelayBeat.newBuilder()
                 .setRun(run)
+                .setNumber(stalls.onBeat())
                 .setVersion(Release.VERSION)
                 .setServing(lines != null)
                 .setTakesPhones(door != null);
+        if (door != null) {
+            beat.setProcess(door.holder());
+        }
         if (phones != null) {
             phones.tend();
         }

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.client.receive.PacedPlayer;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
@@ -26,7 +27,6 @@ import tv.tiercast.relay.phone.PhoneCall;
 import tv.tiercast.relay.phone.PhoneConnection;
 import tv.tiercast.relay.phone.TcpGauge;
 import tv.tiercast.simulator.Machine;
-import tv.tiercast.testing.OpenBug;
 
 class PhonesTest {
     private static final Ticket TICKET = ticket(7);
@@ -234,6 +234,24 @@ class PhonesTest {
     }
 
     @Test
+    void aStreamGoesOnUnderTheNewestTicketThatAnyCallHasShown() {
+        Ticket newer = ScriptedAgent.KEY.issue(
+                7,
+                Priority.STANDARD,
+                TicketTerm.newBuilder()
+                        .setIssuedUs(TICKET.claims().getIssuedUs() + 1)
+                        .build(),
+                "");
+        Reply stream = call(TS, 2, TICKET);
+        rig.agent.move(7, 0);
+        assertThat(stream.shownAfter(5_000)).isEqualTo(RelayRig.SLATE);
+        call(LIST_OF_TS, 0, newer);
+        rig.agent.move(7, 500);
+
+        assertThat(stream.shownAfter(5_000)).isEqualTo(2);
+    }
+
+    @Test
     void aSessionThatAnotherPlayerHasTunedIsLeftToIt() {
         call(HLS_START, 2, TICKET);
         rig.agent.tune(7, 3);
@@ -250,9 +268,8 @@ class PhonesTest {
         rig.agent.tune(7, 2);
         rig.run(30_000);
 
-        OpenBug.breaks(
-                "The relay ends a stopped phone's session though another player has joined its channel.",
-                () -> assertThat(rig.agent.channelOf(7)).isEqualTo(2));
+        assertThat(rig.agent.channelOf(7)).isEqualTo(2);
+        assertThat(rig.agent.requests).containsExactly("7:2", "7:0");
     }
 
     @Test

@@ -37,6 +37,7 @@ import tv.tiercast.protocol.relay.BoxList;
 import tv.tiercast.protocol.relay.ChannelGuide;
 import tv.tiercast.protocol.relay.RelayBeat;
 import tv.tiercast.protocol.relay.RelayOrders;
+import tv.tiercast.protocol.relay.RelayProcess;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.ts.TsPackets;
 import tv.tiercast.relay.box.IgmpRecord;
@@ -88,6 +89,7 @@ final class RelayRig {
     final Map<Integer, ObjIntConsumer<byte[]>> damage = new HashMap<>();
 
     String serving = "first";
+    boolean answersBeats = true;
     List<String> faults = List.of();
     List<Long> dark = List.of();
     String sendFailure;
@@ -302,6 +304,14 @@ final class RelayRig {
         }
 
         @Override
+        public RelayProcess holder() {
+            return RelayProcess.getDefaultInstance();
+        }
+
+        @Override
+        public void evict(RelayProcess hung) {}
+
+        @Override
         public void close() {}
     }
 
@@ -311,6 +321,9 @@ final class RelayRig {
 
         @Override
         public void onFrame(Link link, byte[] frame) {
+            if (!answersBeats) {
+                return;
+            }
             RelayBeat beat = assertDoesNotThrow(() -> ToForwarder.parseFrom(frame))
                     .getCalls(0)
                     .getRelayBeat();
@@ -322,6 +335,7 @@ final class RelayRig {
             }
             RelayOrders.Builder orders = RelayOrders.newBuilder()
                     .setServe(serves)
+                    .setBeat(beat.getNumber())
                     .setBoxes(rows)
                     .setGuide(guide)
                     .setNotes(notes);

@@ -44,6 +44,7 @@ final class ScriptedAgent {
     private final World world;
     private final DatagramPort port;
     private final Map<Long, Assignment> places = new HashMap<>();
+    private final Map<Long, Long> requestKeys = new HashMap<>();
     private InetSocketAddress relay;
     private long version;
 
@@ -66,6 +67,7 @@ final class ScriptedAgent {
     /** As if another player had asked. */
     void tune(long viewer, int channel) {
         place(viewer, channel, 1_000);
+        requestKeys.put(viewer, -1L);
         if (claims.containsKey(viewer)) {
             send(viewer, ToViewer.newBuilder());
         }
@@ -93,7 +95,11 @@ final class ScriptedAgent {
             Answer.Builder answer = Answer.newBuilder()
                     .setMadeUnder(1)
                     .setId(message.getRequest().getId());
-            if (refusal == null || channel == 0) {
+            long endsKey = message.getRequest().getEndsKey();
+            if (endsKey != 0 && endsKey != requestKeys.get(viewer)) {
+                answer.setOutcome(Answer.Outcome.REFUSED).setReason(Reason.SUPERSEDED);
+            } else if (refusal == null || channel == 0) {
+                requestKeys.put(viewer, answer.getMadeUnder() ^ answer.getId());
                 devices.put(viewer, message.getRequest().getDevice());
                 place(viewer, channel, channel == 0 ? 0 : 1_000);
                 answer.setOutcome(Answer.Outcome.ADMITTED);

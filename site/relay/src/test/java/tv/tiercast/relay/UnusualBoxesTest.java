@@ -71,17 +71,59 @@ class UnusualBoxesTest {
     }
 
     @Test
-    void rtpNumbersGoOnWithoutTheLastRelaysNotes() {
+    void withoutTheLastRelaysNotesRtpNumbersFindABoxWhereverItStands() {
         rig.join(LINE, BOX, 1);
         rig.startRelay("second");
         first.pause();
         rig.forgetNotes();
+        rig.rtpNumbersSent.clear();
         takeOver();
+        rig.run(1_000);
 
         assertThat(rig.seenOn(LINE)).containsExactly(1);
-        OpenBug.breaks(
-                "If the relay and the forwarder fail together, RTP numbers start again.",
-                () -> assertThat(rig.rtpNumbersSent).isSorted());
+        for (int stoodAt = 0; stoodAt < 1 << 16; stoodAt += 97) {
+            // Like ffmpeg, it drops whatever is not ahead of the last that it took.
+            int taken = stoodAt;
+            for (int number : rig.rtpNumbersSent) {
+                taken = (short) (number - taken) > 0 ? number : taken;
+            }
+            assertThat(rig.rtpNumbersSent).endsWith(taken);
+        }
+    }
+
+    @Test
+    void aReplacedRelayThatWakesAsksForNothing() {
+        rig.join(LINE, BOX, 1);
+        rig.startRelay("second");
+        first.pause();
+        rig.serving = "second";
+        for (int channel = 2; channel <= 3; channel++) {
+            rig.run(2_000);
+            rig.leave(LINE, BOX, channel - 1);
+            rig.join(LINE, BOX, channel);
+        }
+        rig.run(2_000);
+        rig.agent.requests.clear();
+        rig.answersBeats = false;
+        first.resume();
+        rig.run(1_000);
+        rig.answersBeats = true;
+        rig.run(5_000);
+
+        assertThat(rig.agent.requests).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theNextRelayAsksAgainForABoxWhoseRowHasChanged(boolean changed) {
+        rig.join(LINE, BOX, 1);
+        rig.startRelay("second");
+        first.pause();
+        rig.rows.clear();
+        rig.addRow(1, LINE, changed ? Priority.BASIC : Priority.PREMIUM);
+        takeOver();
+
+        assertThat(rig.agent.requests).containsOnly("1:1").hasSize(changed ? 2 : 1);
     }
 
     @Test

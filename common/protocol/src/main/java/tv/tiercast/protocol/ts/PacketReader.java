@@ -24,11 +24,6 @@ public final class PacketReader {
         void count(int streamBytes, int packets, int missing);
     }
 
-    /** An RTP number that is further off than this is a sender's restart, as in RFC 3550. */
-    private static final int MOST_LOST = 3_000;
-
-    private static final int MOST_LATE = 100;
-
     /** Few, since filler repeats every 16 datagrams, and after a loss would be taken for a repeat. */
     private static final int DATAGRAMS_REMEMBERED = 4;
 
@@ -50,15 +45,13 @@ public final class PacketReader {
     private final ObjIntConsumer<byte[]> sink;
     private final Map<Integer, Track> tracks = new HashMap<>();
     private final Queue<Integer> lastDatagrams = EvictingQueue.create(DATAGRAMS_REMEMBERED);
+    private final RtpSorter rtp = new RtpSorter(this::onRtp);
     private final CRC32C checksum = new CRC32C();
     private final byte[] straddling = new byte[BYTES];
     /** Most packets follow one of the same PID. */
     private Track lastTrack = new Track(TsPackets.NULL_PID);
 
     private int straddled;
-    private int sequence = -1;
-    private int afterStray = -1;
-    private int sender;
     private int counted;
     private int missing;
 
@@ -68,16 +61,16 @@ public final class PacketReader {
         this.sink = sink;
     }
 
-    public void onDatagram(byte[] data, int length) {
-        counted = 0;
-        missing = 0;
+    public void onDatagram(byte[] data, int length, long nowMs) {
         // The rest of a straddling packet may look like an RTP header.
         boolean goesOn = straddled > 0 && isInStep(data, length, BYTES - straddled);
         int behindHeader = TsDatagrams.firstPacketAt(data, length);
         if (!goesOn && behindHeader > 0 && TsDatagrams.hasPacketAt(data, length, behindHeader)) {
-            onRtp(data, length, behindHeader);
+            rtp.onDatagram(data, length, nowMs);
         } else if (!isRepeat(data, length)) {
-            sequence = -1;
+            rtp.end();
+            counted = 0;
+            missing = 0;
             int first = goesOn ? finishStraddling(data, length) : findFirstPacket(data, length);
             if (first < length || !goesOn) {
                 int end = readPackets(data, length, first);
@@ -88,23 +81,15 @@ public final class PacketReader {
         }
     }
 
-    private void onRtp(byte[] data, int length, int first) {
-        int gap = sequence < 0 || TsDatagrams.rtpSender(data) != sender
-                ? 0
-                : (short) (TsDatagrams.rtpSequence(data) - sequence - 1);
-        if (gap < 0 && gap >= -MOST_LATE) {
-            return; // repeated or overtaken
-        }
-        if (gap < 0 && TsDatagrams.rtpSequence(data) != afterStray) {
-            afterStray = (TsDatagrams.rtpSequence(data) + 1) & 0xFFFF;
-            return; // stale, unless the next follows on from it
-        }
-        afterStray = -1;
-        sequence = TsDatagrams.rtpSequence(data);
-        sender = TsDatagrams.rtpSender(data);
+    /** Gives the packets that wait for an overtaken datagram. */
+    public void flush() {
+        rtp.flush();
+    }
+
+    private void onRtp(byte[] data, int length, int lostDatagrams) {
+        int first = TsDatagrams.firstPacketAt(data, length);
         straddled = 0;
         int unused = readPackets(data, length, first);
-        int lostDatagrams = gap < 0 || gap > MOST_LOST ? 0 : gap;
         meter.count(length - first, PACKETS_PER_DATAGRAM, lostDatagrams * PACKETS_PER_DATAGRAM);
     }
 

@@ -241,7 +241,7 @@ final class AgentRequestQueue {
         lastSeq = 0;
     }
 
-    /** Returns whether the request has stopped waiting. A leave is never refused: its viewer may not ask twice. */
+    /** Returns whether the request has stopped waiting. No obstacle refuses a leave: its viewer may not ask twice. */
     private boolean dispose(PendingRequest ask, boolean open, @Nullable Reason obstacle, long nowMs) {
         RequestHistory history = ask.session.requests;
         boolean ready = open && history.underWay == null && underWay.size() < MAX_UNDER_WAY;
@@ -251,6 +251,8 @@ final class AgentRequestQueue {
             settle(ask, ask.refused(Reason.NO_PORT), nowMs);
         } else if (open && !ask.isOurs() && packages.refuses(ask)) {
             settle(ask, ask.refused(Reason.NOT_ENTITLED), nowMs);
+        } else if (ready && ask.wouldEndAnothersSession()) {
+            settle(ask, ask.refused(Reason.SUPERSEDED), nowMs);
         } else if (ready && lastSeq < site.lastSeqAllowed()) {
             history.waiting = null;
             start(ask);

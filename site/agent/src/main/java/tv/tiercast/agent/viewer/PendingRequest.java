@@ -23,6 +23,8 @@ final class PendingRequest {
     /** Those of the ticket that it came with. */
     List<String> packages = List.of();
 
+    private final long endsKey;
+
     long seq;
 
     boolean toldPending;
@@ -41,6 +43,7 @@ final class PendingRequest {
         this.id = request.getId();
         this.channel = request.getChannel();
         this.device = request.getDevice();
+        this.endsKey = request.getEndsKey();
         this.priority = priority;
         this.arrivedMs = arrivedMs;
     }
@@ -75,6 +78,11 @@ final class PendingRequest {
 
     boolean isLeave() {
         return channel == 0;
+    }
+
+    /** Whether it is a leave for one player's own session, and another has asked for a channel since. */
+    boolean wouldEndAnothersSession() {
+        return isLeave() && endsKey != 0 && session.isMember() && session.requestKey != endsKey;
     }
 
     /** Whether the agent made it, so that no viewer waits for its answer. */

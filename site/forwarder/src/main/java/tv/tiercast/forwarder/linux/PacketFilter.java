@@ -2,7 +2,6 @@ package tv.tiercast.forwarder.linux;
 
 import java.nio.ByteBuffer;
 import java.util.Set;
-import tv.tiercast.protocol.ts.TsPackets;
 
 /** A classic BPF program over IP packets, so that the kernel copies out only the few that matter. */
 public final class PacketFilter {
@@ -33,9 +32,6 @@ public final class PacketFilter {
     private static final int ETHER_TYPE = -0x1000;
     private static final int WHOLE = 0xFFFF;
     private static final int TS_BYTES = 188;
-    private static final int LONGEST_IP_HEADER_BYTES = 60;
-    private static final int UDP_AND_RTP_BYTES = 20;
-    private static final int PLAIN_RTP = 0x80;
     private static final int MOST_TS_PACKETS = 7;
 
     private final ByteBuffer code = KernelSocket.struct(20 << 10);
@@ -69,26 +65,11 @@ public final class PacketFilter {
         return filter.cutTagged(TAGGED_BYTES).op(KEEP, WHOLE);
     }
 
+    /** UDP, without the fragments that have no header, and without other VLANs. A checksum covers all of a datagram. */
     public static PacketFilter wholeDatagrams() {
-        return udp().op(KEEP, WHOLE);
-    }
-
-    /** Without the fragments that have no header, and without other VLANs. */
-    private static PacketFilter udp() {
         PacketFilter filter = new PacketFilter().cutTagged(0);
         filter.op(LOAD_BYTE, 9).dropUnless(17);
         filter.op(LOAD_HALF, 6).op(AND, 0x1FFF).dropUnless(0);
-        return filter;
-    }
-
-    /** RTP numbers whole datagrams, so only its start is kept. */
-    static PacketFilter datagrams() {
-        PacketFilter filter = udp();
-        filter.op(HEADER_LENGTH_TO_X, 0).op(LOAD_HALF_PAST_X, 4).op(MODULO, TS_BYTES);
-        filter.skipUnless(IF_EQUAL, UDP_AND_RTP_BYTES, 5);
-        filter.op(LOAD_BYTE_PAST_X, 8).skipUnless(IF_EQUAL, PLAIN_RTP, 3);
-        filter.op(LOAD_BYTE_PAST_X, UDP_AND_RTP_BYTES).skipUnless(IF_EQUAL, TsPackets.SYNC, 1);
-        filter.op(KEEP, LONGEST_IP_HEADER_BYTES + UDP_AND_RTP_BYTES + TS_BYTES);
         return filter.op(KEEP, WHOLE);
     }
 

@@ -58,13 +58,8 @@ public final class PacketRing implements AutoCloseable {
     private volatile boolean closed;
     private int block;
 
-    PacketRing(int uplinkIndex) {
-        this(uplinkIndex, PacketFilter.datagrams());
-    }
-
-    /** @param filter it must keep only UDP */
-    public PacketRing(int uplinkIndex, PacketFilter filter) {
-        packets = new PacketSocket(uplinkIndex, filter);
+    public PacketRing(int uplinkIndex) {
+        packets = new PacketSocket(uplinkIndex, PacketFilter.wholeDatagrams());
         socket = packets.socket;
         try {
             socket.setOption(

@@ -87,7 +87,7 @@ public final class UplinkLossMeter implements MulticastSwitch.Tap {
             Stream stream = candidates.get(i);
             if (stream.source == 0 || stream.source == source) {
                 stream.pauses.onDatagram(atUs);
-                stream.onDatagram(data, length, whole);
+                stream.onDatagram(data, length, whole, atUs / 1_000);
             }
         }
     }
@@ -111,9 +111,9 @@ public final class UplinkLossMeter implements MulticastSwitch.Tap {
             this.source = source;
         }
 
-        void onDatagram(byte[] data, int length, boolean whole) {
+        void onDatagram(byte[] data, int length, boolean whole, long atMs) {
             if (whole || TsDatagrams.isRtp(data, length)) {
-                reader.onDatagram(data, length);
+                reader.onDatagram(data, length, atMs);
             } else {
                 forgetCounters();
             }

@@ -28,6 +28,8 @@ final class BoxLine {
     private static final Logger LOG = LoggerFactory.getLogger(BoxLine.class);
     private static final int ANSWER_WITHIN_MS = 2_000;
     private static final int QUICK_ANSWER_MS = 200;
+    /** Boxes that were watching before this relay served have answered its two first queries by then. */
+    private static final long FIRST_ANSWERS_MS = 1_500;
     /** Each is sent a slate that no budget covers. */
     private static final int MOST_WAITING = 8;
 
@@ -46,6 +48,7 @@ final class BoxLine {
     private int index;
     private long queryAtMs = Long.MIN_VALUE;
     private int quickQueries;
+    private long firstQueryMs = Long.MAX_VALUE;
     /** It outlasts the streams, so that a box is found again after its line has flapped. */
     private int queryVersion = 3;
 
@@ -79,6 +82,9 @@ final class BoxLine {
             if (byGroup.size() >= screens.size() && abandoned().isEmpty()) {
                 byGroup.values().forEach(each -> each.doubt(nowMs));
             }
+            if (nowMs - FIRST_ANSWERS_MS - LineMembership.slownessMs(join.version()) <= firstQueryMs) {
+                numbers.findBox(address.address().group());
+            }
             open(address, nowMs).ifPresent(opened -> opened.onReport(join.host(), join.version(), nowMs));
             seatWaiting();
             List<LineMembership> waiting = waiting();
@@ -104,6 +110,7 @@ final class BoxLine {
             note.getHostsList().forEach(host -> resumed.onReport(host, version, nowMs));
             resumed.showing.setViewer(screen);
             screen.inherit(note.getAssignment());
+            screen.inheritTerms(note.getRow());
             if (note.hasPosition()) {
                 resumed.showing.resume(note.getPosition());
             }
@@ -119,6 +126,7 @@ final class BoxLine {
                 StreamNote.Builder note = StreamNote.newBuilder()
                         .setViewer(screen.number())
                         .setGroup(group)
+                        .setRow(screen.terms())
                         .addAllHosts(each.hosts)
                         .setIgmpVersion(each.version())
                         .setAssignment(screen.assignment());
@@ -135,7 +143,7 @@ final class BoxLine {
                 .mapToInt(LineMembership::queryVersion)
                 .min()
                 .orElse(queryVersion);
-        numbers.keep(byGroup.keySet(), screens.size() + MOST_WAITING);
+        numbers.tend(byGroup.keySet(), screens.size() + MOST_WAITING);
         if (ports.flooding().contains(port)) {
             // Its answers would not be heard, so it keeps what it has, and is asked when the flood is over.
             byGroup.values().forEach(each -> each.believe(nowMs));
@@ -144,6 +152,7 @@ final class BoxLine {
         }
         if (index != 0 && nowMs >= queryAtMs) {
             ports.query(port, 0, quickQueries > 0 ? QUICK_ANSWER_MS : ANSWER_WITHIN_MS, queryVersion);
+            firstQueryMs = Math.min(firstQueryMs, nowMs);
             quickQueries = Math.max(0, quickQueries - 1);
             queryAtMs = nowMs + (quickQueries > 0 ? 1_000 : QUERY_EVERY_MS);
         }

@@ -22,6 +22,7 @@ import tv.tiercast.protocol.relay.StreamNote;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.relay.play.ProxyViewer;
 import tv.tiercast.relay.play.Showings;
+import tv.tiercast.relay.play.StallGuard;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.RecentLines;
 
@@ -31,6 +32,7 @@ public final class BoxLines {
 
     private final Loop loop;
     private final ViewerPort agent;
+    private final StallGuard stalls;
     private final LinePorts ports;
     private final Showings showings;
     private final Supplier<Map<Integer, BoxAddress>> addresses;
@@ -44,11 +46,13 @@ public final class BoxLines {
     public BoxLines(
             Loop loop,
             ViewerPort agent,
+            StallGuard stalls,
             LinePorts ports,
             Showings showings,
             Supplier<Map<Integer, BoxAddress>> addresses) {
         this.loop = loop;
         this.agent = agent;
+        this.stalls = stalls;
         this.ports = ports;
         this.showings = showings;
         this.addresses = addresses;
@@ -135,9 +139,10 @@ public final class BoxLines {
     private ProxyViewer screenFor(Ticket ticket, String device) {
         ProxyViewer screen = screens.get(ticket.viewer());
         if (screen == null) {
-            screen = new ProxyViewer(agent, loop, ticket, device);
+            screen = new ProxyViewer(agent, stalls::mayAsk, loop, ticket, device);
             screens.put(ticket.viewer(), screen);
             screen.recall();
+            screen.inheritTerms(0); // unless a note follows
         }
         screen.renew(ticket, device);
         return screen;

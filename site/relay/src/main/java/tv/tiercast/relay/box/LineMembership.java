@@ -63,7 +63,7 @@ final class LineMembership {
 
     /** It is from notes that may be old, and ends unless a host answers the first general queries. */
     void awaitRollCall(long nowMs) {
-        endsMs = nowMs + ROLL_CALL_MS + slownessMs();
+        endsMs = nowMs + ROLL_CALL_MS + slownessMs(version);
     }
 
     /** It ends in about a second, unless a host answers a query. */
@@ -71,7 +71,7 @@ final class LineMembership {
         if (!doubted) {
             doubted = true;
             queryAtMs = nowMs;
-            endsMs = nowMs + (long) DOUBT_QUERIES * DOUBT_QUERY_MS + slownessMs();
+            endsMs = nowMs + (long) DOUBT_QUERIES * DOUBT_QUERY_MS + slownessMs(version);
         }
     }
 
@@ -86,7 +86,7 @@ final class LineMembership {
         return nowMs >= endsMs;
     }
 
-    private long slownessMs() {
+    static long slownessMs(int version) {
         return version == 1 ? SLOW_HOST_MS : 0;
     }
 }

@@ -2,6 +2,7 @@ package tv.tiercast.relay.linux;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.sun.jna.LastErrorException;
 import java.nio.ByteBuffer;
@@ -13,11 +14,11 @@ import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.linux.BridgeView;
-import tv.tiercast.forwarder.linux.PacketFilter;
 import tv.tiercast.forwarder.linux.PacketRing;
 import tv.tiercast.forwarder.linux.QueueDrops;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.protocol.BoxAddress;
+import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.relay.box.IgmpRecord;
 import tv.tiercast.relay.box.LinePorts;
 import tv.tiercast.relay.play.StreamSink;
@@ -27,6 +28,8 @@ import tv.tiercast.runtime.OperationFailedException;
 /** The ports of a Linux bridge that a forwarder steers. It changes nothing in the kernel, and lasts as long as the process. */
 public final class BridgeLines implements LinePorts {
     private static final Logger LOG = LoggerFactory.getLogger(BridgeLines.class);
+    /** Nothing is sent to it. */
+    private static final GroupAddress ANY_GROUP = new GroupAddress(0xEF00_0001_0009L, 0);
 
     private final BridgeView view;
     private final PacketRing ring;
@@ -34,6 +37,8 @@ public final class BridgeLines implements LinePorts {
     private final QueueDrops queues = new QueueDrops();
     private final ByteBuffer scratch = ByteBuffer.allocateDirect(1 << 16);
     private volatile BridgeView.Indexes indexes;
+    /** The one that streams are sent from; 0 if there is none. */
+    private volatile int ownAddress;
 
     /** @param surveyor a loop that may be kept busy for milliseconds */
     public BridgeLines(String bridge, String uplink, Loop surveyor) {
@@ -42,8 +47,9 @@ public final class BridgeLines implements LinePorts {
         if (indexes.uplink() == 0) {
             throw new OperationFailedException("there is no bridge " + bridge + " with a port " + uplink);
         }
-        ring = new PacketRing(indexes.uplink(), PacketFilter.wholeDatagrams());
+        ring = new PacketRing(indexes.uplink());
         igmp = new IgmpSocket();
+        ownAddress = findOwnAddress();
         surveyor.every(1, SECONDS, this::survey);
     }
 
@@ -82,9 +88,17 @@ public final class BridgeLines implements LinePorts {
         return indexes.lines().getOrDefault(port, 0);
     }
 
+    /**
+     * A snooping switch on the line learns where to send joins only from a query that has a sender (RFC 4541, 2.1.1). A box with no
+     * route to that sender may drop such a query, so one from 0.0.0.0 follows.
+     */
     @Override
     public void query(String port, int group, int answerWithinMs, int igmpVersion) {
-        igmp.query(indexOf(port), group, answerWithinMs, igmpVersion);
+        int own = ownAddress;
+        if (group == 0 && own != 0) {
+            igmp.query(indexOf(port), own, group, answerWithinMs, igmpVersion);
+        }
+        igmp.query(indexOf(port), 0, group, answerWithinMs, igmpVersion);
     }
 
     @Override
@@ -109,10 +123,20 @@ public final class BridgeLines implements LinePorts {
                 : Maps.filterValues(indexes.lines(), muted::contains).keySet();
     }
 
+    private int findOwnAddress() {
+        int anyPort = Iterables.getFirst(indexes.lines().values(), indexes.uplink());
+        try (LineSocket trial = new LineSocket(anyPort, ANY_GROUP)) {
+            return trial.ownAddress;
+        } catch (OperationFailedException e) {
+            return 0; // each stream names the cause
+        }
+    }
+
     private void survey() {
         try {
             queues.read();
             indexes = view.look();
+            ownAddress = findOwnAddress();
             if (indexes.uplink() != 0) {
                 ring.bindTo(indexes.uplink());
             }

@@ -60,13 +60,13 @@ final class IgmpSocket {
     }
 
     /** To all hosts even if it is about one group, since older Linux takes nothing else from 0.0.0.0. One thread calls it. */
-    void query(int interfaceIndex, int group, int answerWithinMs, int version) {
+    void query(int interfaceIndex, int from, int group, int answerWithinMs, int version) {
         query.clear().position(IP_HEADER_BYTES);
         query.putInt(QUERY << 24 | (answerWithinMs / 100) << 16).putInt(group);
         if (version == 3) {
             query.putInt(QUERIER_SETTINGS);
         }
-        IgmpPackets.seal(query, 0, ALL_HOSTS);
+        IgmpPackets.seal(query, from, ALL_HOSTS);
         try {
             socket.send(query, ALL_HOSTS, interfaceIndex);
         } catch (LastErrorException e) {

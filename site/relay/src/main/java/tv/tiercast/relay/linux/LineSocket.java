@@ -50,6 +50,8 @@ final class LineSocket implements AutoCloseable {
     /** The most that one datagram can carry. */
     final int roomBytes;
 
+    final int ownAddress;
+
     private boolean segments = true;
     private int segmentBytes;
 
@@ -76,7 +78,8 @@ final class LineSocket implements AutoCloseable {
             socket.close();
             throw new OperationFailedException(KernelSocket.describe(e.getErrorCode()), e);
         }
-        if (own.getInt(4) == 0) {
+        ownAddress = own.order(ByteOrder.BIG_ENDIAN).getInt(4);
+        if (ownAddress == 0) {
             socket.close();
             throw new OperationFailedException("it has no IPv4 address");
         }

@@ -20,6 +20,7 @@ import java.net.StandardSocketOptions;
 import java.nio.channels.ClosedChannelException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.relay.RelayProcess;
 import tv.tiercast.relay.phone.PhoneCall;
 import tv.tiercast.relay.phone.PhoneDoor;
 import tv.tiercast.runtime.Address;
@@ -44,6 +45,9 @@ public final class PhonePort implements PhoneDoor {
     private final InetSocketAddress local;
     private final @Nullable WebCertificate tls;
     private final RealLoop loop;
+    private final RelayProcess holder = RelayProcesses.find(
+                    ProcessHandle.current().pid())
+            .orElseThrow(() -> new OperationFailedException("a relay with --http must be able to read /proc"));
     private @Nullable ChannelGroup channels;
 
     /** Throws at once if the address cannot be had, though only a relay that serves listens at it. */
@@ -98,6 +102,16 @@ public final class PhonePort implements PhoneDoor {
         if (channels != null) {
             channels.close();
         }
+    }
+
+    @Override
+    public RelayProcess holder() {
+        return holder;
+    }
+
+    @Override
+    public void evict(RelayProcess hung) {
+        loop.execute(() -> RelayProcesses.kill(hung));
     }
 
     private void welcome(EpollSocketChannel channel, Consumer<PhoneCall> listener) {

@@ -125,7 +125,8 @@ public final class ShadowAudience {
     private ShadowScreen screenOf(BoxRow row) {
         Ticket ticket = Ticket.parse(row.getTicket());
         ShadowScreen screen = byViewer.computeIfAbsent(
-                ticket.viewer(), added -> new ShadowScreen(new ProxyViewer(agent, loop, ticket, row.getDevice())));
+                ticket.viewer(),
+                added -> new ShadowScreen(new ProxyViewer(agent, () -> true, loop, ticket, row.getDevice())));
         screen.viewer.renew(ticket, row.getDevice());
         screen.lineKbps = row.getLineKbps();
         return screen;

@@ -93,6 +93,7 @@ final class Phone {
 
     Phone(ProxyViewer viewer, Showings showings, Loop loop) {
         this.viewer = viewer;
+        viewer.expectOtherPlayers();
         this.showings = showings;
         this.loop = loop;
         createdMs = loop.nowMs();
@@ -109,6 +110,10 @@ final class Phone {
             connections.remove(0).close();
         }
         call.connection().belongTo(gauge);
+        // The check has shown it to the agent, which will honour only the newest ticket once the others have ended.
+        if (call.ticket().claims().getIssuedUs() >= viewer.ticket().claims().getIssuedUs()) {
+            viewer.renew(call.ticket(), viewer.device());
+        }
         if (!calls.draw(1, heardMs - createdMs)) {
             call.refuse(PhoneConnection.TOO_MANY_REQUESTS, "a viewer may make " + CALLS_PER_S + " requests a second");
             return false;
@@ -141,6 +146,7 @@ final class Phone {
                 note.hasNextSegment() ? new HlsOutlet(note.getNextSegment(), true) : PhoneOutlet.UNREAD);
         viewer.recall();
         viewer.inherit(note.getAssignment());
+        viewer.inheritRequest(note.getRequestKey());
         if (note.hasPosition()) {
             showing.resume(note.getPosition());
         }
@@ -152,6 +158,7 @@ final class Phone {
                     .setTicket(viewer.ticket().toText())
                     .setDevice(viewer.device())
                     .setChannel(stream.channel)
+                    .setRequestKey(viewer.requestKey())
                     .setAssignment(viewer.assignment());
             Optional.ofNullable(stream.showing.position()).ifPresent(note::setPosition);
             Optional.ofNullable(hls()).ifPresent(hls -> note.setNextSegment(hls.unusedNumber()));

@@ -1,6 +1,7 @@
 package tv.tiercast.relay.phone;
 
 import java.util.function.Consumer;
+import tv.tiercast.protocol.relay.RelayProcess;
 
 /** The port at which phones call. Only the relay that serves has it open. */
 public interface PhoneDoor {
@@ -9,4 +10,10 @@ public interface PhoneDoor {
 
     /** Closes the connections too. */
     void close();
+
+    /** The process that holds its connections. */
+    RelayProcess holder();
+
+    /** Breaks the connections of another relay, which hangs, by ending it. A player with no timeout would wait there for ever. */
+    void evict(RelayProcess hung);
 }

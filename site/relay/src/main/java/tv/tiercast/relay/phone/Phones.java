@@ -17,6 +17,7 @@ import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.relay.RelaySettings;
 import tv.tiercast.relay.play.ProxyViewer;
 import tv.tiercast.relay.play.Showings;
+import tv.tiercast.relay.play.StallGuard;
 import tv.tiercast.runtime.Loop;
 
 /** A site's phones, for as long as one relay serves them. Only the relay's loop may use it. */
@@ -28,6 +29,7 @@ public final class Phones {
 
     private final Loop loop;
     private final ViewerPort agent;
+    private final StallGuard stalls;
     private final Showings showings;
     private final RelaySettings settings;
     private final Supplier<ChannelGuide> guide;
@@ -40,12 +42,14 @@ public final class Phones {
     public Phones(
             Loop loop,
             ViewerPort agent,
+            StallGuard stalls,
             Showings showings,
             RelaySettings settings,
             Supplier<ChannelGuide> guide,
             LongPredicate isBox) {
         this.loop = loop;
         this.agent = agent;
+        this.stalls = stalls;
         this.showings = showings;
         this.settings = settings;
         this.guide = guide;
@@ -195,6 +199,7 @@ public final class Phones {
 
     private Phone phoneOf(Ticket ticket, String device) {
         return byViewer.computeIfAbsent(
-                ticket.viewer(), viewer -> new Phone(new ProxyViewer(agent, loop, ticket, device), showings, loop));
+                ticket.viewer(),
+                viewer -> new Phone(new ProxyViewer(agent, stalls::mayAsk, loop, ticket, device), showings, loop));
     }
 }

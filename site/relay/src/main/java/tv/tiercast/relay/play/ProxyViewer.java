@@ -1,5 +1,7 @@
 package tv.tiercast.relay.play;
 
+import com.google.common.hash.Hashing;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +48,7 @@ public final class ProxyViewer implements ViewerListener {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final ViewerPort port;
+    private final BooleanSupplier mayAsk;
     private final Loop loop;
     private Ticket ticket;
     private String device;
@@ -56,11 +59,17 @@ public final class ProxyViewer implements ViewerListener {
     /** Whether {@link #held} is from the agent, and not from the last relay. */
     private boolean confirmed;
 
-    /** Its place may be one that was given to another device. */
-    private boolean deviceChanged;
+    /** Its place may be one that was given to another device, or under another ticket. */
+    private boolean termsChanged;
+    /** The agent has yet to be heard under its new ticket. */
+    private boolean renewing;
 
     /** Whether the session is this relay's to end. Its viewer may also watch in another player. */
     private boolean owner;
+
+    private boolean hasOtherPlayers;
+    /** That of this relay's last admission, if its viewer may have other players. */
+    private long requestKey;
 
     private boolean replaced;
     private long unrecognisedAtMs = NEVER;
@@ -75,8 +84,9 @@ public final class ProxyViewer implements ViewerListener {
     private long releaseAtMs = NEVER;
 
     /** Only the port's loop may use it. */
-    public ProxyViewer(ViewerPort port, Loop loop, Ticket ticket, String device) {
+    public ProxyViewer(ViewerPort port, BooleanSupplier mayAsk, Loop loop, Ticket ticket, String device) {
         this.port = port;
+        this.mayAsk = mayAsk;
         this.loop = loop;
         this.ticket = ticket;
         this.device = device;
@@ -129,10 +139,40 @@ public final class ProxyViewer implements ViewerListener {
         return viewer == null && wanted == 0;
     }
 
+    /** From now on it ends no session that another player has asked for after it. */
+    public void expectOtherPlayers() {
+        hasOtherPlayers = true;
+    }
+
+    public long requestKey() {
+        return requestKey;
+    }
+
+    /** Takes the last relay's {@link #requestKey}. */
+    public void inheritRequest(long key) {
+        requestKey = key;
+    }
+
     /** Finds out whether an earlier relay has left it a place. That is given up unless it is soon wanted. */
     public void recall() {
         owner = true;
         greet();
+    }
+
+    /** A hash of the ticket and device that its place was given for; 0 if those are not known. */
+    public long terms() {
+        return termsChanged || renewing ? 0 : presentTerms();
+    }
+
+    /** Unless the last relay's {@link #terms} are its own, it asks again. Only that makes the agent prefer a ticket of the same age. */
+    public void inheritTerms(long noted) {
+        termsChanged = noted != presentTerms();
+    }
+
+    private long presentTerms() {
+        return Hashing.farmHashFingerprint64()
+                .hashUnencodedChars(ticket.toText() + " " + device)
+                .asLong();
     }
 
     private void greet() {
@@ -170,7 +210,8 @@ public final class ProxyViewer implements ViewerListener {
     /** Takes a new priority or key at once. For a new device it asks for its channel again. */
     public void renew(Ticket newTicket, String newDevice) {
         if (!newTicket.equals(ticket) || !newDevice.equals(device)) {
-            deviceChanged |= !newDevice.equals(device);
+            termsChanged |= !newDevice.equals(device);
+            renewing = true;
             ticket = newTicket;
             device = newDevice;
             if (viewer != null) {
@@ -199,7 +240,7 @@ public final class ProxyViewer implements ViewerListener {
 
     /** Call it ten times a second. */
     public void tend() {
-        if (asking || isIdle() || loop.nowMs() < askAtMs) {
+        if (asking || isIdle() || loop.nowMs() < askAtMs || !mayAsk.getAsBoolean()) {
             return;
         }
         if (wanted == 0 && (held.getChannel() == 0 || !owner)) {
@@ -222,6 +263,7 @@ public final class ProxyViewer implements ViewerListener {
                 && held.getChannel() != before
                 && held.getChannel() != asked;
         confirmed = true;
+        renewing = false;
     }
 
     @Override
@@ -243,7 +285,7 @@ public final class ProxyViewer implements ViewerListener {
     }
 
     private boolean hasWhatItWants() {
-        return confirmed && held.getChannel() == wanted && !deviceChanged;
+        return confirmed && held.getChannel() == wanted && !termsChanged;
     }
 
     private void setWanted(int channel, long pauseMs) {
@@ -260,16 +302,19 @@ public final class ProxyViewer implements ViewerListener {
         asking = true;
         asked = channel;
         Viewer asker = connected();
-        (channel == 0 ? asker.leave() : asker.tune(channel)).thenAccept(answer -> onSettled(channel, answer));
+        (channel == 0 ? asker.leave(requestKey) : asker.tune(channel)).thenAccept(answer -> onSettled(channel, answer));
     }
 
     private void onSettled(int channel, Answer answer) {
         asking = false;
         if (answer.getOutcome() == Answer.Outcome.ADMITTED) {
-            deviceChanged = false;
+            termsChanged = false;
             owner = true;
+            requestKey = hasOtherPlayers ? answer.getMadeUnder() ^ answer.getId() : 0;
             refusal = channel == wanted ? null : refusal;
             held = channel == 0 ? Assignment.getDefaultInstance() : held;
+        } else if (channel == 0 && hasOtherPlayers && answer.getReason() == Reason.SUPERSEDED) {
+            owner = false;
         } else if (channel == wanted) {
             if (channel != 0 && answer.getReason() != refusal) {
                 LOG.info(

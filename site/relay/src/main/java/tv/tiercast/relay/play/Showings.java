@@ -17,9 +17,7 @@ public final class Showings {
     /** Most of a turn's cost is the same however much it sends. Two ticks stay within DVB's 40 ms between clock readings. */
     private static final long TICK_MS = 16;
 
-    /** After standing still for this long the relay may have been replaced, and waits a moment to be told so. */
-    private static final long STALL_MS = 400;
-
+    /** After standing still the relay may have been replaced, and waits a moment to be told so. */
     private static final long AFTER_STALL_MS = 50;
 
     /** What the kernel takes in one call. */
@@ -90,7 +88,7 @@ public final class Showings {
     private void tick() {
         ticks++;
         long startMs = loop.nowMs();
-        boolean stalled = startMs - tickedMs > STALL_MS;
+        boolean stalled = startMs - tickedMs > StallGuard.STALL_MS;
         tickedMs = startMs;
         if (stalled) {
             loop.schedule(AFTER_STALL_MS, MILLISECONDS, this::tick);

@@ -19,8 +19,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.forwarder.linux.IgmpPackets;
 import tv.tiercast.forwarder.linux.KernelSocket;
 import tv.tiercast.forwarder.linux.PacketFilter;
+import tv.tiercast.forwarder.linux.PacketRing;
 import tv.tiercast.forwarder.linux.PacketSocket;
+import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.protocol.BoxAddress;
+import tv.tiercast.protocol.ts.TsDatagrams;
 import tv.tiercast.protocol.ts.TsPackets;
 import tv.tiercast.relay.box.IgmpRecord;
 import tv.tiercast.relay.play.Showings;
@@ -38,6 +41,8 @@ class BridgeLinesIT {
                 "datagramsFitThePortsMtu",
                 "whatAShaperDropsIsLoss",
                 "aKeyFrameThatTheQueueHasRoomForIsNoLoss",
+                "aGeneralQueryComesWithASenderAndWithout",
+                "rtpWithAWrongChecksumIsNotRead",
                 "aTaggedJoinIsRefusedAndQueriesGoToAllHosts"
             })
     void holds(String story) throws Exception {
@@ -126,15 +131,67 @@ class BridgeLinesIT {
             assertThat(heard.limit()).isEqualTo(IgmpPackets.IP_HEADER_BYTES + 8);
         }
 
+        void aGeneralQueryComesWithASenderAndWithout() throws Exception {
+            try (PacketSocket box = new PacketSocket(tv, PacketFilter.igmpExceptFrom(Set.of()))) {
+                lines.query("line", 0, 200, 3);
+                for (int sender : new int[] {0xC6336401, 0}) {
+                    await(() -> box.receive(heard)
+                            && heard.get(IgmpPackets.IP_HEADER_BYTES) == 0x11
+                            && heard.getInt(12) == sender);
+                    lines.query("line", 0, 200, 3);
+                }
+            }
+        }
+
+        /** A forwarder counts loss with the same ring. */
+        void rtpWithAWrongChecksumIsNotRead() throws Exception {
+            BlockingQueue<Integer> numbers = new LinkedBlockingQueue<>();
+            try (PacketRing ring = new PacketRing(lines.indexOf("line"))) {
+                ring.showTo(new MulticastSwitch.Tap() {
+                    @Override
+                    public void onDatagram(
+                            long address, int source, byte[] data, int length, boolean whole, long atUs) {
+                        numbers.add(TsDatagrams.rtpSequence(data));
+                    }
+
+                    @Override
+                    public void onSkipped() {}
+                });
+                sendRtp(1, 0xBAD);
+                sendRtp(2, 0);
+                assertThat(numbers.take()).isEqualTo(2);
+            }
+        }
+
+        private void sendRtp(int number, int checksum) {
+            ByteBuffer frame = frameOf(14 + 1_356).putShort((short) 0x800);
+            frame.putInt(0x4500_0000 | 1_356)
+                    .putInt(0)
+                    .putInt(0x0111_0000)
+                    .putInt(0x0A000002)
+                    .putInt(GROUP);
+            frame.putInt(5_000).putInt(1_336 << 16 | checksum);
+            sendFromTv(frame.putInt(0x8021_0000 | number).putLong(0).put(TsPackets.SYNC));
+        }
+
         /** Each VLAN joins another group. */
         private void joinInVlan(int vlan) {
             ByteBuffer report = ByteBuffer.allocate(32).position(IgmpPackets.IP_HEADER_BYTES);
             IgmpPackets.seal(report.putInt(0x1600_0000).putInt(GROUP + vlan), 0x0A000002, GROUP + vlan);
-            ByteBuffer frame = ByteBuffer.allocateDirect(64).put(HexFormat.of().parseHex("01005e090001020000000002"));
-            frame.putInt(0x8100_0000 | vlan).putShort((short) 0x800).put(report.flip());
+            sendFromTv(frameOf(64)
+                    .putInt(0x8100_0000 | vlan)
+                    .putShort((short) 0x800)
+                    .put(report.flip()));
+        }
+
+        private static ByteBuffer frameOf(int bytes) {
+            return ByteBuffer.allocateDirect(bytes).put(HexFormat.of().parseHex("01005e090001020000000002"));
+        }
+
+        private void sendFromTv(ByteBuffer frame) {
             try (KernelSocket raw = new KernelSocket(17, 3, 0)) {
                 raw.bind(KernelSocket.struct(20).putShort((short) 17).putInt(4, tv));
-                assertThat(raw.trySend(Pointer.nativeValue(Native.getDirectBufferPointer(frame)), 64))
+                assertThat(raw.trySend(Pointer.nativeValue(Native.getDirectBufferPointer(frame)), frame.capacity()))
                         .isZero();
             } finally {
                 Reference.reachabilityFence(frame);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -16,9 +15,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.Random;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,13 +24,13 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.relay.RelayProcess;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.relay.phone.PhoneCall;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.real.RealPlatform;
 import tv.tiercast.runtime.real.WebSettings;
-import tv.tiercast.testing.OpenBug;
 
 @EnabledOnOs(OS.LINUX)
 @Timeout(120)
@@ -45,7 +41,7 @@ class PhonePortTest {
 
     private final RealPlatform platform = RealPlatform.withoutLinks();
     private final byte[] segment = new byte[20 << 20];
-    private final BlockingQueue<PhoneCall> unanswered = new LinkedBlockingQueue<>();
+    private PhonePort door;
     private int port;
 
     @BeforeEach
@@ -56,7 +52,8 @@ class PhonePortTest {
             assertThatThrownBy(() -> new PhonePort(platform, Address.loopback(port), WebSettings.PLAIN))
                     .hasMessageContaining("cannot serve HTTP");
         }
-        new PhonePort(platform, Address.loopback(port), WebSettings.PLAIN).open(this::echo);
+        door = new PhonePort(platform, Address.loopback(port), WebSettings.PLAIN);
+        door.open(this::echo);
         connect().close();
     }
 
@@ -108,27 +105,22 @@ class PhonePortTest {
     }
 
     @Test
-    void aPlayerThatWaitsAtAHungRelayIsLetGoWhenAnotherTakesOver() throws Exception {
-        BlockingQueue<PhoneCall> taken = new LinkedBlockingQueue<>();
-        try (Closer phones = Closer.create()) {
-            phones.register(ask("GET /channels/5/live.m3u8?ticket=$"));
-            PhoneCall waiting = unanswered.take();
-            new PhonePort(platform, Address.loopback(port), WebSettings.PLAIN).open(taken::add);
-            while (taken.poll(50, TimeUnit.MILLISECONDS) == null) {
-                phones.register(ask("GET /channels/5.ts?ticket=$"));
-            }
+    void aHungRelayIsEndedButNoOtherProcessWithItsId() throws Exception {
+        Process hung = new ProcessBuilder("cat").start();
+        Process other = new ProcessBuilder("cat").start();
+        RelayProcess earlier = RelayProcesses.find(other.pid()).orElseThrow().toBuilder()
+                .setBirth(door.holder().getBirth())
+                .build();
 
-            OpenBug.breaks(
-                    "A player's connection to a hung relay stays open after the takeover.",
-                    () -> assertThat(waiting.connection().isOpen()).isFalse());
-        }
+        door.evict(earlier);
+        door.evict(RelayProcesses.find(hung.pid()).orElseThrow());
+
+        assertThat(hung.waitFor()).isEqualTo(128 + 9);
+        other.getOutputStream().close();
+        assertThat(other.waitFor()).isZero();
     }
 
     private void echo(PhoneCall call) {
-        if (call.kind() == PhoneCall.Kind.HLS_PLAYLIST) {
-            unanswered.add(call);
-            return;
-        }
         String read = call.kind() + " " + call.channel() + " " + call.device() + " " + call.origin();
         call.connection()
                 .answer(
