@@ -164,6 +164,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [leader-dies-during-move](leader-dies-during-move.md): A shard that loses its leader while it is moved.
 - [leaver-rejoins-a-full-site](leaver-rejoins-a-full-site.md): A viewer that had just left could join a full site again.
 - [left-above-its-link](left-above-its-link.md): A viewer stayed above its link though a lower tier had room.
+- [lent-room-is-overfilled](lent-room-is-overfilled.md): A silent group that returns while its room is lent overfills the uplink.
 - [listed-controller-stops-expiries](listed-controller-stops-expiries.md): Nothing expired between `cluster add` and the newcomer's start.
 - [listener-throw-hangs-every-viewer](listener-throw-hangs-every-viewer.md): One throw in a Java listener hung every viewer.
 - [locale-named-but-not-installed](locale-named-but-not-installed.md): Arguments were garbled under a locale that is not installed.
@@ -346,6 +347,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [retired-ticket-gets-endless-slate](retired-ticket-gets-endless-slate.md): A ticket under a retired key got an endless slate.
 - [retired-ticket-kept-its-priority](retired-ticket-kept-its-priority.md): A ticket under a retired key kept its priority.
 - [retry-changes-reason](retry-changes-reason.md): A retry got another reason from the next agent.
+- [returning-relay-ends-a-session](returning-relay-ends-a-session.md): A relay that came back retuned and then ended another player's session.
 - [reused-config-version-kills-both-agents](reused-config-version-kills-both-agents.md): One site's bad state stopped both agents.
 - [revoked-controller-collects-tokens](revoked-controller-collects-tokens.md): Commands sent their token to a revoked controller.
 - [revoked-controller-goes-on-answering](revoked-controller-goes-on-answering.md): A revoked controller went on answering.
@@ -368,6 +370,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [saved-rules-darken-newer-ports](saved-rules-darken-newer-ports.md): Loading a saved ruleset darkened every port that was added since.
 - [screens-past-32-escape-their-line](screens-past-32-escape-their-line.md): Screens past the 32nd escaped their line.
 - [seal-doubles-a-commit](seal-doubles-a-commit.md): A commit took an extra sync wherever a log file ended.
+- [second-relay-cannot-find-the-agent](second-relay-cannot-find-the-agent.md): After an agent's takeover, the next relay never found the site.
 - [second-restore-numbers-below-the-first](second-restore-numbers-below-the-first.md): A second restore numbered below the first, and its sites never opened.
 - [second-restore-parks-viewers](second-restore-parks-viewers.md): An agent that started after a restore could not hand the channels back.
 - [second-restore-undoes-revocation](second-restore-undoes-revocation.md): A backup of an unreported site undid later overrides there.
@@ -383,6 +386,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [shared-loss-strands-paced-viewers](shared-loss-strands-paced-viewers.md): Slight shared loss kept paced viewers low.
 - [shared-loss-walks-a-surfer-down](shared-loss-walks-a-surfer-down.md): Shared loss walked a surfing viewer down to its lowest tier.
 - [short-rule-ends-a-long-one](short-rule-ends-a-long-one.md): A short rule ended a long one.
+- [shut-out-phone-streams-on](shut-out-phone-streams-on.md): A phone whose ticket was shut out streamed on.
 - [simulated-operator-undoes-its-own-change](simulated-operator-undoes-its-own-change.md): The restore mix says that the catalog is lost, after its own operator has replaced it.
 - [site-forges-declarations-after-a-restore](site-forges-declarations-after-a-restore.md): After a restore, a site could make up its declarations.
 - [site-put-back-second-is-not-awaited](site-put-back-second-is-not-awaited.md): A site that a second change put back after a restore was not awaited.
@@ -396,6 +400,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [slow-round-trip-raises-nobody](slow-round-trip-raises-nobody.md): Behind a round trip of 1.2 s nobody was ever raised.
 - [slow-uploads-hang-the-agent](slow-uploads-hang-the-agent.md): Unfinished uploads hung the agent.
 - [small-finds-after-the-switch-over](small-finds-after-the-switch-over.md): Four small wrong answers after the switch-over.
+- [small-step-back-is-missed](small-step-back-is-missed.md): An encoder's step back of under a second reached the player.
 - [snmp-cut-waits-for-a-walk](snmp-cut-waits-for-a-walk.md): A cut that SNMP had shown waited for a walk of every name.
 - [snmp-cut-waits-where-rows-are-sparse](snmp-cut-waits-where-rows-are-sparse.md): A cut that SNMP shows takes 9 s where the rows have gaps.
 - [snmp-move-among-sparse-rows-is-a-cut](snmp-move-among-sparse-rows-is-a-cut.md): An uplink that moved among sparse SNMP rows counted as cut.

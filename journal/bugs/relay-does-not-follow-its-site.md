@@ -8,6 +8,6 @@
 
 **Fix.** They share it at every Welcome and announcement of standbys, and one that has lost its agent reads it again. Every port is bound to the wildcard address.
 
-**Limit.** A relay that has no viewer while every agent that it knows is replaced needs the new address in `--agent`, as any client does.
+**Wrongly called a limit:** a relay that has no viewer while every agent that it knows is replaced. It now [asks the forwarder](second-relay-cannot-find-the-agent.md).
 
 **Test.** `ViewerTest.aSharedPortRemembersTheStandbyOfAViewerThatOnlyGreeted` and the next one. The binding of a lone Java client has no test of its own.

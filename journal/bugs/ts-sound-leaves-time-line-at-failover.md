@@ -10,4 +10,4 @@
 
 **Test.** `OddStreamsTest.soundThatJumpsBeforeItsPictureStaysOnTheTimeLine`.
 
-**What is left.** The few frames before the picture's jump are lost. A step back of under 1 s is still not taken for a jump.
+**What is left.** The few frames before the picture's jump are lost. A step back of under 1 s was [fixed later](small-step-back-is-missed.md).

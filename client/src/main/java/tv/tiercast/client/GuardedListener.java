@@ -39,6 +39,15 @@ record GuardedListener(ViewerListener player) implements ViewerListener {
     }
 
     @Override
+    public void onShutOut() {
+        try {
+            player.onShutOut();
+        } catch (Exception e) {
+            LOG.error("The listener failed to take the end of its ticket", e);
+        }
+    }
+
+    @Override
     public Measurement measure() {
         try {
             return Objects.requireNonNull(player.measure(), "the measurement");

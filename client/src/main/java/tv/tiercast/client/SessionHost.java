@@ -30,6 +30,9 @@ public interface SessionHost {
     /** An agent has welcomed the viewer, and so has found the ticket genuine. */
     default void onWelcome(boolean ticketLapsed) {}
 
+    /** The ticket has ended, and another governs the viewer's session. Nothing more will be heard of that. */
+    default void onShutOut() {}
+
     /** The viewer has a new place. */
     void onAssignment(Assignment assignment);
 

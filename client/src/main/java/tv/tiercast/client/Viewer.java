@@ -368,6 +368,11 @@ public final class Viewer {
         }
 
         @Override
+        public void onShutOut() {
+            listener.onShutOut();
+        }
+
+        @Override
         public void onTrain(Train train) {
             // Times of reading show the process and not the line. Without the cookie, no full train comes.
             long arrivedUs = port.socket.arrivedUs();

@@ -15,6 +15,9 @@ public interface ViewerListener {
     /** An agent has answered a Hello, and so has found the ticket genuine. It may have expired, though. */
     default void onWelcome(boolean ticketLapsed) {}
 
+    /** The ticket has ended, and another governs the viewer's session. Nothing more will be heard of that. */
+    default void onShutOut() {}
+
     /** Asked once a second. */
     default Measurement measure() {
         return Measurement.NOTHING;

@@ -67,6 +67,16 @@ public final class ViewerPort {
         platform.onStop(this::onStop);
     }
 
+    /** Names the site's agents, as another source knows them. New viewers turn to them, and so do those that have lost theirs. */
+    public void learnOf(List<Address> agents) {
+        Whereabouts known = whereabouts;
+        List<Address> others =
+                agents.stream().filter(name -> !name.equals(known.agentName)).toList();
+        if (!known.standbyNames.containsAll(others)) {
+            whereabouts = new Whereabouts(known.agentName, others, known.agents);
+        }
+    }
+
     static Address everywhere(InetSocketAddress agent) {
         return new Address(agent.getAddress() instanceof Inet6Address ? "::" : "0.0.0.0", 0);
     }

@@ -156,7 +156,7 @@ public final class ViewerSession {
         request(channel, 0, nowUs);
     }
 
-    /** @param endedKey unless 0, a leave ends only a session that was last asked for under this key */
+    /** Unless {@code endedKey} is 0, a leave ends only a session that was last asked for under that key. */
     public void request(int channel, long endedKey, long nowUs) {
         if (busy() || channel < 0) {
             throw new IllegalStateException("cannot ask for channel " + channel + (busy() ? " while busy" : ""));
@@ -297,6 +297,9 @@ public final class ViewerSession {
         }
         if (synced) {
             host.onWelcome(message.getWelcome().getLapsed());
+            if (message.getWelcome().getShutOut()) {
+                host.onShutOut();
+            }
         }
     }
 

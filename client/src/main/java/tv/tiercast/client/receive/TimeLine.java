@@ -69,7 +69,9 @@ final class TimeLine {
 
     /** Whether the sender's own time has jumped at this frame of the lead, as when an encoder restarts. */
     boolean jumpsAt(MediaFrame frame) {
-        return isFarFrom(leadPts, frame);
+        // However pictures are reordered, a key frame is shown after all that came before it.
+        boolean keyGoesBack = frame.leads() && frame.key && since(leadPts, frame.pts() + shift) < 0;
+        return keyGoesBack || isFarFrom(leadPts, frame);
     }
 
     private boolean isFarFrom(long pts, MediaFrame frame) {

@@ -37,6 +37,18 @@ class OddStreamsTest {
     }
 
     @Test
+    void anEncoderThatRestartsHalfASecondBackStaysOnTheTimeLine() {
+        byte[] output = head.send(0, i -> head.programStep(i, i < 100 ? 12 * FRAME_TICKS : 0, 1, "As", VIDEO, SOUND))
+                .played();
+
+        assertThat(piecesOf(output, MediaFrame.class))
+                .filteredOn(frame -> frame.track.isVideo())
+                .extracting(MediaFrame::pts)
+                .hasSizeGreaterThan(195)
+                .isSorted();
+    }
+
+    @Test
     void oneWrongDecodingTimeHarmsNoOtherPicture() {
         TimeLine time = new TimeLine();
         for (int i = 1; i < 10; i++) {

@@ -206,6 +206,7 @@ final class ForwarderLane {
                         site.plane()::boxes,
                         guide,
                         () -> site.validator().note(),
+                        site.colleagues()::viewerAddresses,
                         clockUs.getAsLong()));
     }
 

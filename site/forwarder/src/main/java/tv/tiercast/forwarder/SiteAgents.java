@@ -2,6 +2,7 @@ package tv.tiercast.forwarder;
 
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import tv.tiercast.core.ledger.FallbackOverlay;
@@ -40,6 +41,13 @@ final class SiteAgents {
         if (rosterReaders.add(link)) {
             outbox.add(link, event().setRoster(roster));
         }
+    }
+
+    List<String> viewerAddresses() {
+        return attending.values().stream()
+                .map(Attendance::getViewerAddress)
+                .filter(address -> !address.isEmpty())
+                .toList();
     }
 
     /** The link gets the other agents' installs and briefings too. */

@@ -67,6 +67,7 @@ final class SiteRelays {
     private final int site;
     private final Supplier<List<BoxScreen>> table;
     private final Supplier<ChannelGuide> guide;
+    private final Supplier<List<String>> agents;
     private final BoxTickets tickets;
     private final Map<Long, KnownRelay> byRun = new HashMap<>();
     private final long openedUs;
@@ -86,10 +87,12 @@ final class SiteRelays {
             Supplier<List<BoxScreen>> table,
             Supplier<ChannelGuide> guide,
             Supplier<ByteString> agentsNote,
+            Supplier<List<String>> agents,
             long nowUs) {
         this.site = site;
         this.table = table;
         this.guide = guide;
+        this.agents = agents;
         tickets = new BoxTickets(site, table, agentsNote);
         openedUs = nowUs;
         servedUs = nowUs;
@@ -109,8 +112,10 @@ final class SiteRelays {
             LOG.info("Site {}: relay {} serves the boxes", site, link.peer().name());
             serving = relay;
         }
-        RelayOrders.Builder orders =
-                RelayOrders.newBuilder().setServe(relay.equals(serving)).setBeat(beat.getNumber());
+        RelayOrders.Builder orders = RelayOrders.newBuilder()
+                .setServe(relay.equals(serving))
+                .setBeat(beat.getNumber())
+                .addAllAgents(agents.get());
         if (!orders.getServe()) {
             backedUs = nowUs;
         } else if (beat.getServing()) {

@@ -21,6 +21,7 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.runtime.Identity.Role;
+import tv.tiercast.testing.OpenBug;
 
 /** Viewer 1 watches channel 7 at 4,500 kbit/s. With a budget of 4,500, the site has no room to spare. */
 class DeadTiersTest {
@@ -114,6 +115,21 @@ class DeadTiersTest {
         run(3_000);
 
         assertThat(dead()).containsExactly(TierFacts.dead(7, 2_500));
+    }
+
+    @Test
+    void aSilentGroupThatReturnsWhileItsRoomIsLentOverfillsNothing() {
+        watch(4_500);
+        device.deadKbps = 4_500;
+        run(260);
+        device.deadKbps = 0;
+        run(1_000);
+
+        assertThat(dead()).isEmpty();
+        assertThat(device.loadKbps()).isEqualTo(4_500);
+        OpenBug.breaks(
+                "A silent group that returns while a probe has its room overfills the uplink for a moment.",
+                () -> assertThat(device.peakArrivingKbps).isLessThanOrEqualTo(4_500));
     }
 
     @Test

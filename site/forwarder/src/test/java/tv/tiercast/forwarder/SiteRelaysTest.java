@@ -27,6 +27,7 @@ import tv.tiercast.protocol.relay.BoxRow;
 import tv.tiercast.protocol.relay.RelayBeat;
 import tv.tiercast.protocol.relay.RelayOrders;
 import tv.tiercast.protocol.site.SiteKeys;
+import tv.tiercast.protocol.standby.Attendance;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
@@ -63,6 +64,14 @@ class SiteRelaysTest {
         boxes = List.of();
         assertThat(beat(first, false))
                 .matches(orders -> orders.hasBoxes() && orders.getBoxes().getRowsCount() == 0);
+    }
+
+    @Test
+    void aRelayIsToldWhereTheAgentsAre() {
+        agent.call(
+                0, ForwarderCall.newBuilder().setAttend(Attendance.newBuilder().setViewerAddress("a1:7500")));
+
+        assertThat(beat(second, false).getAgentsList()).containsExactly("a1:7500");
     }
 
     @Test

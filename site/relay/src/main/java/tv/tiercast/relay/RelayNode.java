@@ -30,6 +30,7 @@ import tv.tiercast.relay.play.ChannelSlates;
 import tv.tiercast.relay.play.Showings;
 import tv.tiercast.relay.play.StallGuard;
 import tv.tiercast.relay.play.UplinkTiers;
+import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Identity;
 import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkHandler;
@@ -128,6 +129,7 @@ public final class RelayNode implements LinkHandler {
 
     private void obey(RelayOrders orders) throws InvalidProtocolBufferException {
         stalls.onAnswer(orders.getBeat());
+        agent.learnOf(orders.getAgentsList().stream().map(Address::parse).toList());
         boxes = orders.hasBoxes() ? orders.getBoxes() : boxes;
         guide = orders.hasGuide() ? orders.getGuide() : guide;
         if (orders.getServe() && lines == null) {

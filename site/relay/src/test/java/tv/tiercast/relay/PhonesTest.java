@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.client.receive.PacedPlayer;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -270,6 +272,35 @@ class PhonesTest {
 
         assertThat(rig.agent.channelOf(7)).isEqualTo(2);
         assertThat(rig.agent.requests).containsExactly("7:2", "7:0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2_000})
+    void soIsOneThatItHasTunedWhileNoRelayServed(int agentsPauseMs) {
+        call(TS, 2, TICKET);
+        rig.startRelay("second");
+        rig.serving = "none";
+        rig.run(1_000);
+        rig.agent.tune(7, 3);
+        rig.agent.machine.pause();
+        rig.serving = "second";
+        rig.run(agentsPauseMs);
+        rig.agent.machine.resume();
+        rig.run(30_000);
+
+        assertThat(rig.agent.requests).containsExactly("7:2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aStreamEndsOnceTheAgentNoLongerHonoursItsTicket(boolean retired) {
+        Reply stream = call(TS, 2, TICKET);
+        rig.run(3_000);
+        rig.agent.keyRetired = retired;
+        rig.agent.shutsOut = !retired;
+        rig.run(6_000);
+
+        assertThat(stream.open).isFalse();
     }
 
     @Test

@@ -88,6 +88,7 @@ final class RelayRig {
     /** By channel: changes each packet that the head-end sends. */
     final Map<Integer, ObjIntConsumer<byte[]>> damage = new HashMap<>();
 
+    Address agentFlag = ScriptedAgent.ADDRESS;
     String serving = "first";
     boolean answersBeats = true;
     List<String> faults = List.of();
@@ -130,7 +131,7 @@ final class RelayRig {
     Machine startRelay(String name) {
         Machine machine = machine(Identity.Role.RELAY, name);
         RelaySettings settings =
-                new RelaySettings(0, FORWARDER, ScriptedAgent.ADDRESS, null, () -> addresses, Slate::builtIn, 1 << 30);
+                new RelaySettings(0, FORWARDER, agentFlag, null, () -> addresses, Slate::builtIn, 1 << 30);
         machine.start(platform -> new RelayNode(platform, settings, new SimulatedPorts(), new SimulatedDoor()));
         run(1_500);
         return machine;
@@ -335,6 +336,7 @@ final class RelayRig {
             }
             RelayOrders.Builder orders = RelayOrders.newBuilder()
                     .setServe(serves)
+                    .addAgents(ScriptedAgent.ADDRESS.toString())
                     .setBeat(beat.getNumber())
                     .setBoxes(rows)
                     .setGuide(guide)

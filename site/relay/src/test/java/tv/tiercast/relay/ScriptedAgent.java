@@ -15,6 +15,7 @@ import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Identify;
+import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.Report;
 import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.protocol.viewer.Welcome;
@@ -40,6 +41,7 @@ final class ScriptedAgent {
     Reason refusal;
     ByteString lapsedClaims;
     boolean keyRetired;
+    boolean shutsOut;
 
     private final World world;
     private final DatagramPort port;
@@ -81,14 +83,24 @@ final class ScriptedAgent {
                 || (message.hasHello()
                         && !Datagrams.verify(
                                 DatagramKey.of(KEY.secretFor(message.getHello().getClaims())), data, length))) {
-            byte[] hint = new byte[Datagrams.MAX_BYTES];
-            port.send(from, hint, Datagrams.writeIdentify(hint, 0, viewer, Identify.Cause.BAD_TICKET));
+            hint(viewer, Identify.Cause.BAD_TICKET);
+        } else if (shutsOut && !message.hasHello()) {
+            hint(viewer, Identify.Cause.UNKNOWN_VIEWER);
         } else if (message.hasHello()) {
             claims.put(viewer, message.getHello().getClaims());
             Welcome.Builder welcome = Welcome.newBuilder()
                     .setNonce(message.getHello().getNonce())
+                    .setShutOut(shutsOut)
                     .setLapsed(message.getHello().getClaims().equals(lapsedClaims));
             send(viewer, ToViewer.newBuilder().setWelcome(welcome.setClockId(1).setNowMs(1_000 + world.nowMs())));
+        } else if (message.hasCheckIn()) {
+            claims.put(viewer, message.getCheckIn().getClaims());
+            send(
+                    viewer,
+                    ToViewer.newBuilder()
+                            .setRedirect(Redirect.newBuilder()
+                                    .setAddress(ADDRESS.toString())
+                                    .setEpoch(1)));
         } else if (message.hasRequest()) {
             int channel = message.getRequest().getChannel();
             requests.add(viewer + ":" + channel);
@@ -109,6 +121,11 @@ final class ScriptedAgent {
             reports.put(viewer, message.getRequest().getReport());
             send(viewer, ToViewer.newBuilder().setAnswer(answer));
         }
+    }
+
+    private void hint(long viewer, Identify.Cause cause) {
+        byte[] hint = new byte[Datagrams.MAX_BYTES];
+        port.send(relay, hint, Datagrams.writeIdentify(hint, 0, viewer, cause));
     }
 
     private void place(long viewer, int channel, int kbps) {

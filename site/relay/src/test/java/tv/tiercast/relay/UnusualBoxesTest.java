@@ -15,6 +15,7 @@ import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.relay.ChannelGuide;
 import tv.tiercast.protocol.ts.TsPackets;
+import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.testing.OpenBug;
 
@@ -124,6 +125,17 @@ class UnusualBoxesTest {
         takeOver();
 
         assertThat(rig.agent.requests).containsOnly("1:1").hasSize(changed ? 2 : 1);
+    }
+
+    @Test
+    void aRelayWhoseAgentIsGoneFindsTheOneThatTheForwarderNames() {
+        rig.agentFlag = Address.loopback(7501);
+        rig.startRelay("second");
+        takeOver();
+        rig.join(LINE, BOX, 1);
+        rig.run(5_000);
+
+        assertThat(rig.seenOn(LINE)).containsExactly(1);
     }
 
     @Test

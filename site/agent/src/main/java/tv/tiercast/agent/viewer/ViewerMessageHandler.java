@@ -143,7 +143,10 @@ public final class ViewerMessageHandler {
         session.turnedDown = ticket;
         if (!redirected(session, from, nowMs)) {
             from.send(ToViewer.newBuilder()
-                    .setWelcome(standbyAnnouncer.welcome(session, ticket, nowMs).setNonce(nonce))
+                    .setWelcome(standbyAnnouncer
+                            .welcome(session, ticket, nowMs)
+                            .setNonce(nonce)
+                            .setShutOut(session.isMember()))
                     .build());
         }
     }

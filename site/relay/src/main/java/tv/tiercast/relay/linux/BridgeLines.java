@@ -2,7 +2,6 @@ package tv.tiercast.relay.linux;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.sun.jna.LastErrorException;
 import java.nio.ByteBuffer;
@@ -124,7 +123,7 @@ public final class BridgeLines implements LinePorts {
     }
 
     private int findOwnAddress() {
-        int anyPort = Iterables.getFirst(indexes.lines().values(), indexes.uplink());
+        int anyPort = indexes.lines().values().stream().findFirst().orElse(indexes.uplink());
         try (LineSocket trial = new LineSocket(anyPort, ANY_GROUP)) {
             return trial.ownAddress;
         } catch (OperationFailedException e) {

@@ -180,6 +180,9 @@ final class Phone {
                 viewer.keepPlaceFor(LINGER_MS);
             } else if (viewer.isUnrecognised() && viewer.assignment().getChannel() != playing.channel) {
                 stop(HTTP_FORBIDDEN, TicketChecks.UNRECOGNISED);
+            } else if (viewer.isShutOut()) {
+                stop(HTTP_FORBIDDEN, "the ticket has ended, and the viewer has gone on without it");
+                viewer.close();
             } else if (isSilent()) {
                 stop();
             }

@@ -72,6 +72,10 @@ public final class ProxyViewer implements ViewerListener {
     private long requestKey;
 
     private boolean replaced;
+    /** It has a phone's place from notes of any age, and has yet to hear what has become of it. */
+    private boolean resuming;
+
+    private boolean shutOut;
     private long unrecognisedAtMs = NEVER;
 
     private @Nullable Reason refusal;
@@ -134,6 +138,11 @@ public final class ProxyViewer implements ViewerListener {
         return loop.nowMs() >= unrecognisedAtMs;
     }
 
+    /** Whether the agent will tell this ticket nothing more, so that its {@link #assignment} may be out of date. */
+    public boolean isShutOut() {
+        return shutOut;
+    }
+
     /** Whether it has no session, and needs none. */
     public boolean isIdle() {
         return viewer == null && wanted == 0;
@@ -148,9 +157,10 @@ public final class ProxyViewer implements ViewerListener {
         return requestKey;
     }
 
-    /** Takes the last relay's {@link #requestKey}. */
+    /** Takes the last relay's {@link #requestKey}, and asks for nothing until the agent has been heard. */
     public void inheritRequest(long key) {
         requestKey = key;
+        resuming = true;
     }
 
     /** Finds out whether an earlier relay has left it a place. That is given up unless it is soon wanted. */
@@ -190,6 +200,8 @@ public final class ProxyViewer implements ViewerListener {
     public void want(int channel, Supplier<Measurement> measurements) {
         link = measurements;
         replaced = false;
+        resuming = false;
+        shutOut = false;
         unrecognisedAtMs = NEVER;
         if (viewer != null && reportedNothing) {
             viewer.reportNow(); // or the request would be placed by a guess
@@ -240,7 +252,7 @@ public final class ProxyViewer implements ViewerListener {
 
     /** Call it ten times a second. */
     public void tend() {
-        if (asking || isIdle() || loop.nowMs() < askAtMs || !mayAsk.getAsBoolean()) {
+        if (asking || (resuming && wanted != 0) || isIdle() || loop.nowMs() < askAtMs || !mayAsk.getAsBoolean()) {
             return;
         }
         if (wanted == 0 && (held.getChannel() == 0 || !owner)) {
@@ -257,11 +269,11 @@ public final class ProxyViewer implements ViewerListener {
     public void onAssignment(Assignment assignment) {
         int before = held.getChannel();
         held = assignment;
-        replaced |= confirmed
+        replaced |= (confirmed || resuming)
                 && !asking
                 && held.getChannel() != 0
                 && held.getChannel() != before
-                && held.getChannel() != asked;
+                && held.getChannel() != (resuming ? wanted : asked);
         confirmed = true;
         renewing = false;
     }
@@ -269,11 +281,18 @@ public final class ProxyViewer implements ViewerListener {
     @Override
     public void onWelcome(boolean ticketLapsed) {
         unrecognisedAtMs = NEVER;
+        resuming = false;
+    }
+
+    @Override
+    public void onShutOut() {
+        shutOut = true;
     }
 
     @Override
     public void onHint(Identify.Cause cause) {
         if (cause == Identify.Cause.BAD_TICKET) {
+            shutOut |= isUnrecognised();
             unrecognisedAtMs = Math.min(unrecognisedAtMs, loop.nowMs() + UNRECOGNISED_MS);
         }
     }
