@@ -7,3 +7,5 @@
 **What we tried.** The rig had deleted the logs. The script then passed in 15 further runs of 15 on that build. Our first guess was the new rule that a founder needs `--peer`, but these controllers have one.
 
 **What changed.** The rig now prints the end of each node's log when a set-up fails, so the next failure will name its cause.
+
+**A likely cause.** A node could [crash if a datagram came just as it bound its port](agent-crashes-as-it-binds.md). The agent of this script runs throughout, and probes the starting controllers over UDP. That crash is mended. We could not make the old build's controller show it, in eight starts under 100 probes a second, so this stays unproven.

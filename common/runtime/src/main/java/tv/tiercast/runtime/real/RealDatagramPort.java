@@ -66,7 +66,7 @@ final class RealDatagramPort implements DatagramPort {
     RealDatagramPort(Address wanted, RealLoop loop, DatagramHandler handler) {
         InetSocketAddress local = wanted.resolveToListen();
         boolean everyAddress = !local.isUnresolved() && local.getAddress().isAnyLocalAddress();
-        Bootstrap bootstrap = bootstrap(loop, new Reader(this, this));
+        Bootstrap bootstrap = bootstrap(loop, new Reader(this, this)).option(ChannelOption.AUTO_READ, false);
         if (everyAddress && Transport.EPOLL) {
             bootstrap.option(EpollChannelOption.IP_RECVORIGDSTADDR, true);
         }
@@ -115,6 +115,12 @@ final class RealDatagramPort implements DatagramPort {
             bootstrap.option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, Network.MAX_DATAGRAM_BYTES);
         }
         return bootstrap;
+    }
+
+    /** Until this is called, datagrams wait in the socket, so the loop never sees a port that is half built. */
+    RealDatagramPort startReading() {
+        channel.config().setAutoRead(true);
+        return this;
     }
 
     SharedSocket shared() {

@@ -169,7 +169,7 @@ final class RealNetwork implements Network {
 
     @Override
     public DatagramPort bind(Address address, Loop loop, DatagramHandler handler) {
-        return new RealDatagramPort(address, (RealLoop) loop, handler);
+        return new RealDatagramPort(address, (RealLoop) loop, handler).startReading();
     }
 
     @Override

@@ -28,6 +28,7 @@ import tv.tiercast.runtime.Link;
 import tv.tiercast.runtime.LinkGuard;
 import tv.tiercast.runtime.LinkHandler;
 import tv.tiercast.runtime.Loop;
+import tv.tiercast.runtime.Network.DatagramHandler;
 import tv.tiercast.runtime.Redialer;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.runtime.keys.Credentials;
@@ -294,6 +295,23 @@ class RealPlatformTest {
         loop.execute(() -> port.send(port.address().resolve(), "hello!".getBytes(UTF_8), 5));
 
         assertThat(server.next()).isEqualTo("hello");
+    }
+
+    @Test
+    void aPortReadsNothingWhileItIsBeingBuilt() throws Exception {
+        RealPlatform platform = keep(RealPlatform.withoutLinks());
+        RealLoop loop = platform.newLoop("udp");
+        DatagramHandler handler = (from, data, length) -> server.queue.add(new String(data, 0, length, UTF_8));
+        RealDatagramPort unfinished = new RealDatagramPort(Address.loopback(0), loop, handler);
+        DatagramPort other = platform.network().bind(Address.loopback(0), loop, handler);
+        loop.execute(() -> other.send(unfinished.address().resolve(), "early".getBytes(UTF_8), 5));
+        for (int round = 0; round < 2; round++) {
+            loop.execute(() -> other.send(other.address().resolve(), "later".getBytes(UTF_8), 5));
+            assertThat(server.next()).isEqualTo("later");
+        }
+
+        unfinished.startReading();
+        assertThat(server.next()).isEqualTo("early");
     }
 
     @Test
