@@ -22,4 +22,18 @@ Our first try waited 3 s for any agent that had come. That kept a site dark for 
 
 **Tests.** `OldForwarderDiskTest`. `tools/limits/site/old-forwarder-disk-is-mended.py` pauses the agent, and so shows what is left.
 
-**How it ended.** What is left is [a limit](../limits.md), with a test of what does hold.
+## A second try
+
+It had been called [a limit](../limits.md), but the proof assumes that nothing else has survived. The `chain` fixer, a model, went through what may have.
+
+**The bridge's entries: built and kept.** Without an agent's word, a forwarder now leaves a bridge alone that has a group which the table lacks, and that carries less in all (`SurvivingGroups`). It repeats those groups' joins each second.
+The second condition lets a saved cut through. The first is needed because a port that has flapped also carries less, and must get its group back. So a cut that only parked viewers is not recognised.
+`SurvivingGroupsTest` has the three cases. On a real bridge with a paused agent, the old group came back before this change, and does not now.
+The cost is that a raise which was waiting for its key frame at a crash now waits for an owner. The receiver plays the old group meanwhile, and no other entry of that bridge is mended.
+
+**Waiting for an agent without end: built and dropped.** It is one more condition in `releaseIfDue`, and the test's load then never passes the budget. It is 0 instead. Nine tests failed, among them `MulticastPlaneTest.picturesOutliveTheForwarderWhichThenMendsTheTable`.
+A site whose agents are down would stay dark after a plain reboot, which is likelier than an old disk, and worse than a full link.
+
+**Asking a controller: not built.** A forwarder has neither their addresses nor a link to them. The budget would not be enough either, since viewers listen to the cut's own groups, so it would need the ledger. That is an agent's opening, and a second agent gives it today.
+
+What is left is a reboot, or a site without a bridge, with no agent in reach. If no controller is in reach either, the proof above holds.

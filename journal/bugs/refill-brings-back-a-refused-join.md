@@ -6,6 +6,16 @@
 
 **Our mistake.** We first narrowed the model's assertion, for any lost disk. The `sitefix` tester, a model, read that as a silenced failure, and was right. Every search with one restart is strict again.
 
+**Why no rule closes it.** The refusal is known only to the owner, the controllers and the disk that is then lost. So a fix must act before it, or without knowing of it.
+
+| Who would act | What it cannot tell apart | What acting would break |
+|---|---|---|
+| The owner admits an unconfirmed join, and never refuses it. | A disk that has lost the install, and one that it never reached | That is the old rule, which parked a viewer for a join after one fault. |
+| The owner keeps the request pending until every standby has seen its opening. | A standby that is cut off, and one that is gone | The request would never be settled. |
+| The standby leaves its last joins out of a refill. | This join, and one that was admitted just before the owner died | An admitted viewer would be in no group for as long as the site is cut off. |
+
+None of them would help if the second restart is on a copy of the disk that had the join, which is [an old disk](old-forwarder-disk-overspends.md) like any other. We keep the case that takes the most faults and does the least harm: one more stream, until an owner comes.
+
 **Test.** The search `BUG_THAT_IS_OPEN` in `tools/model/chain.searches` expects the violation.
 
 **From the same reading.** The fuzzer's `ChainJudge` took any opening that lowered the load for a cut, even one that brought joins, and let a cut raise some viewers. It now demands nobody new, nobody on another channel and nobody higher, at the controllers and at the forwarder. 9,000 seeds pass that.

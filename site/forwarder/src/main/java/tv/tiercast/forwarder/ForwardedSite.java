@@ -38,6 +38,7 @@ import tv.tiercast.runtime.Link;
 /**
  * One site's table, and the links that are told what becomes of it. The disk may be an old one, so after a start the site
  * delivers nothing until its owner has vouched for the table or brought it up to date, or has had the time to.
+ * It goes on waiting while the switch shows what may be a later cut.
  */
 final class ForwardedSite {
     /** From the forwarder's start. A running agent dials at least every 250 ms. */
@@ -68,6 +69,10 @@ final class ForwardedSite {
     private boolean reloaded = true;
     private boolean mayLackFallback;
     private boolean metNewAgent;
+
+    /** Since the start. An agent does that only on a table that it trusts. */
+    private boolean hasFallenBack;
+
     private long newestHeardOf;
     /** What every agent has been sent last; null if some have had another since. */
     private @Nullable PortList toldPorts;
@@ -158,6 +163,7 @@ final class ForwardedSite {
         boolean raises = install.records().stream().anyMatch(delivered.ledger()::isRaisedBy);
         LongList changed = delivered.deliver(sent, install, nowUs);
         boolean wasReloaded = reloaded;
+        hasFallenBack |= sent.hasFallback() && !sent.getRestores();
         reloaded &= install.records().isEmpty() && !sent.getWitnessed();
         if (!wasReleased && !reloaded) {
             release(decisions.get(), nowUs);
@@ -196,7 +202,9 @@ final class ForwardedSite {
     /** @param sinceStartUs for how long agents have been able to reach the forwarder */
     void releaseIfDue(long sinceStartUs, long nowUs) {
         boolean agentAsks = metNewAgent || newestHeardOf > delivered.committed().version();
-        if (!delivered.isReleased() && sinceStartUs >= (agentAsks ? AGENTS_MEND_US : AGENTS_DIAL_US)) {
+        if (!delivered.isReleased()
+                && sinceStartUs >= (agentAsks ? AGENTS_MEND_US : AGENTS_DIAL_US)
+                && (hasFallenBack || !plane().keepsLessThan(() -> Fanout.feedsOf(delivered.ledger())))) {
             release(List.of(), nowUs);
         }
     }

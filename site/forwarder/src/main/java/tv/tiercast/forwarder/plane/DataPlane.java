@@ -54,7 +54,15 @@ public interface DataPlane {
     /** Gives each viewer's group by the table that was on the disk at the start, which may be an old one. */
     default void recall(Supplier<Map<Long, Feed>> reloaded) {}
 
-    /** Whether that table may have changes that were saved, and that the switch has still not been given. */
+    /**
+     * Whether the switch still carries other groups than this table has, and less in all. It then keeps those joined, for as
+     * long as this is asked again. Ask only before the first delivery.
+     */
+    default boolean keepsLessThan(Supplier<Map<Long, Feed>> table) {
+        return false;
+    }
+
+    /** Whether the recalled table may have changes that were saved, and that the switch has still not been given. */
     default boolean mayLackRecalled() {
         return false;
     }

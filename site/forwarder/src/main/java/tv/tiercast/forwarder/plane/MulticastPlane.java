@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +47,7 @@ public final class MulticastPlane implements DataPlane {
     private final TierWatch tiers;
     private final ReservedFeeds reserved;
     private final PortEntries entries;
+    private final SurvivingGroups surviving;
     private final Tuners tuners;
     private final HandoffDeadlines deadlines;
     private final KeyFrameSwitcher switcher;
@@ -81,6 +83,7 @@ public final class MulticastPlane implements DataPlane {
         tiers = new TierWatch(upstream, meter, loss);
         reserved = new ReservedFeeds(upstream);
         entries = new PortEntries(device);
+        surviving = new SurvivingGroups(device);
         tuners = new Tuners(upstream, entries);
         deadlines = new HandoffDeadlines(device, tuners, entries);
         switcher = new KeyFrameSwitcher(tuners, upstream, tiers.dead);
@@ -115,6 +118,16 @@ public final class MulticastPlane implements DataPlane {
     @Override
     public void recall(Supplier<Map<Long, Feed>> reloaded) {
         recalled = reloaded.get();
+    }
+
+    @Override
+    public void readAllTiers(Supplier<Collection<Feed>> all) {
+        surviving.readAllTiers(all);
+    }
+
+    @Override
+    public boolean keepsLessThan(Supplier<Map<Long, Feed>> table) {
+        return surviving.areKeptInPlaceOf(table, clockUs.getAsLong());
     }
 
     @Override

@@ -1,0 +1,58 @@
+package tv.tiercast.forwarder.plane;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Sets;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * The groups that a new forwarder finds on its switch. They outlive its disk, so they can show a cut that an old disk lacks.
+ * See journal/bugs/old-forwarder-disk-overspends.md.
+ */
+final class SurvivingGroups {
+    private static final long LOOK_EVERY_US = 1_000_000;
+
+    private final MulticastSwitch device;
+    private Supplier<Collection<Feed>> allTiers = List::of;
+    private long keptUntilUs = Long.MIN_VALUE;
+
+    SurvivingGroups(MulticastSwitch device) {
+        this.device = device;
+    }
+
+    void readAllTiers(Supplier<Collection<Feed>> tiers) {
+        allTiers = tiers;
+    }
+
+    /** See {@link DataPlane#keepsLessThan}. Groups that are only missing prove nothing, since a switch can lose entries. */
+    boolean areKeptInPlaceOf(Supplier<Map<Long, Feed>> table, long nowUs) {
+        if (nowUs < keptUntilUs) {
+            return true;
+        }
+        Set<Flow> flows = Sets.difference(device.entries(), device.fleeting()).stream()
+                .map(MulticastSwitch.Entry::flow)
+                .collect(toSet());
+        Set<Feed> found = allTiers.get().stream()
+                .filter(tier -> flows.contains(tier.flow()))
+                .collect(toSet());
+        Set<Feed> wanted = Set.copyOf(table.get().values());
+        if (flowsOf(wanted).containsAll(flowsOf(found)) || kbpsOf(found) >= kbpsOf(wanted)) {
+            return false;
+        }
+        device.join(flowsOf(found));
+        keptUntilUs = nowUs + LOOK_EVERY_US;
+        return true;
+    }
+
+    private static Set<Flow> flowsOf(Set<Feed> feeds) {
+        return feeds.stream().map(Feed::flow).collect(toSet());
+    }
+
+    private static long kbpsOf(Set<Feed> feeds) {
+        return feeds.stream().mapToLong(Feed::kbps).sum();
+    }
+}
