@@ -445,6 +445,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [ts-wrapped-pes-length](ts-wrapped-pes-length.md): A PES length that had wrapped damaged every picture.
 - [tune-after-a-pause-loses-its-report](tune-after-a-pause-loses-its-report.md): A tune after a pause loses the bandwidth that it carries.
 - [tv-share-change-parks-unpreviewed](tv-share-change-parks-unpreviewed.md): `config apply` parked viewers after a preview that moved nobody.
+- [twice-kept-token-outlives-its-revocation](twice-kept-token-outlives-its-revocation.md): A token that was kept twice outlived its revocation.
 - [two-late-raises](two-late-raises.md): Two late raises whose fixes had lacked tests.
 - [two-old-disks-lose-a-budget](two-old-disks-lose-a-budget.md): Two old disks lost decisions silently.
 - [two-tickets-flap-a-neighbour](two-tickets-flap-a-neighbour.md): Two tickets made a neighbour's picture come and go.

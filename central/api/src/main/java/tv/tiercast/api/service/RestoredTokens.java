@@ -23,6 +23,9 @@ public final class RestoredTokens {
     /** The controller that heard a site commits what it said of tokens at its own next look, so the others wait for that. */
     private static final int LOOKS_BEFORE_RELEASE = 10;
 
+    /** Hardly any mark is as small as a time of day. */
+    private static final long LATEST_WALL_MS = 1L << 44;
+
     private final Backend backend;
     private final Set<Long> warnedOf = new HashSet<>();
     private int looksSinceReports;
@@ -46,7 +49,8 @@ public final class RestoredTokens {
                 settings,
                 access -> access.getTokensBuilderList().stream()
                         .filter(TokenHash.Builder::getKept)
-                        .forEach(token -> token.clearKept().setKeptWallMs(wallMs)));
+                        .forEach(
+                                token -> token.clearKept().setKeptWallMs(Math.max(wallMs, token.getKeptWallMs() + 1))));
         boolean forgotten = mayHaveForgotten(settings, revoked);
         for (TokenHash token : Backend.accessOf(next).getTokensList()) {
             if (isDisowned(token, revoked, forgotten)) {
@@ -114,7 +118,17 @@ public final class RestoredTokens {
     }
 
     private static boolean isDisowned(TokenHash token, Set<Long> revoked, boolean forgotten) {
-        return revoked.contains(BearerTokens.mark(token)) || (token.getAwaitsSites() && forgotten);
+        return revoked.contains(BearerTokens.mark(token))
+                || (token.getAwaitsSites() && (forgotten || wasKeptAgainAndRevoked(token, revoked)));
+    }
+
+    private static boolean wasKeptAgainAndRevoked(TokenHash token, Set<Long> revoked) {
+        return token.getKeptWallMs() != 0
+                && revoked.stream()
+                        .filter(keptMs -> keptMs > token.getKeptWallMs() && keptMs < LATEST_WALL_MS)
+                        .map(keptMs -> BearerTokens.mark(
+                                token.toBuilder().setKeptWallMs(keptMs).build()))
+                        .anyMatch(revoked::contains);
     }
 
     /** A site can make up a full list, but not the lost controllers' seal on how many marks they had sent it. */

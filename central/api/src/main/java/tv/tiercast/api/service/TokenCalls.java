@@ -122,6 +122,9 @@ public final class TokenCalls {
         Settings marked = SettingsEdits.withRevokedToken(
                 settings, BearerTokens.mark(token.toBuilder().clearKeptWallMs().build()));
         if (token.getKeptWallMs() != 0) {
+            // One from an earlier keeping needs the time to work this mark out, so that goes along as if it were a
+            // mark.
+            marked = SettingsEdits.withRevokedToken(marked, token.getKeptWallMs());
             marked = SettingsEdits.withRevokedToken(marked, BearerTokens.mark(token));
         }
         return SettingsWriter.withAccess(marked, access -> {

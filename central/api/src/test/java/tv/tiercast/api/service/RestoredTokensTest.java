@@ -35,6 +35,23 @@ class RestoredTokensTest {
     }
 
     @Test
+    void aTokenThatWasKeptTwiceAndThenRevokedDoesNotReturnFromTheBackupBetween() {
+        Settings between = restore(with(FIRST), Set.of(), "first");
+        for (Settings from : List.of(between, with(FIRST))) {
+            Settings again =
+                    RestoredTokens.revised(RestoredAccess.of(from, 1, List.of(), List.of("first")), Set.of(), 9);
+            Set<Long> atSites =
+                    Set.copyOf(TokenCalls.without(Backend.accessOf(again).getTokens(0), again)
+                            .getRevokedTokensList());
+
+            assertThat(names(restore(between, atSites))).isEmpty();
+            assertThat(names(restore(between, atSites, "first")))
+                    .as("kept under a clock that is behind")
+                    .containsExactly("first");
+        }
+    }
+
+    @Test
     void aRecoveryRevokesATokenAgainButLocksNobodyOut() {
         Settings both = with(FIRST, SECOND).toBuilder().setRecovered(true).build();
         assertThat(names(RestoredTokens.revised(both, FIRST_REVOKED, 1))).containsExactly("second");
