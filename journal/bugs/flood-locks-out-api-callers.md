@@ -12,6 +12,6 @@
 
 **Why the rest has no fix.** Until its handshake is over, a caller at an unknown address sends nothing that a flood cannot send. A server with bounded memory must drop some of them, and cannot choose by anything but luck. An unbounded pool would take the files that the controller needs for its disk. A restart forgets the addresses, and pollers and Prometheus are known again with their first call that gets through.
 
-**Test.** `ApiConnectionsTest`.
+**Test.** `ApiConnectionsTest`. At a real controller, a known caller's new connection was closed by 1,300 idle ones from as many loopback addresses, and is now answered.
 
 **Cost.** A controller may hold 1,000 more connections. Each call with a token, a cut too, takes two more short locks.

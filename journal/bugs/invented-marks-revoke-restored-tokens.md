@@ -19,4 +19,4 @@ The controllers also kept only the last 10,000 marks that they had heard. That w
 
 **What is left.** The count is an upper bound. Where it reaches 500 with fewer true marks, a made-up list still counts. That takes hundreds of revocations and an earlier loss, or a copy that 0.6.0 sealed after a loss or after 500 changes of keys and sites. Erring the other way would revive a token.
 
-**Tests.** `RestoredTokensTest.marksThatASiteMadeUpRevokeNoToken` was the expected failure. `OffersTest` has the count over three histories and from an earlier release, and `HeardTokenMarksTest` the crowding.
+**Tests.** `RestoredTokensTest.marksThatASiteMadeUpRevokeNoToken` was the expected failure. `OffersTest` has the count over three histories and from an earlier release, and `HeardTokenMarksTest` the crowding. On real processes only the honest side was played: a token stayed revoked after 505 later revocations and a restore.

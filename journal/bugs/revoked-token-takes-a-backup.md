@@ -19,6 +19,6 @@ The command signs by itself when its profile lies beside such a key, so the manu
 The revocation could refuse to be confirmed instead, but then one dead controller would keep a stolen token alive at all of them. Its answer names the controllers that have not heard.
 The same holds after a restore: the backup and the key folder are the same whether or not the token was revoked later, and with every site down the operator must still be able to declare a budget or give sites up. `restore --revoke` is how the operator tells the two apart.
 
-**Tests.** `SettingsGateTest.oneThatItsKeyFolderHasGetsNoBackupThere`, in place of an expected failure that demanded the impossible part; `aLoneControllerVouchesForNothingThatRestsOnItsSettings` for wrong and old permits; and `RestoredClusterTest.aTokenThatWasRevokedAfterTheBackupStaysRevoked`.
+**Tests.** `SettingsGateTest.oneThatItsKeyFolderHasGetsNoBackupThere`, in place of an expected failure that demanded the impossible part; `aLoneControllerVouchesForNothingThatRestsOnItsSettings` for wrong and old permits; and `RestoredClusterTest.aTokenThatWasRevokedAfterTheBackupStaysRevoked`. `tools/rechecks/revoked-token-takes-a-backup.py` shows it on real controllers.
 
 **Cost.** A program that makes these three calls over HTTP is refused at those times. While one site stays away after a restore, that lasts until it is given up.
