@@ -32,23 +32,24 @@ class LateRecordsTest extends SiteThatPlans {
 
     /** As a virtual machine may be, when its host suspends it. */
     @Test
-    void noRaiseOutlivesASleepThatStopsTheWallClockToo() {
+    void noRaiseIsPlannedFromBeforeASleepThatStopsTheWallClockToo() {
         viewer.reporting = false;
-        storeARaise();
-        long number = controllers.ledger.version();
-
         rig.forwarder.sleep();
         rig.agent.sleep();
-        rig.run(6_000);
+        for (int i = 0; i < 60; i++) {
+            rig.run(100);
+            controllers.echoHeldMs += 100;
+        }
         for (Machine machine : List.of(rig.forwarder, rig.agent)) {
             machine.setWallOffset(Duration.ofSeconds(-6));
             machine.wake();
         }
-        rig.run(2_000);
+        controllers.echoHeldMs = 0;
+        rig.run(300);
+        controllers.raiseGoals();
+        rig.run(4_000);
 
-        OpenBug.breaks(
-                "A sleep that stops the wall clock too lets a raise be delivered on old reports.",
-                () -> assertThat(viewer.firstToldFromPort).doesNotContainKey(number));
+        assertThat(rig.ratesHeld.get(1L)).containsOnly(JOIN_KBPS);
     }
 
     @ParameterizedTest

@@ -111,6 +111,10 @@ final class ScriptedControllers {
     long echoedMs;
 
     long echoLagMs;
+
+    /** For how long they say that they have held the time that they echo. */
+    long echoHeldMs;
+
     long announcedCommitMs;
     boolean busy;
     boolean served = true;
@@ -471,7 +475,9 @@ final class ScriptedControllers {
                                 .setBusy(busy)
                                 .setServed(served)));
         if (echoes) {
-            frame.getEchoBuilder().setAgentMs(echoedMs == 0 ? Math.max(0, timeOfAgentAt(link) - echoLagMs) : echoedMs);
+            frame.getEchoBuilder()
+                    .setHeldMs(echoHeldMs)
+                    .setAgentMs(echoedMs == 0 ? Math.max(0, timeOfAgentAt(link) - echoLagMs) : echoedMs);
         }
         link.send(frame.build().toByteArray());
     }

@@ -15,6 +15,9 @@ final class ControllerEchoes {
     /** A heartbeat's period and a little. A controller that has held our time for longer may no longer hear us. */
     private static final long LONGEST_HOLD_MS = BatchedLink.HEARTBEAT_MS * 5 / 4;
 
+    /** If it has held our time for this much longer than that is old, our clock has stood still. */
+    private static final long LEAST_SLEEP_MS = 200;
+
     private final SiteClock clock;
     private @Nullable ProbeKey key;
     private @Nullable InetSocketAddress address;
@@ -40,10 +43,12 @@ final class ControllerEchoes {
     }
 
     void onEcho(Echo echo) {
+        if (echo.getAgentMs() != 0 && echo.getAgentMs() + leastMs(echo.getHeldMs()) > clock.nowMs() + LEAST_SLEEP_MS) {
+            clock.noteSleep();
+        }
         readMs = Math.max(readMs, echo.getAgentMs());
         roundTripMs = echo.getAgentMs() == 0 ? 0 : Math.max(0, clock.nowMs() - echo.getAgentMs() - echo.getHeldMs());
-        // The hold is on the controller's clock, which may run a little fast.
-        long heldMs = Math.min(LONGEST_HOLD_MS, echo.getHeldMs()) * 7 / 8;
+        long heldMs = leastMs(Math.min(LONGEST_HOLD_MS, echo.getHeldMs()));
         linkProvedMs = Math.max(linkProvedMs, Math.min(echo.getAgentMs() + heldMs, clock.nowMs()));
         overtook = echo.getOvertakes();
         if (!overtook) {
@@ -107,6 +112,11 @@ final class ControllerEchoes {
     /** When a probe was last answered. */
     long datagramMs() {
         return datagramMs;
+    }
+
+    /** A hold is on the controller's clock, which may run a little fast. */
+    private static long leastMs(long heldMs) {
+        return heldMs * 7 / 8;
     }
 
     private void prove(long agentMs, long heldMs) {

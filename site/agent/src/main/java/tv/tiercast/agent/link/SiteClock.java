@@ -68,6 +68,11 @@ public final class SiteClock {
         return sleptUntilMs;
     }
 
+    /** Another machine's clock has shown a sleep, which may have stopped both of this one's. */
+    void noteSleep() {
+        sleptUntilMs = nowMs();
+    }
+
     /** If so, more time has passed since then than site time shows. */
     public boolean hasSleptSince(long siteMs) {
         return sleptUntilMs() >= siteMs;
