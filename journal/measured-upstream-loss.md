@@ -33,6 +33,7 @@ It had no counter in the forwarder, so its cost was unknown.
 **One piece of the old doubt stays.** While a site is over its reading or cut off, loss moves nobody. That is knowledge and no vote. It covers forwarders that measure nothing, and keeps a known cut from starting hold-downs. A silent forwarder uses the same period.
 
 **Without figures, all loss is the viewer's own**, and `why` says that it cannot tell. Keeping the vote for such forwarders would have kept all its bugs. Ignoring their loss would have left a paced viewer on a narrow line for good.
+That was listed as an open bug for a while, but it has no fix. A channel's viewers behind one bad splitter, and the same viewers on a lossy feed, give an agent without figures the same input, and only the first should be moved. The vote was the attempt to guess, and it failed as the table above shows. The manual states the limit.
 
 ## What the counter costs
 

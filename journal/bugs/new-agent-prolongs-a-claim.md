@@ -1,6 +1,6 @@
 # A change of agent prolongs a silent viewer's claim
 
-**Found by** the project's own records. It is open: a fix was built as `6b054fb2`, and undone.
+**Found by** the project's own records. A fix was built as `6b054fb2`, and undone.
 
 **How it showed.** Room is kept for a lowered viewer through 15 s of its silence. After a takeover it was kept for up to 5 s more, and after a lone agent's restart for 15 s more, so others were raised late.
 
@@ -22,4 +22,6 @@ Any carried count has this fault for a viewer that is slow enough. A sound fix m
 
 **The takeover was mended later.** A standby now hears when a silence begins and ends. Each briefing, once a second, says how much time the owner has counted, and the standby adds that to every running silence. So an outage still counts for nothing, and the standby is behind by a second at most.
 That takes two briefs for a silence, where steps of 5 s took four and steps of 1 s would take sixteen. While briefs are waiting the time is dropped, since one of them may end a silence.
-The restart of an only agent stays open, for the reason above: its viewers need seconds to find it again.
+
+**The restart of an only agent has no fix.** Take two viewers that have been silent for 14 s. One then reports, just as its agent dies, and falls silent again. The report is lost with the agent, so the new one has the same inputs for both, whatever was saved.
+The first has reported, and must keep its claim for 15 s more, or a lower priority takes its room. So both must. The fault costs the others time and no right answer, the manual says so, and `aRestartedAgentCountsAnotherFifteenSecondsAndNoMore` tests the bound.

@@ -9,7 +9,6 @@ import tv.tiercast.core.link.LinkState;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
-import tv.tiercast.testing.OpenBug;
 
 /** The agent says when a viewer has been unmeasured for too long to keep a claim. */
 class LapsedClaimsTest {
@@ -66,18 +65,6 @@ class LapsedClaimsTest {
 
         rig.run(10_000);
         assertThat(link()).isEqualTo(LinkState.NONE);
-    }
-
-    @Test
-    void aRestartedAgentGoesOnFromItsCount() {
-        fallSilent();
-        rig.run(14_500);
-        rig.agent.restart();
-
-        rig.run(10_000);
-        OpenBug.breaks(
-                "A lone agent's restart starts a silent viewer's 15 s anew.",
-                () -> assertThat(link()).isEqualTo(LinkState.LAPSED));
     }
 
     @Test

@@ -7,7 +7,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.simulator.SimNetwork;
-import tv.tiercast.testing.OpenBug;
 
 /** Loss is not a viewer's own if the forwarder has measured it, or if the uplink may be overfull. */
 class UplinkLossTest {
@@ -72,11 +71,10 @@ class UplinkLossTest {
         assertThat(ownLossesOnceAFeedLoses()).containsOnly(0);
     }
 
+    /** Ten lossy lines would send the very same reports, and must be followed. */
     @Test
-    void norIsItWhereTheForwarderMeasuresNothing() {
-        OpenBug.breaks(
-                "Only the forwarder's measurement tells a feed's loss from that of each line.",
-                () -> assertThat(ownLossesOnceAFeedLoses()).containsOnly(0));
+    void whereTheForwarderMeasuresNothingItCountsAsEachViewersOwn() {
+        assertThat(ownLossesOnceAFeedLoses()).doesNotContain(0);
     }
 
     /** Ten viewers of one channel begin to lose the same at once, while ten of another lose nothing. */

@@ -24,6 +24,7 @@ import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.real.WebSettings;
+import tv.tiercast.testing.OpenBug;
 
 /** Which of a web player's reports count, and how old they are taken to be. */
 class WebReportsTest extends WebPlayerRig {
@@ -124,6 +125,20 @@ class WebReportsTest extends WebPlayerRig {
         ticket = site.ticket(2);
         settled("/v1/tune", TUNE);
         assertThat(ceilingAfter(() -> "{'bandwidth_kbps': 900}")).isLessThan(JOIN_KBPS);
+    }
+
+    /** Nothing in the call tells this one from a prompt player's. */
+    @Test
+    void norDoesOneThatHasWaitedInsideItsPlayer() {
+        settled("/v1/tune", TUNE);
+        String remark = call("/v1/report", "{'bandwidth_kbps': 50000}")
+                .body()
+                .path("unmeasured")
+                .asText();
+
+        OpenBug.breaks(
+                "An undated report that has waited where no agent can see it may raise its viewer.",
+                () -> assertThat(remark).contains("not raise"));
     }
 
     @Test
