@@ -13,7 +13,7 @@ The goal was a picture within 500 ms and one key-frame interval, with no move fo
 | What to do with a dead lowest tier | Verdict |
 |---|---|
 | Remove it like any other | Its viewers go up unmeasured, and the dearer floor can park others. That breaks two promises, and a channel with every tier dead needs a rule of its own. |
-| **Keep it as an option with a score of 1** | Chosen. Leaving it is an ordinary raise, with its freshness, priority and budget. |
+| **Keep it as an option with a score of 1** | Chosen at first. Leaving it is an ordinary raise, with its freshness, priority and budget. It left viewers dark, and [gave way to the first](bugs/dead-lowest-tier-keeps-its-viewers.md). |
 | Count its viewers as parked | It would be fairer in a shortage, where a low priority can now be put on a dead lowest tier so that a high one keeps its goal. It needs a new level in the solver, and was not built. |
 
 A viewer that reports only what it receives is offered no trial while nothing arrives, so it would never have left a dead lowest tier. Its link filter now steps through the living tiers alone.
@@ -24,7 +24,7 @@ We weighed accepting the change, and keeping just that tier at each site as a di
 With `--allow-parking` the viewers still go up without a report. Their group no longer exists, so the only other place is the slate, from which they would resume on that same tier at once.
 
 We then built the holdover for that case too, as the commit "Try keeping a watched lowest tier despite leave to park". Nobody went up unmeasured. But when the same change also moved the channel to new addresses, one weak line kept the site on the old ones, and the operator had no way left to end that.
-Those streams may be gone, so it trades a guess for a dark screen. The guess is also the very move that any fresh report would lead to, since the lowest tier is always an option. It was taken back, and the bug stays open. `PutOffChangeTest` has both cases.
+Those streams may be gone, so it trades a guess for a dark screen. The guess is also the very move that any fresh report would lead to, since the lowest tier is always an option. It was taken back. `PutOffChangeTest` has both cases.
 
 A disabled tier is an entry in the catalog, with its expiry. It so reaches the sites, and comes back after a restore, by the ways that exist. Each site drops it by the clock, so the expiry needs no write. The price is a version of the network for each call, of which eight are kept for rollback.
 

@@ -8,7 +8,7 @@
 - The newcomer cannot pay. Its options end at its ceiling, and 1,800 on a link of 800 is no picture.
 - Neither silent viewer may go up, by `fresh`. Their silence "gives the viewer no other protection".
 
-So every placement lowers one of the two. The one that is lowered is not passed over, since its tier would be a third group. Only a change of the requirements could refuse that join.
+So every placement lowers one of the two. The one that is lowered is not passed over, since its tier would be a third group. Only a change of the requirements could refuse that join, and [we later made it](bugs/basic-join-takes-a-critical-group.md).
 
 **A cut parks the neighbours of a viewer whose link has fallen.** Old boxes play only 900 kbit/s, and a premium tablet has followed its link of 800 down to 600. All would fit if the tablet went back to 900.
 But the lowest tiers do not all fit, since the tablet's is 600, and no report shows room for the move, which the checker's `fresh` rule demands. It would also take a premium viewer's picture to save a standard one's.

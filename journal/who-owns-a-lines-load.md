@@ -22,8 +22,6 @@ An earlier fix had given the planner the requests of ports with a rate. That had
 | A mate's group is an asker's ceiling only if the asker would take that tier | Any group that the line carries, as on rated ports before | A ceiling includes the tiers below it. A phone would take its own goal, and open a group for which there was no room. |
 | Undo a cap whose raise the budget denies | Leave it, as before | The hold-down used to space those tries. Without one, the mate would fall and rise at every review. |
 
-## What stays open
+## What came later
 
-- **A rate on a home's own port switches off the sharing by reports.** Two TVs that report 14 Mbit/s behind a rate of 20 may be one home on a poor line, or two homes whose tickets name their PON port directly, as the manual of 0.6.0 allows. The agent gets the same input in both, and the right loads are 14 and 20. Naming the home inside the port (`dsl7/home`) gives both limits. Learning the difference from the first overflow is possible, and was not built.
-- **A silent screen is never lowered for its port.** The `ledger` tester, a model, left a port of 11 Mbit/s at 12: two silent homes held 5 each, and two others fell to lowest tiers of 1. A declared rate could lower the silent as the budget does, but the planner has no such move without a link state, and the checker's `fresh` rule would have to allow it.
-- **A line is judged by declared rates**, even where the forwarder has found a stream to bring more.
+Three bugs stayed open at first: [a rate on a home's own port](bugs/rate-switches-off-the-reports.md), [silent screens](bugs/silent-screen-never-gives-way.md) and [streams above their rate](bugs/ports-ignore-a-streams-real-rate.md).

@@ -17,6 +17,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [audit-forgets-budgets-of-removed-site](audit-forgets-budgets-of-removed-site.md): Removing a site took its budgets out of the audit trail.
 - [backup-lacks-confirmed-budgets](backup-lacks-confirmed-budgets.md): A backup without a quorum lacked confirmed budgets.
 - [bad-last-batch-passes-for-torn](bad-last-batch-passes-for-torn.md): A bad byte in a log's last batch passed for a torn write.
+- [basic-join-takes-a-critical-group](basic-join-takes-a-critical-group.md): A basic join cost a critical viewer its group.
 - [basic-viewers-marks-go-stale](basic-viewers-marks-go-stale.md): The report misjudged `basic` viewers.
 - [box-keeps-its-old-row](box-keeps-its-old-row.md): A box kept its old priority if its row changed while the relay restarted.
 - [bridge-forgets-a-draining-groups-bursts](bridge-forgets-a-draining-groups-bursts.md): A bursty group's gap is forgotten while it drains.
@@ -39,9 +40,11 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [bursty-group-looks-drained](bursty-group-looks-drained.md): A group that came in bursts looked drained.
 - [change-after-a-restore-loses-later-channels](change-after-a-restore-loses-later-channels.md): A change of the network after a restore lost later channels, sites and devices.
 - [changes-that-a-site-has-missed](changes-that-a-site-has-missed.md): Changes that a site has missed.
+- [channel-change-deepens-a-hold-down](channel-change-deepens-a-hold-down.md): A regrouping lowered a viewer that had just held the new group's tier.
 - [channel-change-lands-above-the-link](channel-change-lands-above-the-link.md): A change of channel landed far above the viewer's link.
 - [channel-change-skips-a-better-row](channel-change-skips-a-better-row.md): A channel change skipped the line's free premium row.
 - [check-goes-blind-on-a-paused-controller](check-goes-blind-on-a-paused-controller.md): The independent check went blind on a paused controller.
+- [checker-excuses-lines](checker-excuses-lines.md): The checker left screens with a recent request out of a line's load.
 - [checker-keeps-a-replaced-claim](checker-keeps-a-replaced-claim.md): The checker kept room for a request that its viewer had replaced.
 - [checker-misdates-slow-records](checker-misdates-slow-records.md): The checker misdated records behind a slow commit.
 - [claim-in-the-margin-blocks](claim-in-the-margin-blocks.md): A claim in the last 1% kept a lower priority waiting for good.
@@ -75,6 +78,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [dashboard-doubles-at-change-of-leader](dashboard-doubles-at-change-of-leader.md): The dashboard doubled viewers and budgets when a leader changed.
 - [data-folders-are-world-readable](data-folders-are-world-readable.md): Any local user could read the master ticket key.
 - [dead-forwarder-darkens-its-sites](dead-forwarder-darkens-its-sites.md): A dead forwarder darkens its sites.
+- [dead-lowest-tier-keeps-its-viewers](dead-lowest-tier-keeps-its-viewers.md): Viewers stayed on a dead or disabled lowest tier, and were put on one.
 - [dearer-ladder-drops-a-divided-line](dearer-ladder-drops-a-divided-line.md): A slightly dearer ladder dropped every screen of a divided line.
 - [departed-viewers-fill-the-site](departed-viewers-fill-the-site.md): Viewers that had left filled the site.
 - [device-with-capitals-refuses-every-box](device-with-capitals-refuses-every-box.md): A capital in a device's name refused all its boxes.
@@ -251,8 +255,10 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [paused-leader-loses-end-of-minute](paused-leader-loses-end-of-minute.md): A paused leader took the end of a minute out of the report.
 - [paused-owner-jumps-the-line](paused-owner-jumps-the-line.md): A replaced owner went to the head of the standbys' line.
 - [pending-budget-hides-budget-in-force](pending-budget-hides-budget-in-force.md): A pending budget hid the one in force from a stale standby.
+- [phone-opens-a-group-beside-its-mates](phone-opens-a-group-beside-its-mates.md): A basic phone on a critical TV's channel lowered that TV for good.
 - [plan-switches-codecs](plan-switches-codecs.md): `tiercast plan` let every device switch codec.
 - [planner-not-fixed](planner-not-fixed.md): Known faults of the planner that were weighed and left.
+- [ports-ignore-a-streams-real-rate](ports-ignore-a-streams-real-rate.md): A stream above its rate counted at the declared rate on lines and ports.
 - [priority-change-ends-loss-hold](priority-change-ends-loss-hold.md): A change of priority ended the hold-down for loss.
 - [priority-flood-empties-audit](priority-flood-empties-audit.md): One token could push all other priority changes out of the audit trail.
 - [proxy-keeps-aborted-waits](proxy-keeps-aborted-waits.md): The proxy kept a wait open that its player had given up.
@@ -263,6 +269,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [radio-with-a-still-is-silenced](radio-with-a-still-is-silenced.md): Radio with a still picture was silent half of the time.
 - [raised-inside-a-first-hold](raised-inside-a-first-hold.md): Viewers were raised inside a first hold.
 - [raised-share-misses-standing-reading](raised-share-misses-standing-reading.md): A raised share missed a standing reading after a restart.
+- [rate-switches-off-the-reports](rate-switches-off-the-reports.md): A rate on a home's own port switched off the sharing by reports.
 - [rated-ports-collapse-one-site](rated-ports-collapse-one-site.md): With rated ports, three seconds of a burst collapsed a lone site.
 - [reading-keeps-old-tv-share](reading-keeps-old-tv-share.md): A standing link reading kept the old `tv_share`.
 - [reboot-loses-a-later-key](reboot-loses-a-later-key.md): After a restore, a reboot with the agent first lost the later ticket key.
@@ -387,10 +394,12 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [shared-loss-walks-a-surfer-down](shared-loss-walks-a-surfer-down.md): Shared loss walked a surfing viewer down to its lowest tier.
 - [short-rule-ends-a-long-one](short-rule-ends-a-long-one.md): A short rule ended a long one.
 - [shut-out-phone-streams-on](shut-out-phone-streams-on.md): A phone whose ticket was shut out streamed on.
+- [silent-screen-never-gives-way](silent-screen-never-gives-way.md): A silent screen was never lowered for its port.
 - [simulated-operator-undoes-its-own-change](simulated-operator-undoes-its-own-change.md): The restore mix says that the catalog is lost, after its own operator has replaced it.
 - [site-forges-declarations-after-a-restore](site-forges-declarations-after-a-restore.md): After a restore, a site could make up its declarations.
 - [site-put-back-second-is-not-awaited](site-put-back-second-is-not-awaited.md): A site that a second change put back after a restore was not awaited.
 - [sites-forget-old-revocations](sites-forget-old-revocations.md): A restore revives a token that was revoked over 500 revocations ago.
+- [sleep-stops-the-wall-clock-too](sleep-stops-the-wall-clock-too.md): A sleep that stopped the wall clock too let old reports pass as fresh.
 - [sleeper-never-finds-moved-agent](sleeper-never-finds-moved-agent.md): A viewer that slept while its only agent moved never found it.
 - [slight-shared-loss-hides-a-narrow-line](slight-shared-loss-hides-a-narrow-line.md): Slight shared loss hid a narrow line.
 - [slow-answer-in-a-takeover](slow-answer-in-a-takeover.md): An answer came after 5 s in the independent check's takeovers.
@@ -470,6 +479,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [unsaved-forwarder-called-safe](unsaved-forwarder-called-safe.md): A forwarder that could not save was called safe to restart.
 - [unsettled-join-is-never-called-off](unsettled-join-is-never-called-off.md): The example viewers left an unsettled join behind.
 - [unspent-claim-blocks-all](unspent-claim-blocks-all.md): A claim in the last 1% was never met, yet blocked all lower priorities.
+- [unused-due-passes-over-a-premium-screen](unused-due-passes-over-a-premium-screen.md): A port lent an unused share to a basic screen ahead of a premium one.
 - [up-is-never-ready-after-a-full-disk](up-is-never-ready-after-a-full-disk.md): `up` was never ready after a start on a full disk.
 - [up-keeps-the-old-site](up-keeps-the-old-site.md): `up` with another site's token served neither site.
 - [up-misses-a-relative-driver](up-misses-a-relative-driver.md): `up` did not find a driver from its file's folder.

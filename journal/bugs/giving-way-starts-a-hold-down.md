@@ -8,7 +8,8 @@
 
 Viewers are still told `OWN_LINK`. The released protocol lists the reasons and does not say that more may come, and the testers' own clients, written from it, fail on an unknown one.
 
-**What is left.** With no hold-down at all, `compare` went from 2.5 to 4.5 reversals an hour (`three-screens`, one site, 600 s, seed 101). We first blamed the paced screens' new trials, but taking those out changed nothing. So the hold-down stays where a line's reports vary.
+**Unsteady lines.** With no hold-down at all, `compare` went from 2.5 to 4.5 reversals an hour (`three-screens`, one site, 600 s, seed 101). We first blamed the paced screens' new trials, but taking those out changed nothing. For a while the hold-down stayed where a line's reports varied. Holding down only those that had just been raised gave 3.3 in `ComparisonTest`, whose limit is 3.
 
-**Test.** `LinePriorityTest.givingWayStartsNoHoldDown`.
-That gives 2.3 in `ComparisonTest`, whose limit is 3, against 3.7 with no hold-down. Holding down only those that had just been raised gave 3.3.
+The reversals came from room that comes and goes with the line's *rate*, and the bug from room that a *mate* frees. So a screen that gives way now goes by the rate of that moment for 12 s, and no tier is barred. On `three-screens` with two sites, reversals went from 2.10 to 2.24 an hour, and lost picture from 5.91 to 6.00%, together with the other fixes of that day. A viewer's row is up to 16 bytes longer.
+
+**Tests.** `LinePriorityTest.givingWayStartsNoHoldDown` and the one after it, and `tools/rechecks/priority-on-ports-and-groups.py`.

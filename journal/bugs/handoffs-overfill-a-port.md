@@ -8,6 +8,9 @@
 
 A mark on each move, as the tester proposed, cannot cover a join that comes during the handoff. Rates in the ledger's tiers would give every site a lineup of its own.
 
-**Cost.** While a handoff is wanted or runs behind a rated port, each install walks the site's table once. Lines that only reports measure still get handoffs without regard to their room.
+**Cost.** While a handoff is wanted or runs behind a rated port, each install walks the site's table once.
+
+**Lines that only reports measure** were left out at first. The `audit` tester, a model, then saw 15 Mbit/s sent into one of 12. The forwarder cannot know such a rate, and a cut is planned without reports, so screens that share such a line now get no handoff. They are swapped in one step even where the line is ample, and an install that wants a handoff for a screen with a port counts the site's ports once.
+A mate that first joins during a lone screen's handoff does not end it, since every join would pay for that count.
 
 **Test.** `ForwarderTest.aHandoffNeedsRoomOnItsPortToo`, and `PonPortTest` under the checker.

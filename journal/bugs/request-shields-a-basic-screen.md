@@ -12,4 +12,4 @@ The tester proposed to lower nobody while any screen of a line waits. On a port 
 
 **Test.** `CrowdedLineTest.aScreenThatWaitsForAnAnswerHasNoBetterMateLoweredInItsPlace`.
 
-That test also passed with the fix cut out, so only the tester's script shows the fix. It needs a better one.
+That test also passed with the fix cut out, since a line that loses nothing waits for a screen that is between reports. `itsReportsStillShowWhatTheLineCarries` adds loss, and fails without the fix.

@@ -79,11 +79,7 @@ public final class Ladder {
             }
         }
         this.unavailable = 0;
-        int lowestTiers = 0;
-        for (int playable : playableByDevice) {
-            lowestTiers |= Integer.lowestOneBit(playable);
-        }
-        this.lowestTiers = lowestTiers;
+        this.lowestTiers = lowestOf(playableByDevice);
         this.reserved = 0;
         this.leastRank = Priorities.COUNT - 1;
         require(
@@ -111,9 +107,8 @@ public final class Ladder {
     }
 
     /**
-     * The catalog's ladder, as one site has it. No device plays a tier that is unavailable there, except as its lowest, which
-     * then has the worst score. So a viewer leaves that one as it would for any raise, on a fresh report and within the budget,
-     * and no tier's loss can park anyone.
+     * The catalog's ladder, as one site has it. No device plays a tier that is unavailable there, so its lowest is the lowest that
+     * shows anything. One that has none left keeps its lowest, with the worst score, for a picture as soon as that is back.
      */
     Ladder(Ladder whole, SiteTiers site, Charges charges) {
         this.config = whole.config;
@@ -129,7 +124,6 @@ public final class Ladder {
                 IntStream.of(kbps).map(rate -> charges.wholeKbps(number, rate)).toArray();
         this.playableByDevice = whole.playableByDevice.clone();
         this.scores = whole.scores.clone();
-        this.lowestTiers = whole.lowestTiers;
         this.reserved = IntStream.range(0, kbps.length)
                 .map(tier -> costs[tier] == 0 ? 1 << tier : 0)
                 .sum();
@@ -137,11 +131,17 @@ public final class Ladder {
         this.unavailable = whole.deadIn(site) | whole.disabledIn(site);
         for (int device = 0; device < playableByDevice.length; device++) {
             int lowest = Integer.lowestOneBit(playableByDevice[device]);
-            playableByDevice[device] &= ~unavailable | lowest;
-            if ((lowest & unavailable) != 0) {
+            playableByDevice[device] &= ~unavailable;
+            if (playableByDevice[device] == 0 && lowest != 0) {
+                playableByDevice[device] = lowest;
                 scores[device * kbps.length + Integer.numberOfTrailingZeros(lowest)] = Quality.WORST;
             }
         }
+        this.lowestTiers = lowestOf(playableByDevice);
+    }
+
+    private static int lowestOf(int[] playableByDevice) {
+        return IntStream.of(playableByDevice).map(Integer::lowestOneBit).reduce(0, (some, more) -> some | more);
     }
 
     /** Throws the {@link BadInputException} that a lineup of this network would for this channel. */
@@ -183,6 +183,22 @@ public final class Ladder {
     /** The same, were it not reserved. */
     int wholeKbps(int tier) {
         return wholeCosts[tier];
+    }
+
+    /** What the stream of this rate really brings. */
+    public int broughtKbps(int rateKbps) {
+        int tier = tierOf(rateKbps);
+        return tier < 0 ? rateKbps : wholeCosts[tier];
+    }
+
+    /** The highest ceiling under which no tier brings more than this. */
+    public long ceilingWithinKbps(long roomKbps) {
+        for (int tier = 0; tier < kbps.length; tier++) {
+            if (wholeCosts[tier] > roomKbps) {
+                return Math.min(roomKbps, kbps[tier] - 1L);
+            }
+        }
+        return roomKbps;
     }
 
     public long address(int tier) {

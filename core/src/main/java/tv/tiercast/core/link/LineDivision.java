@@ -1,8 +1,10 @@
 package tv.tiercast.core.link;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToIntFunction;
@@ -26,6 +28,7 @@ final class LineDivision {
             .thenComparing(Step::raise);
 
     private final Long2IntOpenHashMap membersByGroup = new Long2IntOpenHashMap();
+    private final Int2ObjectOpenHashMap<List<LineScreen>> byChannel = new Int2ObjectOpenHashMap<>();
     private final List<Step> steps = new ArrayList<>();
     private final List<LineScreen> screens;
     private long loadKbps;
@@ -37,22 +40,25 @@ final class LineDivision {
         for (LineScreen screen : screens) {
             screen.baseKbps = screen.heldKbps;
             screen.wantedKbps = screen.heldKbps;
-            if (screen.isMeasured()) {
-                int ceilingKbps = LinkState.ceilingKbps(screen.state);
+            if (screen.isMovable()) {
+                int ceilingKbps = screen.ceilingKbps();
                 screen.baseKbps = screen.kbpsUpTo(Math.min(screen.heldKbps, ceilingKbps));
                 screen.wantedKbps = Math.max(screen.baseKbps, screen.goalKbps(ceilingKbps));
             }
+            byChannel
+                    .computeIfAbsent(screen.ladder.number(), unused -> new ArrayList<>(1))
+                    .add(screen);
             parties.computeIfAbsent(group(screen, screen.baseKbps), unused -> new ArrayList<>(1))
                     .add(screen);
         }
         parties.values()
-                .forEach(party -> enter(party, canLower && party.stream().allMatch(LineScreen::isMeasured)));
+                .forEach(party -> enter(party, canLower && party.stream().allMatch(LineScreen::isMovable)));
         steps.sort(MOST_DESERVED);
     }
 
-    /** The rates of the screens' groups, each once. */
+    /** What the screens' groups bring, each once. */
     static long loadKbps(List<LineScreen> screens, ToIntFunction<LineScreen> tierKbps) {
-        return loadKbps(screens, tierKbps, tierKbps);
+        return loadKbps(screens, tierKbps, screen -> screen.costKbps(tierKbps.applyAsInt(screen)));
     }
 
     /** The same with each group counted at the most that {@code costKbps} gives for a member. */
@@ -64,20 +70,11 @@ final class LineDivision {
         return costs.values().intStream().asLongStream().sum();
     }
 
-    /** Returns what is left for raises. */
-    long divide(Room room) {
-        return divide(room, true);
-    }
-
-    /** The same if nobody is raised. */
-    long divideWhatIsHeld(Room room) {
-        return divide(room, false);
-    }
-
     /** The most that a screen could have for its share and so much more. */
     long reachKbps(LineScreen screen, long moreKbps) {
         boolean sharesItsGroup = membersByGroup.get(group(screen, screen.shareKbps)) > 1;
-        long reachKbps = Math.max(screen.shareKbps, moreKbps + (sharesItsGroup ? 0 : screen.shareKbps));
+        long roomKbps = moreKbps + (sharesItsGroup ? 0 : screen.costKbps(screen.shareKbps));
+        long reachKbps = Math.max(screen.shareKbps, screen.ladder.ceilingWithinKbps(roomKbps));
         // A group that the line carries anyway costs nothing, but a ceiling cannot leave out the tiers below it.
         int tier = screen.tierUpTo(reachKbps) + 1;
         while (tier < screen.ladder.size() && membersByGroup.get(group(screen, screen.ladder.kbps(tier))) > 0) {
@@ -86,43 +83,78 @@ final class LineDivision {
         return reachKbps;
     }
 
-    private long divide(Room room, boolean withRaises) {
+    /** Raises no priority above {@code firstRaisedRank}. Returns what is left for raises. */
+    long divide(Room room, int firstRaisedRank) {
         membersByGroup.clear();
         loadKbps = 0;
         for (LineScreen screen : screens) {
             screen.shareKbps = screen.leastKbps;
             count(screen, 1);
         }
-        int[] before = new int[screens.size()];
+
         boolean raised = false;
         for (Step step : steps) {
-            if (step.raise && !withRaises) {
+            if (step.raise && step.rank < firstRaisedRank) {
                 continue;
             }
             long loadBeforeKbps = loadKbps;
-            take(step, before);
             long limitKbps = step.raise ? room.riseKbps : raised ? room.besideRaiseKbps : room.keepKbps;
-            if (loadKbps <= Math.max(loadBeforeKbps, limitKbps)) {
+            if (takeWithin(Math.max(loadBeforeKbps, limitKbps), step)) {
                 raised |= step.raise && loadKbps > loadBeforeKbps;
-            } else {
-                for (int i = 0; i < step.party.size(); i++) {
-                    move(step.party.get(i), before[i]);
-                }
             }
         }
         return Math.max(0, room.riseKbps - loadKbps);
     }
 
+    /** A step that does not fit by itself may if it closes its channel's lower groups, or goes on to a group that is carried anyway. */
+    private boolean takeWithin(long limitKbps, Step step) {
+        if (fits(limitKbps, step.party, () -> take(step))) {
+            return true;
+        }
+        List<LineScreen> mates = byChannel.get(step.party.get(0).ladder.number());
+        if (step.pastGoal || mates.size() == 1) {
+            return false;
+        }
+        int carriedKbps = mates.stream()
+                .mapToInt(mate -> mate.shareKbps)
+                .filter(kbps -> kbps > step.kbps)
+                .min()
+                .orElse(0);
+        return fits(limitKbps, mates, () -> {
+                    take(step);
+                    gather(mates, step.rank, step.kbps);
+                })
+                || fits(limitKbps, step.party, () -> gather(step.party, step.rank, carriedKbps));
+    }
+
+    /** Makes moves of these screens, and undoes them unless the load is then within the limit. */
+    private boolean fits(long limitKbps, List<LineScreen> moved, Runnable moves) {
+        int[] beforeKbps = new int[moved.size()];
+        Arrays.setAll(beforeKbps, i -> moved.get(i).shareKbps);
+        moves.run();
+        boolean fits = loadKbps <= limitKbps;
+        for (int i = 0; i < moved.size() && !fits; i++) {
+            move(moved.get(i), beforeKbps[i]);
+        }
+        return fits;
+    }
+
+    private void gather(List<LineScreen> mates, int firstRank, int kbps) {
+        for (LineScreen mate : mates) {
+            if (mate.rank >= firstRank && mate.canRiseTo(kbps)) {
+                move(mate, kbps);
+            }
+        }
+    }
+
     /** A lower priority that a step leaves behind needs a group of its own, and gets that only in its own turn. */
-    private void take(Step step, int[] before) {
+    private void take(Step step) {
         int deservedTiers = 0;
         for (LineScreen screen : step.party) {
             deservedTiers |= step.pastGoal || screen.rank <= step.rank ? screen.ladder.bitOf(reach(screen, step)) : 0;
         }
-        for (int i = 0; i < step.party.size(); i++) {
-            LineScreen screen = step.party.get(i);
-            before[i] = screen.shareKbps;
-            if (screen.isMeasured()) {
+        for (LineScreen screen : step.party) {
+            if (screen.isMovable() && screen.shareKbps <= step.kbps) {
                 int kbps = reach(screen, step);
                 boolean staysBehind = (screen.ladder.bitOf(kbps) & deservedTiers) == 0;
                 move(screen, staysBehind ? screen.leastKbps : Math.max(screen.shareKbps, kbps));
@@ -131,14 +163,14 @@ final class LineDivision {
     }
 
     private static int reach(LineScreen screen, Step step) {
-        return screen.isMeasured() ? screen.kbpsUpTo(Math.min(step.kbps, screen.wantedKbps)) : screen.shareKbps;
+        return screen.isMovable() ? screen.kbpsUpTo(Math.min(step.kbps, screen.wantedKbps)) : screen.shareKbps;
     }
 
     private void enter(List<LineScreen> party, boolean canBeLowered) {
         int first = steps.size();
         for (LineScreen screen : party) {
             screen.leastKbps = canBeLowered ? screen.kbpsUpTo(0) : screen.baseKbps;
-            for (int tier = 1; screen.isMeasured() && tier < screen.ladder.size(); tier++) {
+            for (int tier = 1; screen.isMovable() && tier < screen.ladder.size(); tier++) {
                 int kbps = screen.ladder.kbps(tier);
                 double score = screen.scoreUpTo(kbps - 1L);
                 boolean pastGoal = score >= screen.minScore;
@@ -163,7 +195,8 @@ final class LineDivision {
 
     private void count(LineScreen screen, int members) {
         int before = membersByGroup.addTo(group(screen, screen.shareKbps), members);
-        loadKbps += (long) screen.shareKbps * (Integer.signum(before + members) - Integer.signum(before));
+        loadKbps +=
+                (long) screen.costKbps(screen.shareKbps) * (Integer.signum(before + members) - Integer.signum(before));
     }
 
     private static long group(LineScreen screen, int kbps) {

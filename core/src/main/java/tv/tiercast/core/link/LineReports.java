@@ -76,7 +76,7 @@ final class LineReports {
 
     /** As for one viewer: tiers are kept while any report has room for them, and raised when all show headroom. */
     private LineRate readCapacity(List<LineScreen> gauges, List<LineScreen> paced) {
-        long keepKbps = awaitsAScreen() ? loadKbps : 0;
+        long keepKbps = awaitsAScreen(screens) ? loadKbps : 0;
         boolean canLower = false;
         for (LineScreen screen : gauges) {
             int count = count(screen);
@@ -88,7 +88,9 @@ final class LineReports {
         for (LineScreen screen : paced) {
             boolean starved = overflows(screen) && screen.isAboveItsCeiling() && !predatesRelief(screen);
             if (screen.heldKbps > 0) {
-                keepKbps = Math.max(keepKbps, starved ? loadKbps * carriedKbps(screen) / screen.heldKbps : loadKbps);
+                keepKbps = Math.max(
+                        keepKbps,
+                        starved ? loadKbps * carriedKbps(screen) / screen.costKbps(screen.heldKbps) : loadKbps);
             }
             canLower |= starved;
         }
@@ -100,7 +102,7 @@ final class LineReports {
     }
 
     /** A screen that is between two reports may be the one with the best link, and while nothing is lost there is no hurry. */
-    private boolean awaitsAScreen() {
+    static boolean awaitsAScreen(List<LineScreen> screens) {
         return screens.stream().anyMatch(screen -> screen.state == LinkState.NONE && screen.heldKbps > 0)
                 && screens.stream().noneMatch(screen -> screen.isMeasured() && screen.filter.losesPackets());
     }
@@ -118,7 +120,7 @@ final class LineReports {
 
     private int carriedKbps(LineScreen screen) {
         int mostKbps = screen.filter.mostKbps(count(screen));
-        return screen.isAboveItsCeiling() ? mostKbps : Math.max(screen.heldKbps, mostKbps);
+        return screen.isAboveItsCeiling() ? mostKbps : Math.max(screen.costKbps(screen.heldKbps), mostKbps);
     }
 
     private boolean receivesAll(LineScreen screen) {

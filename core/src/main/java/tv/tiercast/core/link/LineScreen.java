@@ -15,6 +15,9 @@ public final class LineScreen {
     int state;
     boolean showsRoom = true;
 
+    /** It gives way although it has no fresh report. */
+    boolean yieldsUnmeasured;
+
     /** What it holds, or what it will be lowered to for its own link. */
     int baseKbps;
 
@@ -28,12 +31,15 @@ public final class LineScreen {
     /** The ceiling that it is left with if every screen takes its share. */
     int dueKbps;
 
+    /** The most that it could have while others leave their dues unused. */
+    long lentKbps;
+
     /**
      * Takes a screen as it would be on a line of its own.
      *
      * @param device the lineup's index
      * @param heldKbps 0 if it is parked
-     * @param state from {@link LinkSurvey#survey}. With {@link LinkState#NONE} it keeps {@code heldKbps} of the line.
+     * @param state from {@link LinkSurvey#survey}. With {@link LinkState#NONE} it gets no more than {@code heldKbps}.
      */
     public LineScreen(
             long viewer,
@@ -83,6 +89,29 @@ public final class LineScreen {
         return Math.max(mostKbps(), LinkState.isFresh(state) ? LinkState.ceilingKbps(state) : 0);
     }
 
+    /** Whether its share is a mate's group, above what it would take by itself. */
+    boolean rides() {
+        return shareKbps > wantedKbps;
+    }
+
+    boolean canRiseTo(int kbps) {
+        return isMeasured() && kbps > shareKbps && kbps <= ceilingKbps() && kbpsUpTo(kbps) == kbps;
+    }
+
+    int ceilingKbps() {
+        return LinkState.mostKbps(state, heldKbps);
+    }
+
+    /** Whether the line's division may give it another tier. */
+    boolean isMovable() {
+        return isMeasured() || (yieldsUnmeasured && heldKbps > 0 && canPlay());
+    }
+
+    /** What its channel's group of this rate takes of the line. */
+    int costKbps(int kbps) {
+        return ladder.broughtKbps(kbps);
+    }
+
     boolean isMeasured() {
         return LinkState.isFresh(state) && canPlay();
     }
@@ -107,8 +136,9 @@ public final class LineScreen {
     /** The cheapest tier that reaches its goal under a ceiling. */
     int goalKbps(int ceilingKbps) {
         int options = ladder.options(device, ceilingKbps);
-        double goal = ladder.goal(device, options, 0, minScore);
-        while (ladder.score(device, Integer.numberOfTrailingZeros(options)) < goal) {
+        double loss = LinkState.lossPpm(state) / 1e6;
+        double goal = ladder.goal(device, options, loss, minScore);
+        while (ladder.score(device, Integer.numberOfTrailingZeros(options), loss) < goal) {
             options &= options - 1;
         }
         return ladder.kbps(Integer.numberOfTrailingZeros(options));

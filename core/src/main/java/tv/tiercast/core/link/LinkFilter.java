@@ -92,6 +92,8 @@ public final class LinkFilter extends LossWindow {
     /** The newest report shows loss, even if that is put down to a narrow link and so not kept. */
     private static final Column LOSES_PACKETS = LAYOUT.add(1);
 
+    private static final Column OVERFLOWED_JOINTLY = LAYOUT.add(1);
+
     private static final Column TIER_KBPS = LAYOUT.add(Integer.SIZE);
 
     /** What all the screens of its {@link SharedLine} held at the last survey; 0 on a line of its own. */
@@ -104,6 +106,10 @@ public final class LinkFilter extends LossWindow {
     /** If the last drop only undid a raise for loss, the loss level that the raise was made for; otherwise 0. */
     private static final Column UNDONE_LOSS_LEVEL = LAYOUT.add(Byte.SIZE);
 
+    /** Its line's rate for raises at the last survey, or when it gave way if that was just now. */
+    private static final Column LINE_RISE_KBPS = LAYOUT.add(Integer.SIZE);
+
+    private static final int GAVE_WAY_MS = LAYOUT.addCells(1);
     private static final int DROPPED_MS = LAYOUT.addCells(1);
     private static final int RAISED_MS = LAYOUT.addCells(1);
 
@@ -124,12 +130,30 @@ public final class LinkFilter extends LossWindow {
     @Override
     public void begin() {
         super.begin();
+        setCell(GAVE_WAY_MS, LONG_AGO);
         setCell(DROPPED_MS, LONG_AGO);
         setCell(RAISED_MS, LONG_AGO);
     }
 
     void setLineLoad(int kbps) {
         set(LINE_LOAD_KBPS, kbps);
+    }
+
+    /** Takes its line's rate for raises. For a while after it has given way, it goes by the rate of that time. */
+    int lineKbpsForRaises(int presentKbps, long nowMs) {
+        if (nowMs - cell(GAVE_WAY_MS) >= HOLD_MS) {
+            set(LINE_RISE_KBPS, presentKbps);
+        }
+        return get(LINE_RISE_KBPS);
+    }
+
+    void noteJointOverflow() {
+        set(OVERFLOWED_JOINTLY, true);
+    }
+
+    /** Whether it has been seen to share a line with the other screens of a port that has a rate. */
+    public boolean hasOverflowedJointly() {
+        return is(OVERFLOWED_JOINTLY);
     }
 
     boolean losesPackets() {
@@ -186,6 +210,10 @@ public final class LinkFilter extends LossWindow {
 
     /** Call for every change of the viewer's place that is installed, joins and channel changes too. 0 is no tier. */
     public void moved(int fromKbps, int toKbps, Reason reason, long nowMs) {
+        if (reason == Reason.REQUESTED && toKbps < tierKbps() && reportsCapacity()) {
+            // The open groups may give a request less than the viewer held, which no hold-down has forbidden.
+            set(YIELDED_KBPS, Math.max(get(YIELDED_KBPS), tierKbps()));
+        }
         set(TIER_KBPS, toKbps);
         changedGroup(nowMs);
         set(GUESSED, reason == Reason.REQUESTED);
@@ -195,7 +223,10 @@ public final class LinkFilter extends LossWindow {
             set(TRYING, true);
         }
         if (toKbps < fromKbps) {
-            if (forLink || (reason == Reason.SHARED_PORT && sharesUnsteadyLine(nowMs))) {
+            if (reason == Reason.SHARED_PORT) {
+                setCell(GAVE_WAY_MS, nowMs);
+            }
+            if (forLink) {
                 dropped(fromKbps, reason == Reason.LOSS, nowMs);
             } else if (reason == Reason.CONSOLIDATION && get(LOSS_LEVEL) < get(RAISED_FOR_LOSS_LEVEL)) {
                 // Slight loss can make a higher tier the cheapest at goal, and comes and goes. No tier has failed.
@@ -209,12 +240,6 @@ public final class LinkFilter extends LossWindow {
             set(TRYING, false);
         }
         set(RAISED_FOR_LOSS_LEVEL, forLink && toKbps > fromKbps ? get(LOSS_LEVEL) : 0);
-    }
-
-    /** Room that is given up there comes and goes with the line's rate, so it should not be taken back at once. */
-    private boolean sharesUnsteadyLine(long nowMs) {
-        int count = count(nowMs);
-        return get(LINE_LOAD_KBPS) > 0 && mostKbps(count) - leastKbps(count, 0) > AGREEMENT_KBPS;
     }
 
     private void dropped(int fromKbps, boolean forLoss, long nowMs) {

@@ -41,8 +41,9 @@ public final class LinkState {
      */
     public static final int THIN = TRIAL | LOSSY;
 
-    /** The ceiling is what the viewer's port has room for. Its own link would carry more, and has not failed. */
-    public static final int CROWDED = 1 << 30;
+    /** The ceiling is what the viewer's port has room for. Its own link would carry more, and has not failed. Even a state that
+     * is not fresh can have such a ceiling. */
+    private static final int CROWDED = 1 << 30;
 
     /** Less loss than this counts as none. */
     static final int LEAST_LOSS_PPM = 20;
@@ -51,6 +52,10 @@ public final class LinkState {
     private static final int FLAGS = TRIAL | HELD_DOWN | LOSSY | UNPROVEN;
     private static final int LOSS_SHIFT = 5;
     private static final int CEILING_SHIFT = 10;
+
+    /** In place of a loss level; see {@link #sharingGroup}. */
+    private static final int SHARES_GROUP = 31 << LOSS_SHIFT;
+
     private static final int MAX_CEILING_KBPS = (1 << 20) - 1;
 
     /** Loss is rounded to the nearest of these, on a logarithmic scale. */
@@ -84,9 +89,31 @@ public final class LinkState {
         return isFresh(state) && ceilingKbps(state) > kbps ? withCeiling(state, kbps) : state;
     }
 
-    /** The same, and {@link #CROWDED} if that lowers it. */
+    /** The same for any state, and {@link #CROWDED} if that lowers it. */
     public static int crowdedTo(int state, int kbps) {
-        return atMost(state, kbps) == state ? state : withCeiling(state, kbps) | CROWDED;
+        return ceilingKbps(state) > kbps ? withCeiling(state, kbps) | CROWDED : state;
+    }
+
+    /** The state of a screen that should have its mates' group of this rate, whatever its goal and its loss, to spare its line another. */
+    public static int sharingGroup(int state, int kbps) {
+        return crowdedTo(state, kbps) | SHARES_GROUP;
+    }
+
+    public static boolean sharesGroup(int state) {
+        return (state & SHARES_GROUP) == SHARES_GROUP;
+    }
+
+    public static boolean isCrowded(int state) {
+        return (state & CROWDED) != 0;
+    }
+
+    public static boolean hasLapsed(int state) {
+        return (state & (FRESH | LAPSED)) == LAPSED;
+    }
+
+    /** The most that a viewer which holds so much may have. Without a fresh state, that is no more than it holds. */
+    public static int mostKbps(int state, int heldKbps) {
+        return isFresh(state) ? ceilingKbps(state) : Math.min(heldKbps, ceilingKbps(state));
     }
 
     private static int withCeiling(int state, int ceilingKbps) {
@@ -110,7 +137,7 @@ public final class LinkState {
 
     /** An index for tables of scores. Level 0 is no loss. */
     public static int lossLevel(int state) {
-        return Math.min(state >>> LOSS_SHIFT & 31, LOSS_LEVELS - 1);
+        return sharesGroup(state) ? 0 : Math.min(state >>> LOSS_SHIFT & 31, LOSS_LEVELS - 1);
     }
 
     /** Loss events per million packets. Bursts are already divided out, so score it with a burst length of 1. */
@@ -132,7 +159,7 @@ public final class LinkState {
                 + (has(state, TRIAL) ? ", on trial" : "")
                 + (has(state, HELD_DOWN) ? ", held down" : "")
                 + (has(state, LOSSY) ? ", lossy" : "")
-                + (has(state, CROWDED) ? ", for lack of room on its port" : "");
+                + (isCrowded(state) ? ", for lack of room on its port" : "");
     }
 
     /** 0 for no loss. Each further level is about twice the one before. */

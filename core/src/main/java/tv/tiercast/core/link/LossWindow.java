@@ -132,7 +132,7 @@ abstract class LossWindow extends ReportWindow {
     }
 
     /** The share that it lost of the packets that reached the site. */
-    private int ownPpm(int index) {
+    final int ownPpm(int index) {
         long upstreamPpm = (cell(UPSTREAM) >>> (index * Short.SIZE) & 0xFFFF) * UPSTREAM_UNIT_PPM;
         return is(UNEXPLAINED) || lossPpm(index) <= MARGIN * upstreamPpm
                 ? 0

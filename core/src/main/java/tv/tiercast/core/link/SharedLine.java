@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.site.LineLimit;
 
 /**
@@ -16,14 +17,21 @@ public final class SharedLine {
     private static final int MOST_RIDERS = 4;
 
     private final List<LineScreen> screens;
-    private final List<LineScreen> measured;
+    private final List<LineScreen> movable;
     private final int ratedKbps;
     private final long nowMs;
 
-    /** {@code ratedKbps} is 0 if only reports say what the line carries. */
-    public SharedLine(List<LineScreen> screens, int ratedKbps, long nowMs) {
+    private SharedLine(List<LineScreen> screens, int ratedKbps, long nowMs) {
         this.screens = screens;
-        this.measured = screens.stream().filter(LineScreen::isMeasured).toList();
+        // A mate's reports may be of its own Wi-Fi, so they lower a silent screen only for a higher priority.
+        int firstRank = screens.stream()
+                .filter(LineScreen::isMeasured)
+                .mapToInt(screen -> screen.rank)
+                .min()
+                .orElse(Priorities.COUNT);
+        boolean waits = ratedKbps == 0 && LineReports.awaitsAScreen(screens);
+        screens.forEach(screen -> screen.yieldsUnmeasured = ratedKbps > 0 || (screen.rank > firstRank && !waits));
+        this.movable = screens.stream().filter(LineScreen::isMovable).toList();
         this.ratedKbps = ratedKbps;
         this.nowMs = nowMs;
     }
@@ -37,14 +45,28 @@ public final class SharedLine {
                 .setMostKbps(Ints.saturatedCast(reports.bestGuessKbps(asker)));
     }
 
-    /** Changes the screens' {@link LineScreen#state states}, and gives the line's limit if moves under them could overfill it. */
-    public void divide(Consumer<LineLimit> limits) {
+    /**
+     * Changes the screens' {@link LineScreen#state states}, and gives each limit that moves under them could pass.
+     *
+     * @param ratedKbps 0 if only reports say what the line carries
+     */
+    public static void divide(List<LineScreen> screens, int ratedKbps, long nowMs, Consumer<LineLimit> limits) {
+        if (ratedKbps > 0 && JointOverflow.showsOneLine(screens)) {
+            new SharedLine(screens, 0, nowMs).divide(limits);
+        }
+        new SharedLine(screens, ratedKbps, nowMs).divide(limits);
+    }
+
+    private void divide(Consumer<LineLimit> limits) {
         LineRate rate = ratedKbps > 0 ? LineRate.declared(ratedKbps) : new LineReports(screens, nowMs).read();
-        if (rate == null || measured.isEmpty()) {
+        if (rate == null || movable.isEmpty()) {
             return;
         }
+        if (ratedKbps == 0) {
+            movable.forEach(screen -> keepToRateOfGivingWay(screen, rate));
+        }
         long limitKbps = rate.room().besideRaiseKbps();
-        measured.forEach(screen -> screen.dueKbps = screen.mostKbps());
+        movable.forEach(screen -> screen.dueKbps = screen.mostKbps());
         if (sumKbps(LineScreen::mostKbps) > limitKbps) {
             LineDivision division = new LineDivision(screens, rate.canLower());
             setDues(division, rate);
@@ -58,11 +80,31 @@ public final class SharedLine {
         }
     }
 
+    /** Room that comes and goes with the line's rate is not taken back at once. Room that a mate frees is. */
+    private void keepToRateOfGivingWay(LineScreen screen, LineRate rate) {
+        int kbps =
+                screen.filter.lineKbpsForRaises(Ints.saturatedCast(rate.room().riseKbps()), nowMs);
+        if (kbps < rate.room().riseKbps()) {
+            long limitKbps = Math.max(kbps, loadKbps(screen, screen.heldKbps));
+            int mostKbps = screen.mostKbps();
+            while (mostKbps > Math.max(screen.heldKbps, screen.kbpsUpTo(0)) && loadKbps(screen, mostKbps) > limitKbps) {
+                mostKbps = screen.kbpsUpTo(mostKbps - 1L);
+            }
+            screen.state = limited(screen, Math.max(mostKbps, screen.heldKbps), rate);
+        }
+    }
+
+    /** The line's load if just one screen moved. */
+    private long loadKbps(LineScreen moved, int toKbps) {
+        return LineDivision.loadKbps(screens, screen -> screen.equals(moved) ? toKbps : screen.heldKbps);
+    }
+
     private void setDues(LineDivision division, LineRate rate) {
         // With what is spare, a screen may ride a dearer group that the uplink carries anyway.
-        long spareKbps = division.divide(rate.room()) / Math.min(MOST_RIDERS, measured.size());
-        for (LineScreen screen : measured) {
-            screen.dueKbps = LinkState.ceilingKbps(limited(screen, division.reachKbps(screen, spareKbps), rate));
+        long spareKbps = division.divide(rate.room(), 0) / Math.min(MOST_RIDERS, movable.size());
+        for (LineScreen screen : movable) {
+            int state = limited(screen, division.reachKbps(screen, spareKbps), rate);
+            screen.dueKbps = LinkState.mostKbps(state, screen.heldKbps);
         }
     }
 
@@ -75,28 +117,39 @@ public final class SharedLine {
             return false;
         }
         int firstRank = screens.stream().mapToInt(screen -> screen.rank).min().orElseThrow();
-        List<LineScreen> others = measured.stream()
+        List<LineScreen> others = movable.stream()
                 .filter(screen -> screen.rank > firstRank || !screen.needsTrial())
                 .toList();
-        if (others.size() < measured.size()) {
+        if (others.size() < movable.size()) {
             others.forEach(screen -> screen.state = limited(screen, screen.dueKbps, rate));
         }
-        return others.size() < measured.size();
+        return others.size() < movable.size();
     }
 
+    /** A due may go unused, as for lack of uplink. Others may keep what they hold of it, or take it by priority. */
     private void lendUnusedRoom(LineDivision division, LineRate rate) {
-        long freeKbps = division.divideWhatIsHeld(rate.room());
-        for (LineScreen screen : measured) {
-            long unusedKbps = Math.min(screen.wantedKbps, division.reachKbps(screen, freeKbps));
-            screen.state = limited(screen, Math.max(screen.dueKbps, unusedKbps), rate);
+        int firstOwedRank = Priorities.COUNT;
+        for (LineScreen screen : movable) {
+            screen.lentKbps = screen.dueKbps;
+            screen.state = screen.rides() ? LinkState.sharingGroup(screen.state, screen.shareKbps) : screen.state;
+            firstOwedRank = screen.shareKbps > screen.baseKbps ? Math.min(firstOwedRank, screen.rank) : firstOwedRank;
         }
+        for (int rank = Math.min(firstOwedRank + 1, Priorities.COUNT); rank <= Priorities.COUNT; rank++) {
+            long freeKbps = division.divide(rate.room(), rank);
+            for (LineScreen screen : movable) {
+                long kbps = rank == Priorities.COUNT ? division.reachKbps(screen, freeKbps) : screen.shareKbps;
+                screen.lentKbps = Math.max(screen.lentKbps, Math.min(screen.wantedKbps, kbps));
+            }
+        }
+        movable.forEach(screen -> screen.state = limited(screen, screen.lentKbps, rate));
     }
 
     /** The load if each took so much, in a group of its own. */
     private long sumKbps(ToIntFunction<LineScreen> eachKbps) {
         long kbps = 0;
         for (LineScreen screen : screens) {
-            kbps += eachKbps.applyAsInt(screen);
+            int mostKbps = eachKbps.applyAsInt(screen);
+            kbps += Math.max(mostKbps, screen.costKbps(screen.mostKbps()));
         }
         return kbps;
     }
@@ -107,18 +160,18 @@ public final class SharedLine {
                 .setKbps(Ints.saturatedCast(room.besideRaiseKbps()))
                 .setMostKbps(Ints.saturatedCast(room.keepKbps()));
         for (LineScreen screen : screens) {
-            limit.addViewer(screen.viewer).addDueKbps(screen.isMeasured() ? screen.dueKbps : screen.heldKbps);
+            limit.addViewer(screen.viewer).addDueKbps(screen.isMovable() ? screen.dueKbps : screen.heldKbps);
         }
         return limit.build();
     }
 
     private static int limited(LineScreen screen, long limitKbps, LineRate rate) {
         int tier = screen.tierUpTo(limitKbps);
-        if (tier >= screen.tierUpTo(LinkState.ceilingKbps(screen.state))) {
+        if (tier >= screen.tierUpTo(screen.ceilingKbps())) {
             return screen.state;
         }
         int kbps = screen.ladder.kbps(tier);
-        if (kbps < screen.heldKbps && (rate.fails() || screen.isAboveItsCeiling())) {
+        if (kbps < screen.heldKbps && screen.isMeasured() && (rate.fails() || screen.isAboveItsCeiling())) {
             return LinkState.atMost(screen.state, kbps);
         }
         // A new ladder is planned with the states of the old. Whether a dearer one fits is then left to the line's

@@ -139,7 +139,7 @@ public final class Measurements {
 
             @Override
             public boolean hasLapsed(long viewer) {
-                return fresh && link(viewer) == LinkState.LAPSED;
+                return fresh && LinkState.hasLapsed(link(viewer));
             }
 
             @Override

@@ -121,7 +121,7 @@ public final class Offline {
                     ledger.channel(slot),
                     lineup.device(ledger.device(slot)),
                     ledger.priority(slot),
-                    LinkState.isFresh(link) ? LinkState.ceilingKbps(link) : ledger.kbps(slot),
+                    LinkState.mostKbps(link, ledger.kbps(slot)),
                     LinkState.lossPpm(link)));
         }
         return audience;

@@ -97,6 +97,15 @@ class HoldDownTest {
     }
 
     @Test
+    void norFromOneThatItHeldBeforeAChannelChange() {
+        move(4500, Reason.REQUESTED, 5);
+        move(1500, Reason.OWN_LINK, 3);
+        move(800, Reason.REQUESTED, 1);
+
+        assertThat(LinkState.ceilingKbps(state)).isEqualTo(1500);
+    }
+
+    @Test
     void holdsPassToAFilterOnAnotherClock() {
         assertThat(filter.saveHolds(nowMs)).isEmpty();
         move(2500, Reason.REQUESTED, 5);

@@ -6,7 +6,10 @@ import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
 import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.ScriptedSite.Line;
 import tv.tiercast.core.link.ScriptedSite.Move;
@@ -15,7 +18,6 @@ import tv.tiercast.core.link.ScriptedSite.Tv;
 import tv.tiercast.core.plan.SmallLineups;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.testing.OpenBug;
 
 /** The ways in which one TV of a home could harm a better one. A TV's goal is its channel's top tier. */
 class LinePriorityTest {
@@ -156,10 +158,6 @@ class LinePriorityTest {
         site.tune(critical, 1);
         site.runUntil(7);
 
-        OpenBug.breaks(
-                "Giving way on an unsteady line starts a hold-down.",
-                () -> assertThat(premium.kbps).isEqualTo(10_000));
-        site.runUntil(20);
         assertThat(premium.kbps).isEqualTo(10_000);
     }
 
@@ -177,12 +175,74 @@ class LinePriorityTest {
     @Test
     void aRateOnAHomesOwnPortLeavesItsReportsInForce() {
         site.ratedKbps = 20_000;
-        site.join(1, CRITICAL, steady(14_000));
-        site.join(2, BASIC, steady(14_000));
+        Tv critical = site.join(1, CRITICAL, steady(14_000));
+        site.runUntil(5);
+        Tv basic = site.join(2, BASIC, steady(14_000));
+        site.runUntil(7);
+        site.peakKbps = site.loadKbps();
 
-        OpenBug.breaks(
-                "Screens that name a port with a rate are taken for different homes, whatever they report.",
-                () -> assertThat(site.loadKbps()).isLessThanOrEqualTo(14_000));
+        site.runUntil(60);
+        site.tune(basic, 3);
+        site.runUntil(120);
+
+        assertThat(site.peakKbps).isLessThanOrEqualTo(14_000);
+        assertThat(critical.moves).isEmpty();
+    }
+
+    @Test
+    void homesThatNameOnePortAreNotHeldToEachOthersReports() {
+        site.ratedKbps = 20_000;
+        site.join(1, CRITICAL, (second, tier) -> Reading.of(14_000, second == 10 ? 5 : 0));
+        Tv basic = site.join(2, BASIC, (second, tier) -> Reading.of(14_000, second == 10 ? 5 : 0));
+        site.runUntil(60);
+
+        assertThat(basic.moves).isEmpty();
+        assertThat(site.loadKbps()).isEqualTo(20_000);
+    }
+
+    @Test
+    void aSilentScreenMakesRoomForAHigherPriority() {
+        site.ratedKbps = 14_000;
+        Tv basic = site.join(1, BASIC, SILENT);
+        Tv critical = site.join(2, CRITICAL, wifi(100_000));
+        site.runUntil(5);
+
+        assertThat(List.of(critical.kbps, basic.kbps)).containsExactly(10_000, 3_000);
+        assertThat(basic.moves).extracting(Move::reason).containsExactly(Reason.SHARED_PORT);
+        assertThat(site.peakKbps).isEqualTo(13_000);
+    }
+
+    @Test
+    void soItDoesWhenTheirLineShrinks() {
+        Tv critical = site.join(1, CRITICAL, site.sharedLine(second -> second < 20 ? 30_000 : 14_000, false));
+        Tv basic = site.join(2, BASIC, SILENT);
+        site.runUntil(30);
+
+        assertThat(critical.moves).isEmpty();
+        assertThat(basic.kbps).isEqualTo(3_000);
+    }
+
+    @Test
+    void butNotForALowerPrioritysWifi() {
+        Tv critical = site.join(1, CRITICAL, SILENT);
+        site.join(2, BASIC, wifi(4_000));
+        site.runUntil(60);
+
+        assertThat(critical.kbps).isEqualTo(10_000);
+    }
+
+    @Test
+    void aStreamThatPassesItsRateCostsTheLowerPriorityItsRoom() {
+        site.ratedKbps = 21_000;
+        Tv critical = site.join(1, CRITICAL, wifi(100_000));
+        Tv basic = site.join(2, BASIC, wifi(100_000));
+        site.runUntil(5);
+
+        site.charge(1, 10_000, 16_000);
+        site.runUntil(30);
+
+        assertThat(critical.moves).isEmpty();
+        assertThat(basic.moves).extracting(Move::kbps).containsExactly(3_000);
     }
 
     @Test
@@ -192,9 +252,74 @@ class LinePriorityTest {
         site.join(2, CRITICAL, wifi(100_000));
         site.runUntil(60);
 
-        OpenBug.breaks(
-                "A screen that sends no reports is never lowered for its port.",
-                () -> assertThat(site.loadKbps()).isLessThanOrEqualTo(10_500));
+        assertThat(site.loadKbps()).isLessThanOrEqualTo(10_500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10_600})
+    void aPhoneJoinsItsMatesGroupWhereOneOfItsOwnHasNoRoom(int ratedKbps) {
+        site = homeWithPhones(ratedKbps);
+        Tv critical = site.join(1, CRITICAL, steady(11_600));
+        site.runUntil(5);
+        Tv phone = site.join(1, BASIC, "phone", steady(11_600));
+        site.runUntil(30);
+
+        assertThat(critical.moves).isEmpty();
+        assertThat(List.of(phone.kbps, site.peakKbps)).containsOnly(10_000);
+    }
+
+    @Test
+    void itRidesUpWithAMateThatHasNoRoomToLeaveItBehind() {
+        site = homeWithPhones(10_600);
+        site.join(1, BASIC, "phone", wifi(100_000));
+        Tv critical = site.join(1, CRITICAL, wifi(100_000));
+        site.runUntil(30);
+
+        assertThat(List.of(critical.kbps, site.peakKbps)).containsOnly(10_000);
+        assertThat(critical.moves).hasSize(1);
+    }
+
+    @Test
+    void orIntoAGroupThatItsPortCarriesAnyway() {
+        site = homeWithPhones(12_000);
+        site.join(1, CRITICAL, wifi(100_000));
+        Tv phone = site.join(1, BASIC, "phone", (second, tier) -> Reading.of(second < 5 ? 1_500 : 100_000, 0));
+        site.runUntil(30);
+
+        assertThat(phone.moves).extracting(Move::kbps).containsExactly(10_000);
+    }
+
+    /** A phone's goal is 3,000 kbit/s. */
+    private static ScriptedSite homeWithPhones(int ratedKbps) {
+        NetworkConfig.Builder network = lineup(1_000, 3_000, 6_000, 10_000).config().toBuilder();
+        network.getChannelsBuilder(0)
+                .getTiersBuilderList()
+                .forEach(tier -> tier.putScores("phone", tier.getKbps() < 3_000 ? 3 : 4.5));
+        ScriptedSite home = home(Lineup.of(network.build()));
+        home.ratedKbps = ratedKbps;
+        return home;
+    }
+
+    /** The critical screen has not taken its due, as when the uplink is short. */
+    @Test
+    void anUnusedDueIsLentByPriority() {
+        Lineup lineup = lineup(1_000, 5_000);
+        int[] heldKbps = {1_000, 1_000, 5_000};
+        List<LineScreen> screens = IntStream.range(0, 3)
+                .mapToObj(rank -> new LineScreen(
+                        rank + 1L,
+                        new LinkFilter(),
+                        lineup,
+                        lineup.ladder(rank + 1),
+                        lineup.device("tv"),
+                        rank,
+                        heldKbps[rank],
+                        LinkState.of(5_000, 0)))
+                .toList();
+
+        SharedLine.divide(screens, 10_000, 0, limit -> {});
+
+        assertThat(LinkState.ceilingKbps(screens.get(1).state())).isEqualTo(5_000);
     }
 
     private Line steady(int kbps) {

@@ -10,10 +10,12 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.core.plan.Work;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
@@ -52,6 +54,7 @@ final class ScriptedSite {
         int kbps;
         int state;
         Priority priority = Priority.STANDARD;
+        private String device = "tv";
 
         private final LinkFilter filter = new LinkFilter();
         private int channel;
@@ -110,7 +113,12 @@ final class ScriptedSite {
     }
 
     Tv join(int channel, Priority priority, Line line) {
+        return join(channel, priority, "tv", line);
+    }
+
+    Tv join(int channel, Priority priority, String device, Line line) {
         Tv tv = new Tv(line);
+        tv.device = device;
         tv.priority = priority;
         tvs.add(tv);
         report(tv);
@@ -125,10 +133,15 @@ final class ScriptedSite {
                 .setRequestKey(ledger.throughSeq() + 1)
                 .setChannel(channel)
                 .setPriority(tv.priority)
-                .setDevice("tv")
+                .setDevice(tv.device)
                 .setOldestMeasurementMs(nowMs);
-        if (oneLine && (tvs.size() > 1 || ratedKbps > 0)) {
-            request.addLines(limitFor(tv));
+        if (oneLine
+                && tvs.size() > 1
+                && (ratedKbps == 0 || tvs.stream().allMatch(each -> each.filter.hasOverflowedJointly()))) {
+            request.addLines(withAllTvs(SharedLine.limitByReports(screens(), tv.filter, nowMs)));
+        }
+        if (ratedKbps > 0) {
+            request.addLines(withAllTvs(LineLimit.newBuilder().setKbps(ratedKbps)));
         }
         int former = tv.channel;
         tv.channel = channel;
@@ -136,10 +149,7 @@ final class ScriptedSite {
         plan(Work.of(List.of(request.setLink(tv.state).build())));
     }
 
-    private LineLimit limitFor(Tv asker) {
-        LineLimit.Builder limit = ratedKbps > 0
-                ? LineLimit.newBuilder().setKbps(ratedKbps)
-                : SharedLine.limitByReports(screens(), asker.filter, nowMs);
+    private LineLimit withAllTvs(LineLimit.Builder limit) {
         IntStream.rangeClosed(1, tvs.size()).forEach(limit::addViewer);
         return limit.build();
     }
@@ -148,6 +158,14 @@ final class ScriptedSite {
     void apply(Lineup next) {
         lineup = next;
         plan(Work.NONE);
+    }
+
+    /** The forwarder finds that a stream brings more than its rate. */
+    void charge(int channel, int kbps, int broughtKbps) {
+        Budget.Builder budget = ledger.budget().toBuilder();
+        budget.getTiersBuilder().addCharges(TierFacts.charge(channel, kbps, broughtKbps));
+        lineup = lineup.under(budget.build());
+        plan(Work.of(budget.build()));
     }
 
     /** Viewers report once a second, each at its own moment; surveys go twice a second. */
@@ -175,7 +193,7 @@ final class ScriptedSite {
         tvs.forEach(tv -> tv.state = survey.survey(tv.filter, tv.channel, rates(tv), tv.kbps));
         List<LineScreen> screens = screens();
         if (oneLine) {
-            new SharedLine(screens, ratedKbps, nowMs).divide(listing::addLines);
+            SharedLine.divide(screens, ratedKbps, nowMs, listing::addLines);
         }
         for (int i = 0; i < tvs.size(); i++) {
             listing.addViewer(i + 1L).addLink(screens.get(i).state());
@@ -212,7 +230,7 @@ final class ScriptedSite {
                 tv.filter,
                 lineup,
                 lineup.ladder(tv.channel),
-                lineup.device("tv"),
+                lineup.device(tv.device),
                 Priorities.rank(tv.priority),
                 tv.kbps,
                 tv.state);

@@ -73,7 +73,7 @@ class SharedLineTest {
         Lineup lineup = threeLikeChannels();
         List<LineScreen> screens = List.of(thin(lineup, 1, 0, 4500), thin(lineup, 2, 3, heldKbps));
 
-        new SharedLine(screens, 7_200, 2000).divide(limit -> {});
+        SharedLine.divide(screens, 7_200, 2000, limit -> {});
 
         assertThat(screens)
                 .extracting(screen -> screen.kbpsUpTo(LinkState.ceilingKbps(screen.state())))
@@ -86,7 +86,7 @@ class SharedLineTest {
         Lineup lineup = threeLikeChannels();
         List<LineLimit> limits = new ArrayList<>();
 
-        new SharedLine(List.of(thin(lineup, 1, 0, 4500), thin(lineup, 1, 3, 4500)), 6_000, 2000).divide(limits::add);
+        SharedLine.divide(List.of(thin(lineup, 1, 0, 4500), thin(lineup, 1, 3, 4500)), 6_000, 2000, limits::add);
 
         assertThat(limits).extracting(LineLimit::getKbps).containsExactly(6_000);
     }
@@ -132,7 +132,7 @@ class SharedLineTest {
         List<LineScreen> screens = List.of(thin(lineup, 1, 1, 400), thin(lineup, 2, 3, 400));
         List<LineLimit> limits = new ArrayList<>();
 
-        new SharedLine(screens, 0, 2000).divide(limits::add);
+        SharedLine.divide(screens, 0, 2000, limits::add);
 
         assertThat(screens)
                 .extracting(screen -> LinkState.ceilingKbps(screen.state()))
@@ -161,7 +161,8 @@ class SharedLineTest {
         LineScreen standard = holding1500(lineup, 2, 2, 2500);
         LineScreen basic = holding1500(lineup, 1, 3, 1500);
 
-        new LineDivision(List.of(critical, standard, basic), true).divide(new LineDivision.Room(6_000, 6_000, 6_000));
+        new LineDivision(List.of(critical, standard, basic), true)
+                .divide(new LineDivision.Room(6_000, 6_000, 6_000), 0);
 
         assertThat(List.of(critical.shareKbps, standard.shareKbps, basic.shareKbps))
                 .containsExactly(2500, 2500, 800);
@@ -174,7 +175,7 @@ class SharedLineTest {
         LineScreen premium = holding1500(lineup, 1, 1, 2500);
         LineScreen basic = holding1500(lineup, 1, 3, 1500);
 
-        new LineDivision(List.of(silent, premium, basic), true).divide(new LineDivision.Room(4_000, 4_000, 4_000));
+        new LineDivision(List.of(silent, premium, basic), true).divide(new LineDivision.Room(4_000, 4_000, 4_000), 0);
 
         assertThat(List.of(silent.shareKbps, premium.shareKbps, basic.shareKbps))
                 .containsExactly(1500, 2500, 1500);
@@ -243,7 +244,7 @@ class SharedLineTest {
         Lineup lineup = threeLikeChannels();
         List<LineScreen> screens = List.of(thin(lineup, 1, 0, 400), thin(lineup, 2, 3, 4500));
 
-        new SharedLine(screens, 0, 2000).divide(limit -> {});
+        SharedLine.divide(screens, 0, 2000, limit -> {});
 
         assertThat(LinkState.ceilingKbps(screens.get(1).state())).isGreaterThanOrEqualTo(4500);
     }

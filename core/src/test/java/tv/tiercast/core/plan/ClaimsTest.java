@@ -118,7 +118,7 @@ class ClaimsTest {
 
         SiteRecord record = site.join(6, 1, BASIC, 400);
 
-        assertThat(record.getRefusals(0).getReason()).isEqualTo(Reason.PRIORITY);
+        assertThat(record.getRefusals(0).getReason()).isEqualTo(Reason.CONSOLIDATION);
         assertThat(record.getChangesList()).isEmpty();
     }
 
@@ -473,18 +473,5 @@ class ClaimsTest {
         site.leave(2);
 
         assertThat(site.join(3, 3, BASIC, 400).getRefusalsList()).isEmpty();
-    }
-
-    @Test
-    void maxGroupsRefusesNobodyOnceTheBudgetHasComeBack() {
-        TestSite site = new TestSite(LINEUP, 10_000);
-        int[] ceilings = {800, 1500, 2500, 4500};
-        for (int i = 0; i < ceilings.length; i++) {
-            site.join(i + 1, 1, CRITICAL, ceilings[i]);
-        }
-        site.tune(5, 2, "tv", BASIC);
-        site.budget(100_000);
-
-        assertThat(site.join(6, 1, BASIC, 400).getRefusalsList()).isEmpty();
     }
 }

@@ -17,7 +17,7 @@ import tv.tiercast.core.plan.SiteState.Watcher;
 
 /** Outcomes that look like faults, but that the promises leave no way round, or ask for. */
 class ForcedChoicesTest {
-    /** The budget does not bind, so the join may not be refused. A silent viewer may not go up, nor the joiner above its link. */
+    /** No join is refused for an equal's sake. A silent viewer may not go up, nor the joiner above its link. */
     @Test
     void aJoinBelowEveryGroupOfAFullChannelLowersTheSilentViewerThatLosesLeast() {
         TestSite site = new TestSite(lineup(2, new int[] {600, 1800, 6000}), 100_000);
@@ -26,14 +26,14 @@ class ForcedChoicesTest {
         site.report(1, LinkState.NONE);
         site.report(2, LinkState.NONE);
         site.run(1_000);
-        SiteState asked = site.state().with(new Watcher(3, 1, site.lineup.device("tv"), 3, LinkState.of(800, 0), 0));
+        SiteState asked = site.state().with(new Watcher(3, 1, site.lineup.device("tv"), 0, LinkState.of(800, 0), 0));
 
         assertThat(placementsThatParkNobody(asked))
                 .isNotEmpty()
                 .allMatch(
                         placed -> placed.find(1).kbps() < 1800 || placed.find(2).kbps() < 6000);
 
-        site.join(3, 1, BASIC, 800);
+        site.join(3, 1, CRITICAL, 800);
         assertThat(List.of(site.kbps(1), site.kbps(2), site.kbps(3))).containsExactly(600, 6000, 600);
         assertThat(site.state().passedOverFor(asked.find(1).at(600).withLink(LinkState.of(1800, 0)), 0))
                 .isZero();

@@ -60,14 +60,10 @@ class LineLimitsTest {
     }
 
     @Test
-    void aRaiseWaitsWhileItsMateIsUnmeasured() {
+    void itDoesSoFromAnUnmeasuredMateToo() {
         site.report(3, LinkState.NONE);
         site.budget(100_000);
         site.run(30_000);
-        assertThat(tiers()).containsExactly(400, 4_500);
-
-        site.report(3, LinkState.of(4_500, 0));
-        site.run(6_000);
 
         assertThat(tiers()).containsExactly(4_500, 1_500);
     }

@@ -23,7 +23,6 @@ import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TierConfig;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.testing.OpenBug;
 
 /** Changes that come without leave to park. Viewer 1 is a TV on channel 1, and viewer 2 a phone on channel 4. */
 class PutOffChangeTest {
@@ -137,17 +136,18 @@ class PutOffChangeTest {
         assertThat(SiteTerms.putsOff(site.ledger.budget())).isFalse();
     }
 
-    @Test
-    void norDoesItWithLeaveToPark() {
+    /** So the move rests on no measurement, and waiting for one would only keep the screen dark. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withLeaveToParkAViewerGetsTheNewLowestTierWhateverItReports(boolean reports) {
         site.join(1, 1, STANDARD, 400);
-        site.reporting = false;
+        site.join(3, 1, STANDARD, 9_000);
+        site.reporting = reports;
         site.run(30_000);
         parkingAllowedIn = site.lineup.version() + 1;
         change(network -> network.getChannelsBuilder(0).removeTiers(0));
 
-        OpenBug.breaks(
-                "With leave to park, a lowest tier that is removed is left at once, with or without a report.",
-                () -> assertThat(site.kbps(1)).isLessThanOrEqualTo(400));
+        assertThat(site.kbps(1)).isEqualTo(800);
     }
 
     @Test

@@ -5,11 +5,12 @@ import static tv.tiercast.protocol.ledger.Priority.BASIC;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.core.link.LinkState;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.protocol.site.LineLimit;
-import tv.tiercast.testing.OpenBug;
 
 /** Screens 1 and 2 are behind a port with a rate, which no survey has listed. */
 class RatedPortTest {
@@ -56,9 +57,25 @@ class RatedPortTest {
                 .build());
         ask(2, 5_000);
 
-        OpenBug.breaks(
-                "A port is judged by its streams' declared rates.",
-                () -> assertThat(1_900 + site.kbps(2)).isLessThanOrEqualTo(PORT.getKbps()));
+        assertThat(site.kbps(2)).isEqualTo(2_000);
+    }
+
+    /** The port has room for the phone's goal, and carries the top tier. The tier between is open for a neighbour elsewhere. */
+    @Test
+    void aJoinRidesNoGroupThatItsPortHasNoRoomFor() {
+        NetworkConfig.Builder network = site.lineup.config().toBuilder().setVersion(9);
+        network.getChannelsBuilder(0)
+                .getTiersBuilderList()
+                .forEach(tier -> tier.putScores("phone", tier.getKbps() < 1_000 ? 3 : 4.5));
+        site.lineup = Lineup.of(network.build());
+        site.join(1, 1, BASIC, 5_000);
+        site.join(3, 1, BASIC, 2_000);
+
+        site.settle(Work.of(List.of(site.request(2, 1, "phone", BASIC, TestSite.FAST).toBuilder()
+                .addLines(PORT)
+                .build())));
+
+        assertThat(site.kbps(2)).isIn(1_000, 5_000);
     }
 
     private void ask(int channel, int ceilingKbps) {

@@ -8,8 +8,11 @@ import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.link.LinkState;
-import tv.tiercast.testing.OpenBug;
+import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.Refusal;
 
 /** A channel has all the groups that max_groups allows. */
 class RegroupingTest {
@@ -31,6 +34,31 @@ class RegroupingTest {
         assertThat(List.of(site.kbps(2), site.kbps(3))).containsOnly(1_500);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3_800, 100_000})
+    void aJoinThatWouldCostAHigherPriorityItsGroupIsRefused(int budgetKbps) {
+        TestSite site = new TestSite(SmallLineups.lineup(2, LADDER), budgetKbps);
+        site.join(1, 1, CRITICAL, 800);
+        site.join(2, 1, CRITICAL, 2_500);
+
+        assertThat(site.join(3, 1, BASIC, 400).getRefusalsList())
+                .extracting(Refusal::getReason)
+                .containsExactly(Reason.CONSOLIDATION);
+        site.join(4, 1, BASIC, 1_500);
+
+        assertThat(List.of(site.kbps(1), site.kbps(2), site.kbps(4))).containsExactly(800, 2_500, 800);
+    }
+
+    @Test
+    void oneThatCostsOnlyALowerPriorityIsAdmitted() {
+        TestSite site = new TestSite(SmallLineups.lineup(2, LADDER), 100_000);
+        site.join(1, 1, BASIC, 800);
+        site.join(2, 1, CRITICAL, 2_500);
+        site.join(3, 1, STANDARD, 400);
+
+        assertThat(List.of(site.kbps(1), site.kbps(2), site.kbps(3))).containsExactly(400, 2_500, 400);
+    }
+
     @Test
     void anUnmeasuredViewerKeepsItsGroupUnderATightBudgetToo() {
         TestSite site = new TestSite(SmallLineups.lineup(2, LADDER), 100_000);
@@ -46,8 +74,6 @@ class RegroupingTest {
         site.report(3, LinkState.of(800, 0));
         site.run(6_000);
 
-        OpenBug.breaks(
-                "Under max_groups and a tight budget, an unmeasured viewer loses a group that would have fitted.",
-                () -> assertThat(site.kbps(1)).isEqualTo(1_500));
+        assertThat(List.of(site.kbps(1), site.kbps(3))).containsExactly(1_500, 800);
     }
 }

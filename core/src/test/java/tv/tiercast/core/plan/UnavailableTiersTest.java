@@ -5,14 +5,14 @@ import static tv.tiercast.protocol.ledger.Priority.BASIC;
 import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.TierFacts;
-import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.DeadTier;
+import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteTiers;
-import tv.tiercast.testing.OpenBug;
 
 class UnavailableTiersTest {
     private static final int[] LADDER = {400, 1_000, 2_000, 5_000};
@@ -35,50 +35,65 @@ class UnavailableTiersTest {
     }
 
     @Test
-    void aDeadLowestTierIsLeftOnlyOnAFreshReportThatShowsRoom() {
+    void aViewerOnAWeakLinkLeavesADeadLowestTierUntilItIsBack() {
         site.join(1, 1, BASIC, 400);
         kill(TierFacts.dead(1, 400));
-        stopReports();
-        assertThat(site.kbps(1)).isEqualTo(400);
-
-        site.reporting = true;
-        site.report(1, LinkState.of(1_000, 0));
-        site.run(1_000);
         assertThat(site.kbps(1)).isEqualTo(1_000);
+
+        kill();
+        assertThat(site.kbps(1)).isEqualTo(400);
     }
 
     @Test
-    void inAShortageTheHigherPriorityLeavesADeadLowestTierAndNobodyIsParked() {
-        site.budget(800);
+    void inAShortageTheLowestTiersThatLiveGoByPriority() {
+        site.budget(1_500);
         site.join(1, 1, BASIC, 9_000);
-        site.join(2, 2, PREMIUM, 9_000);
+        site.join(2, 2, PREMIUM, 400);
         kill(TierFacts.dead(1, 400), TierFacts.dead(2, 400));
-        site.commit(Work.of(site.ledger.budget().toBuilder().setBaseKbps(1_500).build()));
-        site.run(10_000);
+        assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(0, 1_000);
 
+        kill(TierFacts.dead(2, 400));
         assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(400, 1_000);
     }
 
     @Test
-    void aSilentViewerLeavesADeadLowestTier() {
+    void aSilentViewerLeavesADeadLowestTierForTheNextAndNoHigher() {
         site.join(1, 1, BASIC, 400);
+        site.join(2, 1, BASIC, 9_000);
         stopReports();
         kill(TierFacts.dead(1, 400));
 
-        OpenBug.breaks(
-                "A viewer without a fresh report stays on a dead lowest tier.",
-                () -> assertThat(site.kbps(1)).isNotEqualTo(400));
+        assertThat(site.kbps(1)).isEqualTo(1_000);
     }
 
     @Test
     void aCutPutsNobodyOnADeadLowestTier() {
         site.join(1, 1, BASIC, 9_000);
+        site.join(2, 2, PREMIUM, 9_000);
         kill(TierFacts.dead(1, 400));
-        site.cut(900);
+        site.cut(2_500);
+        assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(1_000, 1_000);
 
-        OpenBug.breaks(
-                "A shortage moves a viewer onto a dead lowest tier, and not to the slate.",
-                () -> assertThat(site.kbps(1)).isZero());
+        site.cut(900);
+        assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(0, 400);
+    }
+
+    @Test
+    void aJoinIsRefusedIfOnlyADeadTierWouldFit() {
+        site.budget(900);
+        kill(TierFacts.dead(1, 400));
+
+        assertThat(site.join(1, 1, BASIC, 9_000).getRefusalsList())
+                .extracting(Refusal::getNeededKbps)
+                .containsExactly(1_000);
+    }
+
+    @Test
+    void aChannelWithNoTierLeftKeepsItsViewersOnTheLowest() {
+        site.join(1, 1, BASIC, 9_000);
+        kill(IntStream.of(LADDER).mapToObj(kbps -> TierFacts.dead(1, kbps)).toArray(DeadTier[]::new));
+
+        assertThat(site.kbps(1)).isEqualTo(400);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package tv.tiercast.forwarder;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,29 +11,37 @@ import tv.tiercast.forwarder.Handoffs.Handoff;
 
 /** What the ports with a rate are sent, while one install's handoffs are settled. They are added up only if one has a handoff. */
 final class PortLoads {
-    private static final class Port {
+    private final class Port {
         final Long2IntOpenHashMap receiversByGroup = new Long2IntOpenHashMap();
         long roomKbps;
 
         void count(long group, int receivers) {
             int before = receiversByGroup.addTo(group, receivers);
-            roomKbps -= (long) GroupKey.kbps(group) * (Integer.signum(before + receivers) - Integer.signum(before));
+            roomKbps -= (long) table.groups().charges().wholeKbps(GroupKey.channel(group), GroupKey.kbps(group))
+                    * (Integer.signum(before + receivers) - Integer.signum(before));
         }
     }
 
     private final PortRates rates;
     private final Ledger table;
+
     private final Handoffs running;
     private final Map<String, Port> byName = new HashMap<>();
+    private final Object2IntOpenHashMap<String> screensByPort = new Object2IntOpenHashMap<>(0);
 
     PortLoads(PortRates rates, Ledger table, Handoffs running) {
         this.rates = rates;
         this.table = table;
+
         this.running = running;
     }
 
     /** Counts a handoff that is about to begin, unless one of its viewer's ports has no room for it. Returns whether it did. */
     boolean admit(Handoff wanted) {
+        if (sharesLineOfUnknownRate(table.port(table.slotOf(wanted.viewer())))) {
+            return false;
+        }
+
         List<Port> ports = portsOf(wanted);
         ports.forEach(port -> port.count(wanted.group(), 1));
         return !evict(wanted);
@@ -46,6 +55,19 @@ final class PortLoads {
             ports.forEach(port -> port.count(handoff.group(), -1));
         }
         return overfull;
+    }
+
+    /** Only the agent knows what such a line carries, and it fills that with one group for each screen. */
+    private boolean sharesLineOfUnknownRate(String port) {
+        if (port.isEmpty() || rates.kbps(port) > 0) {
+            return false;
+        }
+        if (screensByPort.isEmpty()) {
+            for (int slot = 0; slot < table.size(); slot++) {
+                screensByPort.addTo(table.port(slot), 1);
+            }
+        }
+        return screensByPort.getInt(port) > 1;
     }
 
     private List<Port> portsOf(Handoff handoff) {

@@ -135,6 +135,24 @@ class ForwarderTest {
         assertThat(handoffOfViewerOne()).isEmpty();
     }
 
+    @Test
+    void aLineThatOnlyReportsMeasureHasHandoffsOnlyWhileItIsNotShared() {
+        installOnOneLine(2, place(1, 7, 4_500, REQUESTED));
+        installOnOneLine(3, place(2, 8, 400, REQUESTED));
+        installOnOneLine(4, place(1, 7, 2_500, BUDGET));
+        assertThat(handoffOfViewerOne()).isEmpty();
+
+        installOnPorts(5, 2, 8, 400, REQUESTED, 7_000);
+        installOnOneLine(6, place(1, 7, 4_500, RECOVERY));
+        assertThat(handoffOfViewerOne()).containsExactly(2_500);
+    }
+
+    private void installOnOneLine(long version, Change placed) {
+        Change.Builder change = placed.toBuilder();
+        change.getTicketBuilder().setPort("dsl1");
+        agent.install(install(5, record(0, version, 10_000, change.build())));
+    }
+
     private void installOnPorts(long version, long viewer, int channel, int kbps, Reason reason, int portKbps) {
         Change.Builder change = place(viewer, channel, kbps, reason).toBuilder();
         change.getTicketBuilder().setPort("pon1/home" + viewer);

@@ -3,6 +3,7 @@ package tv.tiercast.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.checker.Story.holds;
 import static tv.tiercast.protocol.ledger.Reason.OWN_LINK;
+import static tv.tiercast.protocol.ledger.Reason.SHARED_PORT;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,35 @@ class LineMatesTest {
         assertThat(lowers(pair("p1", 7_000).fallsSilent(4), 1, 7_000).broken()).isEmpty();
         assertThat(lowers(pair("p1", 12_500).fallsSilent(4), 1, 12_500).broken())
                 .contains("priority");
+    }
+
+    @Test
+    void onlyAScreenThatSharesALineIsMovedForOne() {
+        assertThat(givesWay(pair("p1", 4_000).waitsUntil(20).reported(4, 4_000), 4))
+                .isEmpty();
+        assertThat(givesWay(pair("", 4_000).waitsUntil(20).reported(4, 4_000), 4))
+                .containsExactly("fresh");
+    }
+
+    @Test
+    void aSilentScreenGivesWayOnlyToAHigherPriorityThatLacksRoom() {
+        assertThat(givesWay(pair("p1", 7_000).fallsSilent(4), 4)).isEmpty();
+        assertThat(givesWay(pair("p1", 12_500).fallsSilent(4), 4)).contains("priority");
+        assertThat(givesWay(pair("p1", 7_000).fallsSilent(1), 1)).contains("priority", "fresh");
+        assertThat(givesWay(pair("p1", 7_000).fallsSilent(1).fallsSilent(4), 4)).contains("fresh");
+    }
+
+    @Test
+    void aMateCountsFromTheMomentThatItJoins() {
+        for (int lineKbps : new int[] {9_000, 8_900}) {
+            Story story = new Story();
+            story.port = "p1";
+            story.at(1).joins(4, 2, 1_500).measures(4, 1_500).waitsUntil(20).measures(4, lineKbps);
+            story.measures(1, lineKbps).joins(1, 1, 4_500).waitsUntil(21).reported(4, lineKbps);
+
+            assertThat(story.delivers(holds(4, 2, 4_500, OWN_LINK)).broken())
+                    .isEqualTo(lineKbps < 9_000 ? List.of("fresh") : List.of());
+        }
     }
 
     @Test
@@ -89,6 +119,12 @@ class LineMatesTest {
                             .contains("budget"))
                     .isEqualTo(ponKbps < 6_000);
         }
+    }
+
+    private static List<String> givesWay(Story story, long viewer) {
+        return story.waitsUntil(20)
+                .delivers(holds(viewer, viewer == 1 ? 1 : 2, 1_500, SHARED_PORT))
+                .broken();
     }
 
     private static Story onAPort(int ponKbps) {

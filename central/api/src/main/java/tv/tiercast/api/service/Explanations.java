@@ -83,8 +83,7 @@ final class Explanations {
         return "It has no picture: "
                 + switch (cause.alarm()) {
                     case Concerns.TIER_DEAD ->
-                        silence + ", though other groups arrive. The tier's encoder is dead, or its address is wrong."
-                                + " To leave its lowest tier, a viewer needs a fresh report that shows room, and room in the budget.";
+                        silence + ", though other groups arrive. The tier's encoder is dead, or its address is wrong.";
                     case Concerns.CHANNEL_DEAD ->
                         silence
                                 + ", nor of any other tier of its channel, though other channels arrive. The channel's encoders are dead, or its addresses are wrong.";

@@ -17,6 +17,7 @@ import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.PlannedStart.Stage;
+import tv.tiercast.protocol.ledger.Reason;
 
 /** Why a viewer has the picture that it has, worked out from its tier, its goal, its link and the budget as they are now.
  *
@@ -79,7 +80,10 @@ record PlaceExplanation(
         double minScore = lineup.minScore(ledger.plannedRank(slot));
         String below = "It is below its goal";
         String unmeasured =
-                "It has no measurement from the last 5 s, so it stays where it is unless the budget forces it down.";
+                "It has no measurement from the last 5 s, so it stays where it is unless the budget forces it down."
+                        + (ledger.reason(slot) == Reason.SHARED_PORT
+                                ? " It last moved for the room on its port " + ledger.port(slot) + "."
+                                : "");
         String present = switch (fit.obstacle()) {
             case NO_TIER ->
                 "It is parked: the configuration no longer has a tier of its channel that its device can play.";
@@ -123,7 +127,7 @@ record PlaceExplanation(
             return "because its channel has no better tier for its device.";
         }
         boolean lossy = ifClean > ifFaster || LinkState.has(link, LinkState.LOSSY);
-        if (!lossy && LinkState.has(link, LinkState.CROWDED)) {
+        if (!lossy && LinkState.isCrowded(link)) {
             return "because its port " + ledger.port(slot)
                     + " has no room for a higher tier. The screens behind a port share it by priority.";
         }

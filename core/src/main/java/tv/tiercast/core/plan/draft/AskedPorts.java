@@ -11,10 +11,14 @@ import tv.tiercast.protocol.site.SiteRequest;
 final class AskedPorts {
     private record Port(LineLimit limit, long version) {}
 
-    private final Map<String, Port> byName = new LinkedHashMap<>(0);
+    /** A port may have both a declared limit and a reported one. */
+    private record Name(String port, boolean reported) {}
+
+    private final Map<Name, Port> byName = new LinkedHashMap<>(0);
 
     void add(SiteRequest request, long version) {
-        request.getLinesList().forEach(limit -> byName.put(limit.getPort(), new Port(limit, version)));
+        request.getLinesList()
+                .forEach(limit -> byName.put(new Name(limit.getPort(), limit.getReported()), new Port(limit, version)));
     }
 
     void onSurvey(long surveyedVersion) {

@@ -30,8 +30,9 @@ final class Cohort extends Seat {
         int heldKbps = ledger.kbps(slot);
         int device = draft.deviceAt(slot);
         long key = (long) heldKbps << 2 | ladder.rankOf(ledger.rank(slot));
-        key = key << 5 | optionCount(ladder, device, LinkState.isFresh(link) ? LinkState.ceilingKbps(link) : heldKbps);
+        key = key << 5 | optionCount(ladder, device, LinkState.mostKbps(link, heldKbps));
         key = key << 5 | LinkState.lossLevel(link);
+        key = key << 1 | (LinkState.sharesGroup(link) ? 1 : 0);
         key = key << 8 | (device + 1);
         return key << 7 | (LinkState.showsGoal(link) ? 0 : silentClaim(draft, ladder, slot, device) << 1 | 1);
     }

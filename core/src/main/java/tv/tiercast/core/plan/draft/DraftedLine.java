@@ -9,7 +9,6 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.link.LinkState;
-import tv.tiercast.core.plan.solve.Preference;
 import tv.tiercast.protocol.site.LineLimit;
 
 /** A line's screens where a draft has them, after every record that is still on its way. */
@@ -55,17 +54,12 @@ final class DraftedLine {
     }
 
     /**
-     * The tiers that may be an asker's ceiling: those that the others leave room for, and the one that it holds. A mate's group
-     * costs nothing either, but counts only if the asker would take no lower tier in its place.
-     */
-    int ceilingsFor(Seat asker, Ladder ladder) {
-        int tiers = ladder.upTo(mostKbps() - loadKbps(seat -> seat.viewer == asker.viewer ? 0 : groupOf(seat)));
+     * The tiers that the others leave an asker room for, and those that the line carries anyway. */
+    int tiersFor(Seat asker, Ladder ladder) {
+        long roomKbps = mostKbps() - loadKbps(seat -> seat.viewer == asker.viewer ? 0 : groupOf(seat));
+        int tiers = ladder.upTo(ladder.ceilingWithinKbps(roomKbps));
         for (Seat seat : seats) {
-            if (seat.channel == asker.channel && (ladder.bitOf(seat.kbps) & ~tiers) != 0) {
-                Preference wish = asker.preferenceUpTo(seat.kbps, ladder, draft.cache);
-                boolean takesIt = wish.bestOf(wish.options(), Preference.PARKED) == ladder.tierOf(seat.kbps);
-                tiers |= takesIt || seat.viewer == asker.viewer ? ladder.bitOf(seat.kbps) : 0;
-            }
+            tiers |= seat.channel == asker.channel ? ladder.bitOf(seat.kbps) : 0;
         }
         return tiers;
     }
@@ -81,13 +75,15 @@ final class DraftedLine {
         return any;
     }
 
-    /** The rates of the seats' groups, each once. */
+    /** What the seats' groups bring, each once. */
     private long loadKbps(ToLongFunction<Seat> groupOf) {
         LongSet groups = new LongOpenHashSet(seats.size());
         long loadKbps = 0;
         for (Seat seat : seats) {
             long group = groupOf.applyAsLong(seat);
-            loadKbps += groups.add(group) ? (int) group : 0;
+            loadKbps += groups.add(group)
+                    ? draft.lineup.charges().wholeKbps((int) (group >> Integer.SIZE), (int) group)
+                    : 0;
         }
         return loadKbps;
     }

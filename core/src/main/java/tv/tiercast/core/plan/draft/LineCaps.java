@@ -20,7 +20,10 @@ final class LineCaps {
             return switch (kind) {
                 case GIVES_WAY -> LinkState.crowdedTo(link, kbps);
                 case FALLS -> LinkState.atMost(link, kbps);
-                case STAYS -> LinkState.ceilingKbps(link) < kbps ? link : LinkState.of(kbps, 0, LinkState.THIN);
+                case STAYS ->
+                    !LinkState.isFresh(link) || LinkState.ceilingKbps(link) < kbps
+                            ? link
+                            : LinkState.of(kbps, 0, LinkState.THIN);
             };
         }
     }
@@ -51,7 +54,7 @@ final class LineCaps {
     }
 
     int applyTo(long viewer, int link) {
-        Cap cap = caps.isEmpty() || !LinkState.isFresh(link) ? null : caps.get(viewer);
+        Cap cap = caps.isEmpty() ? null : caps.get(viewer);
         return cap == null ? link : cap.applyTo(link);
     }
 
@@ -61,6 +64,11 @@ final class LineCaps {
 
     /** Returns whether that will put the seat lower than the draft has it. */
     boolean cap(Seat seat, int kbps) {
+        return (seat.asks || seat.isMeasured()) && capAtDue(seat, kbps);
+    }
+
+    /** The same for a screen's due, which binds it with or without reports of its own. */
+    boolean capAtDue(Seat seat, int kbps) {
         int ceilingKbps = Math.max(1, kbps);
         if (ceilingKbps >= Math.min(seat.kbps, seat.ceilingKbps)) {
             return false;
@@ -68,13 +76,13 @@ final class LineCaps {
         if (seat.asks) {
             return askersKbps.put(seat.viewer, ceilingKbps) != ceilingKbps;
         }
-        boolean falls = seat.ceilingKbps < seat.heldKbps && !LinkState.has(seat.link, LinkState.CROWDED);
+        boolean falls = seat.ceilingKbps < seat.heldKbps && !LinkState.isCrowded(seat.link);
         return put(seat, new Cap(ceilingKbps, falls ? Kind.FALLS : Kind.GIVES_WAY));
     }
 
     /** Takes back a move down that its link does not force. Returns whether that is news. */
     boolean pin(Seat seat) {
-        return put(seat, new Cap(seat.heldKbps, Kind.STAYS));
+        return seat.isMeasured() && put(seat, new Cap(seat.heldKbps, Kind.STAYS));
     }
 
     /** In place of any cap that had it give way: it may keep its tier, and no more. */
@@ -86,7 +94,7 @@ final class LineCaps {
     }
 
     private boolean put(Seat seat, Cap cap) {
-        if (!seat.isMeasured() || cap.equals(caps.put(seat.viewer, cap))) {
+        if (cap.equals(caps.put(seat.viewer, cap))) {
             return false;
         }
         anyNew = true;

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.plan.solve.Preference;
 import tv.tiercast.protocol.site.LineLimit;
 import tv.tiercast.protocol.site.SiteRequest;
 
@@ -55,7 +57,7 @@ public final class LineLimits {
         return caps.applyTo(viewer, link);
     }
 
-    /** An asker's ceiling, less what its lines have no room for. Other moves are held to them until a survey has seen the request. */
+    /** An asker's ceiling, less what its lines have no room for. If that is its goal's own group, it is marked to share a mate's. Other moves are held to them until a survey has seen the request. */
     int mostKbps(Draft draft, SiteRequest request, Seat asker, int ceilingKbps) {
         int mostKbps = Math.min(ceilingKbps, caps.ofAskerKbps(asker.viewer));
         Ladder ladder = request.getLinesCount() == 0 ? null : draft.lineup.ladder(asker.channel);
@@ -65,9 +67,31 @@ public final class LineLimits {
         asked.add(request, draft.ledger.version() + 1);
         int tiers = ladder.options(asker.device, mostKbps);
         for (LineLimit line : request.getLinesList()) {
-            tiers &= new DraftedLine(draft, line).ceilingsFor(asker, ladder) | Integer.lowestOneBit(tiers);
+            tiers &= new DraftedLine(draft, line).tiersFor(asker, ladder);
         }
-        return Math.min(mostKbps, ladder.kbps(31 - Integer.numberOfLeadingZeros(tiers)));
+        return Math.min(mostKbps, ladder.kbps(ceilingAmong(tiers, draft, asker, ladder)));
+    }
+
+    /** It may ride any open group between its goal and its ceiling, so its lines must have room for each of those. */
+    private static int ceilingAmong(int tiers, Draft draft, Seat asker, Ladder ladder) {
+        int playable = ladder.playable(asker.device);
+        if (tiers == 0) {
+            return Integer.numberOfTrailingZeros(playable);
+        }
+        Preference wish = asker.preferenceUpTo(ladder.kbps(highestOf(tiers)), ladder, draft.cache);
+        int goal = wish.bestOf(wish.options(), Preference.PARKED);
+        int slot = draft.slotOnChannel(asker);
+        int held = slot == Ledger.NONE ? 0 : tiers & ladder.bitOf(draft.ledger.kbps(slot));
+        int firstGap = Integer.lowestOneBit(playable & ~tiers & (-1 << goal));
+        asker.sharesGroup = firstGap != 0 && (firstGap == 1 << goal || firstGap < held);
+        if (!asker.sharesGroup) {
+            return highestOf(tiers & (firstGap - 1));
+        }
+        return held != 0 ? highestOf(held) : wish.bestOf(tiers, Preference.PARKED);
+    }
+
+    private static int highestOf(int tiers) {
+        return 31 - Integer.numberOfLeadingZeros(tiers);
     }
 
     /** Caps screens on each line that a draft overfills. Returns whether it did, which it can do only so often. */
@@ -113,7 +137,7 @@ public final class LineLimits {
                     Seat seat = line.seats.get(i);
                     boolean capped = i < line.limit.getDueKbpsCount()
                             && isAsSurveyed(draft, seat)
-                            && caps.cap(seat, line.limit.getDueKbps(i));
+                            && caps.capAtDue(seat, line.limit.getDueKbps(i));
                     if (capped && line.limit.getDueKbps(i) < seat.heldKbps) {
                         makingRoom.add(line.limit);
                     }
@@ -155,6 +179,7 @@ public final class LineLimits {
 
     private static boolean isAsSurveyed(Draft draft, Seat seat) {
         return seat.request == null
+                && draft.links.oldestMs() != Long.MAX_VALUE
                 && !seat.isAbsent()
                 && draft.ledger.number(seat.slot) <= draft.links.surveyedVersion();
     }

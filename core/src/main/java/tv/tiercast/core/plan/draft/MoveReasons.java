@@ -30,7 +30,7 @@ public record MoveReasons(int favouredRank, boolean recovering) {
                     ? Reason.REQUESTED
                     : seat.heldKbps == 0 && seat.kbps > 0 ? Reason.RECOVERY : Reason.CATALOG;
         }
-        if (!wish.accepts(held) && LinkState.has(seat.link, LinkState.CROWDED)) {
+        if (!wish.accepts(held) && LinkState.isCrowded(seat.link)) {
             return Reason.SHARED_PORT;
         }
         if (!wish.accepts(seat.heldTier())) {
@@ -54,6 +54,9 @@ public record MoveReasons(int favouredRank, boolean recovering) {
 
     private Reason ofGrant(Seat seat, Draft draft) {
         Ledger ledger = draft.ledger;
+        if (seat.sharesGroup) {
+            return Reason.SHARED_PORT;
+        }
         if (seat.kbps < seat.heldKbps) {
             return LinkState.lossPpm(seat.link) > 0 ? Reason.LOSS : Reason.CONSOLIDATION;
         }

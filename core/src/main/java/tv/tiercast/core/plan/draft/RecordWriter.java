@@ -84,7 +84,7 @@ public final class RecordWriter {
             record.addChanges(place(move, seat, ladder).setReason(reason));
             // What the budget forces down stays right however late it arrives.
             boolean forced = seat.kbps <= seat.heldKbps && (reason == Reason.BUDGET || reason == Reason.PRIORITY);
-            if (seat.isMeasured() && !forced) {
+            if ((seat.isMeasured() || LinkState.isCrowded(seat.link)) && !forced) {
                 oldestMs = Math.min(oldestMs, draft.links.oldestMs());
             }
         }
@@ -111,7 +111,9 @@ public final class RecordWriter {
             }
             if (slot != Ledger.NONE) {
                 // Whatever it has lost may be owed to it.
-                return ledger.isRationed(slot) || seat.wish().penalty(tier) > 0 || seat.ceilingKbps < ledger.kbps(slot);
+                return ledger.isRationed(slot)
+                        || seat.wish().penalty(tier) > 0
+                        || (seat.ceilingKbps < ledger.kbps(slot) && !LinkState.isCrowded(seat.link));
             }
         }
         return scarce && seat.wish().options() != 0 && seat.wish().penalty(tier) > 0;

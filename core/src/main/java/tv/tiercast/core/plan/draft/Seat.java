@@ -57,6 +57,9 @@ public sealed class Seat permits Cohort {
     /** The tier that it has a right to keep. It gets no better one at anyone's cost until that is granted. */
     int entitledKbps;
 
+    /** Its line carries the tier at its ceiling anyway, and has no room for a lower one besides. */
+    boolean sharesGroup;
+
     /** See {@link BarredRises}. */
     int barredTiers;
 
@@ -81,11 +84,12 @@ public sealed class Seat permits Cohort {
         this.rank = rank;
         this.device = device;
         this.link = link;
+        this.sharesGroup = LinkState.sharesGroup(link);
         this.knowsGoal = LinkState.showsGoal(link);
         this.heldKbps = heldKbps;
         this.kbps = Math.max(0, heldKbps);
         this.entitledKbps = kbps;
-        this.ceilingKbps = LinkState.isFresh(link) || heldKbps == ARRIVING ? LinkState.ceilingKbps(link) : heldKbps;
+        this.ceilingKbps = heldKbps == ARRIVING ? LinkState.ceilingKbps(link) : LinkState.mostKbps(link, heldKbps);
     }
 
     /** The seat of a viewer that is not, or no longer, in the site. */
@@ -210,6 +214,7 @@ public sealed class Seat permits Cohort {
         if (wish == null) {
             int resortKbps = isMeasured() ? heldKbps : 0;
             wish = cache.preference(ladder, device, ceilingKbps, resortKbps, LinkState.lossPpm(link), rank);
+            wish = sharesGroup ? wish.drawnToHighest() : wish;
             heldTier = ladder.tierOf(heldKbps);
         }
         int entitled = entitledKbps == heldKbps ? heldTier : ladder.tierOf(entitledKbps);

@@ -9,7 +9,6 @@ import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
 import tv.tiercast.core.plan.hold.SiteHolds;
 import tv.tiercast.core.plan.solve.Levels;
-import tv.tiercast.core.plan.solve.MenuPosition;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.site.SiteRequest;
@@ -44,9 +43,6 @@ final class Admission {
         long[] stayKbps = claims.stayKbps(seat.rank);
         long keptKbps = site.survey.keptKbps(level);
         long floorKbps = site.survey.keptKbps(Levels.LAST_PARKING);
-        // A site still counts as short for a while after its budget has come back.
-        boolean binds = holds.wasScarce()
-                && draft.loadKbps() + draft.cache.topKbps > holds.budgetKbps() - holds.budgetKbps() / 100;
         swap(present, seat);
         if (!present.isAbsent() && present.rank < seat.rank) {
             // It leaves a channel's priority behind, and with it room in which a refused request may now fit.
@@ -79,7 +75,7 @@ final class Admission {
                     RequestScreening.refusal(request, Reason.CONSOLIDATION).build(), 0);
         } else if (lackedKbps > 0 && !parks) {
             obstacle = new Obstacle(refusal(request, seat, Reason.BUDGET, lackedKbps), 0);
-        } else if ((ofReservedKbps > 0 && !parks) || (binds && regroupingLoses(entered, level))) {
+        } else if (ofReservedKbps > 0 && !parks) {
             obstacle = new Obstacle(refusal(request, seat, Reason.PRIORITY, ofReservedKbps), 0);
         } else if (ofClaimedKbps > 0) {
             obstacle = new Obstacle(refusal(request, seat, Reason.PRIORITY, ofClaimedKbps), takenKbps + reservedKbps);
@@ -114,23 +110,6 @@ final class Admission {
             site.fit(Math.max(leastKbps, loadKbps - overKbps), SiteSurvey.Fit.AS_THEY_STAND);
         }
         return draft.loadKbps() < loadKbps;
-    }
-
-    /**
-     * Whether keeping to max_groups gives up anything in the levels through this one. The yardstick is where viewers are. A
-     * survey would count one that is above its link as being in the group too many, which it can never have.
-     */
-    private boolean regroupingLoses(ChannelSurvey channel, int level) {
-        if (!channel.crowded) {
-            return false;
-        }
-        ChannelAudience audience = site.audience(channel.ladder);
-        long[] vector = new long[Levels.COUNT];
-        for (int i = 0; i < audience.size(); i++) {
-            Seat seat = audience.seat(i);
-            seat.preference().addTo(vector, audience.tierOf(seat), seat.viewers());
-        }
-        return new MenuPosition(channel.menu, vector).beats(channel.menu.last(), level);
     }
 
     /**

@@ -58,6 +58,9 @@ public final class AmplePlan {
             Seat present = draft.seatOf(request.getViewer());
             if (RequestScreening.passes(draft, request, present)) {
                 Seat seat = draft.seatFor(request);
+                if (!RequestScreening.findsGroup(draft, request, seat)) {
+                    break; // or a later request could free a group in the record that refuses one
+                }
                 draft.replace(present, seat);
                 serve(draft, seat);
             }

@@ -80,6 +80,7 @@ public final class Rationing {
     /** Fits the budget, and resumes the parked in priority order, parking lower priorities for them if need be. */
     public void settle(boolean cut) {
         this.cut = cut;
+        LowestRiders.freeGroups(site);
         denied |= !site.fit(budgetKbps, cut ? Fit.AFRESH : Fit.AS_THEY_STAND);
         // A fit leaves no room for those that it parked itself.
         for (int rank = 0; rank < Priorities.COUNT && draft.beganWithParked(); rank++) {
@@ -191,6 +192,9 @@ public final class Rationing {
         if (seat.isAbsent() || draft.keepsPlace(request)) {
             admission.swap(present, seat);
             fit();
+            return true;
+        }
+        if (!RequestScreening.findsGroup(draft, request, seat)) {
             return true;
         }
         if (admission.regroupsFor(request, present) && keepsAnyMove()) {

@@ -2,9 +2,15 @@ package tv.tiercast.core.plan.ration;
 
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.plan.draft.ChannelAudience;
 import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
+import tv.tiercast.core.plan.solve.Census;
+import tv.tiercast.core.plan.solve.Levels;
+import tv.tiercast.core.plan.solve.Menu;
+import tv.tiercast.core.plan.solve.MenuSearch;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.Renewal;
@@ -40,6 +46,38 @@ final class RequestScreening {
         }
         draft.refusals.add(refusal(request, reason).build());
         return false;
+    }
+
+    /**
+     * Whether the asker can have a group within max_groups, with nobody parked and no higher priority lowered. If not, the draft has
+     * its refusal. One that asks for what it has always passes, since its link would be followed anyway.
+     */
+    static boolean findsGroup(Draft draft, SiteRequest request, Seat asker) {
+        Ladder ladder = draft.lineup.ladder(asker.channel);
+        int open = ladder == null ? 0 : draft.openTiers(ladder);
+        if (ladder == null
+                || Integer.bitCount(open) < draft.lineup.maxGroups()
+                || draft.keepsPlace(request)
+                || draft.asksAgain(request)) {
+            return true;
+        }
+        draft.classify(asker, ladder);
+        if ((open & asker.wish().options()) != 0) {
+            return true;
+        }
+        Census census = new ChannelAudience(draft, ladder).census;
+        Seat present = draft.seatOf(asker.viewer);
+        if (present.channel == asker.channel) {
+            census.add(draft.classify(present, ladder), -1);
+        }
+        MenuSearch search = new MenuSearch();
+        Menu without = draft.cache.menu(ladder, census, search);
+        census.add(asker.wish(), 1);
+        if (without.beats(draft.cache.menu(ladder, census, search), Levels.shortfall(asker.rank) - 1)) {
+            draft.refusals.add(refusal(request, Reason.CONSOLIDATION).build());
+            return false;
+        }
+        return true;
     }
 
     /** Settles a request that {@link Draft#onlyRenews only renews}. */

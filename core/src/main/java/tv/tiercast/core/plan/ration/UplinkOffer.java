@@ -235,7 +235,7 @@ final class UplinkOffer {
     }
 
     /** Whether a seat that would stay on its lowest tier has to move up, because these tiers leave that out. */
-    private static boolean rides(Seat seat, int tiers) {
+    static boolean rides(Seat seat, int tiers) {
         return seat.kbps() > 0
                 && (seat.preference().usable() & tiers) == 0
                 && (seat.hope().options() & tiers) != 0;

@@ -107,6 +107,13 @@ public final class Menu {
         return firstPenalised(item) > Levels.ABOVE_LINK;
     }
 
+    /** Whether its best item is better than another menu's, in the levels through this one. */
+    public boolean beats(Menu other, int level) {
+        int differing =
+                Levels.firstDifference(penalties, last * Levels.COUNT, other.penalties, other.last * Levels.COUNT);
+        return differing <= level && penalty(last, differing) < other.penalty(other.last, differing);
+    }
+
     private int firstPenalised(int item) {
         int level = 0;
         while (level < Levels.COUNT && penalty(item, level) == 0) {

@@ -128,9 +128,21 @@ public final class Preference {
             int tier = Integer.numberOfTrailingZeros(rest);
             left[tier] = tier == Integer.numberOfTrailingZeros(options) ? parkedPenalty : UNUSABLE;
         }
-        // The key has no bits to spare, so a hash stands in. It leaves those of a floor free.
-        long hashed = HashCommon.murmurHash3(firstHash + missing) & ~(31L << FLOOR_SHIFT);
-        return new Preference(hashed, rank, parkedPenalty, left);
+        return varied(missing, left);
+    }
+
+    /** The same, except that its highest option is its only one at goal. */
+    public Preference drawnToHighest() {
+        int highest = 31 - Integer.numberOfLeadingZeros(options);
+        long[] drawn = new long[penalties.length];
+        Arrays.setAll(drawn, tier -> tier == highest ? 0 : Math.max(1, penalties[tier]));
+        return varied(-1, drawn);
+    }
+
+    /** The key has no bits to spare, so a hash stands in. It leaves those of a floor and of contentment free. */
+    private Preference varied(int variant, long[] otherPenalties) {
+        long hashed = HashCommon.murmurHash3(firstHash + variant) & ~(31L << FLOOR_SHIFT) & (-1L << CONTENT_BITS);
+        return new Preference(hashed, rank, parkedPenalty, otherPenalties);
     }
 
     public int options() {

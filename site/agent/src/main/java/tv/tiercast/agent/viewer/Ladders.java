@@ -1,6 +1,5 @@
 package tv.tiercast.agent.viewer;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -76,12 +75,7 @@ public final class Ladders {
         if (ladder == null || ladder.playable(device) == 0) {
             return of(channel);
         }
-        int[] steps = rates.kbpsByChannelAndDevice[channel][device];
-        // A viewer that reports only what it receives could never show room from a tier that brings nothing.
-        boolean skipsLowest = (Integer.lowestOneBit(ladder.playable(device)) & ladder.unavailable()) != 0
-                && steps.length > 1
-                && !member.filter().reportsCapacity();
-        return skipsLowest ? Arrays.copyOfRange(steps, 1, steps.length) : steps;
+        return rates.kbpsByChannelAndDevice[channel][device];
     }
 
     /** Whether the catalog has no tier of this channel for this device, so that any request would be refused. */
@@ -115,7 +109,8 @@ public final class Ladders {
             kbpsByChannel = new int[highest + 1][];
             kbpsByChannelAndDevice = new int[highest + 1][][];
             for (Ladder ladder : ladders) {
-                kbpsByChannel[ladder.number()] = ladder.ratesOf(~ladder.unavailable() | 1);
+                int steps = (ladder.upTo(Ladder.MAX_KBPS) & ~ladder.unavailable()) | ladder.lowestTiers();
+                kbpsByChannel[ladder.number()] = ladder.ratesOf(steps == 0 ? 1 : steps);
                 if (ladder.hasGaps() || ladder.unavailable() != 0) {
                     kbpsByChannelAndDevice[ladder.number()] = IntStream.range(0, devices)
                             .mapToObj(ladder::playableKbps)

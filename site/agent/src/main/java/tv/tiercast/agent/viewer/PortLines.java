@@ -44,6 +44,18 @@ final class PortLines {
             return members.size() > 1 || ratedKbps > 0;
         }
 
+        boolean isLimitedByReports() {
+            return members.size() > 1
+                    && (ratedKbps == 0
+                            || members.stream()
+                                    .allMatch(member -> member.session.filter().hasOverflowedJointly()));
+        }
+
+        LineLimit describe(LineLimit.Builder limit) {
+            members.forEach(member -> limit.addViewer(member.session.viewer));
+            return limit.setPort(port).build();
+        }
+
         boolean has(Session session) {
             return members.stream().anyMatch(member -> member.session.equals(session));
         }
@@ -113,12 +125,12 @@ final class PortLines {
         List<LineLimit> limits = new ArrayList<>(0);
         for (Line line : linesOf(asker)) {
             line.enter(asker);
-            if (line.isLimited()) {
-                LineLimit.Builder limit = line.ratedKbps > 0
-                        ? LineLimit.newBuilder().setKbps(line.ratedKbps)
-                        : SharedLine.limitByReports(List.copyOf(screensOf(line).values()), asker.filter(), nowMs);
-                line.members.forEach(member -> limit.addViewer(member.session.viewer));
-                limits.add(limit.setPort(line.port).build());
+            if (line.isLimitedByReports()) {
+                limits.add(line.describe(
+                        SharedLine.limitByReports(List.copyOf(screensOf(line).values()), asker.filter(), nowMs)));
+            }
+            if (line.ratedKbps > 0) {
+                limits.add(line.describe(LineLimit.newBuilder().setKbps(line.ratedKbps)));
             }
         }
         return limits;
@@ -128,7 +140,7 @@ final class PortLines {
     long oldestMeasurementMs(Session session, long nowMs) {
         long oldestMs = session.filter().oldestMeasurementMs(nowMs);
         Line line = byPort.get(session.port);
-        if (line != null && line.ratedKbps == 0) {
+        if (line != null && line.isLimitedByReports()) {
             for (Member member : line.members) {
                 oldestMs = Math.min(oldestMs, member.session.filter().oldestMeasurementMs(nowMs));
             }
@@ -157,7 +169,7 @@ final class PortLines {
 
     private void divide(Line line, long nowMs, Consumer<LineLimit> limits) {
         Map<Member, LineScreen> screens = screensOf(line);
-        new SharedLine(List.copyOf(screens.values()), line.ratedKbps, nowMs).divide(limits);
+        SharedLine.divide(List.copyOf(screens.values()), line.ratedKbps, nowMs, limits);
         screens.forEach((member, screen) -> member.link = screen.state());
     }
 

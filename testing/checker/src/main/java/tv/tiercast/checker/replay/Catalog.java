@@ -53,7 +53,7 @@ public final class Catalog {
         }
     }
 
-    /** At a site, a tier that is dead or disabled is no option, unless it is a device's lowest. It then shows nothing. */
+    /** At a site, a tier that is dead or disabled is no option, unless a device has no other. Its lowest then shows nothing. */
     public Catalog at(SiteTiers site) {
         return site.equals(tiers) ? this : new Catalog(network, site);
     }
@@ -149,9 +149,10 @@ public final class Catalog {
         var sameCodec = decoded.stream()
                 .filter(tier -> !oneCodec || hasCodecOfCheapest(tier, decoded))
                 .toList();
-        var playable = sameCodec.stream()
-                .filter(tier -> tier.equals(sameCodec.get(0)) || !isUnavailable(channel.getNumber(), tier.getKbps()))
+        var living = sameCodec.stream()
+                .filter(tier -> !isUnavailable(channel.getNumber(), tier.getKbps()))
                 .toList();
+        var playable = living.isEmpty() ? sameCodec.stream().limit(1).toList() : living;
         double lossEvents = network.getPolicy().getLossEventsConstant();
         return new PlayableTiers(
                 playable.stream().mapToInt(TierConfig::getKbps).toArray(),

@@ -204,10 +204,14 @@ final class CommitFeed {
 
     /** It is the same object for as long as nothing changes, which rules rely on. */
     private @Nullable Catalog catalog() {
+        site.forgetReplacedCatalogs(atUs);
         Catalog present = site.catalog(configVersion, atUs);
         if (!Objects.equals(present, whole) || own == null || !own.tiers().equals(tiers)) {
             whole = present;
             own = present == null ? null : present.at(tiers);
+            if (own != null) {
+                site.notePlannedWith(own, atUs);
+            }
         }
         return own;
     }

@@ -6,6 +6,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The viewers whose tickets name one port, or one inside it. This works out how much of it the others
@@ -81,15 +82,37 @@ public final class LineMates {
         return mostKbps;
     }
 
-    /** The groups of these places, each once. It leaves out screens whose requests a survey may not have seen. */
-    public long loadKbps(long fromUs, long untilUs, Function<ReplayedViewer, Place> placeOf) {
+    /** The groups of these places, each once. */
+    public long loadKbps(Function<ReplayedViewer, Place> placeOf) {
         return members.stream()
-                .filter(mate -> !mate.hasAskedToLeave() && !mate.hadRequestOpen(fromUs - WINDOW_US, untilUs))
                 .map(placeOf)
                 .map(place -> List.of(place.channel(), place.kbps()))
                 .distinct()
                 .mapToLong(group -> group.get(1))
                 .sum();
+    }
+
+    /** Whether it can limit a screen: it has a rate, or several screens name it. */
+    public boolean isLimited(long atUs) {
+        return mayHaveRate(atUs) || (named && members.size() > 1);
+    }
+
+    /** Whether its rate, or a higher priority's fresh reports, can have lowered a screen that sent none. */
+    boolean canLowerUnmeasured(ReplayedViewer viewer, long fromUs, long untilUs) {
+        return mayHaveRate(untilUs)
+                || (named
+                        && above(viewer)
+                                .anyMatch(mate ->
+                                        mate.link().between(fromUs, untilUs).mayBeMeasured()));
+    }
+
+    private boolean mayHaveRate(long atUs) {
+        return site.catalogsBy(atUs).stream()
+                .anyMatch(catalog -> ratesIn(catalog).getCount() > 0);
+    }
+
+    private Stream<ReplayedViewer> above(ReplayedViewer viewer) {
+        return members.stream().filter(mate -> mate.priority() < viewer.priority());
     }
 
     void add(ReplayedViewer viewer) {
@@ -136,6 +159,14 @@ public final class LineMates {
         if (ratedKbps != ALL) {
             return (int) Math.max(0, ratedKbps * purpose.ratedShare - takenKbps);
         }
+        if (link.missedAll()) {
+            // The line is then what the higher priorities report.
+            link = above(viewer)
+                    .map(mate -> mate.link().between(sinceUs, untilUs))
+                    .map(link::besideMate)
+                    .reduce(LinkBounds::widen)
+                    .orElse(link);
+        }
         if (takenKbps == 0 || link.paced()) {
             // A paced viewer's own loss shows an overflow, but only others can say what it has a share of.
             return takenKbps == 0 || pacedAlike ? ALL : 0;
@@ -150,7 +181,8 @@ public final class LineMates {
     }
 
     private boolean canBeMoved(ReplayedViewer mate, long fromUs, long untilUs) {
-        return mate.link().between(fromUs, untilUs).missed() == 0
+        return (ratedKbps(untilUs) != ALL
+                        || mate.link().between(fromUs, untilUs).missed() == 0)
                 && mate.memberSinceUs() <= fromUs - WINDOW_US
                 && site.outages().reportsReachedPlanner(fromUs, untilUs);
     }

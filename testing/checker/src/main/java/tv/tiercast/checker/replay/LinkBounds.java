@@ -48,6 +48,11 @@ public record LinkBounds(int leastKbps, int mostKbps, int lossPpm, int missed, b
         return more == 0 ? this : new LinkBounds(leastKbps, mostKbps, lossPpm, Math.min(3, missed) + more, paced);
     }
 
+    /** The bounds on a line that this screen shares with a mate, which is measured whenever the mate is. */
+    LinkBounds besideMate(LinkBounds mate) {
+        return new LinkBounds(leastKbps, mostKbps, lossPpm, 0, paced).widen(mate);
+    }
+
     LinkBounds widen(LinkBounds other) {
         return new LinkBounds(
                 Math.min(leastKbps, other.leastKbps),

@@ -42,6 +42,9 @@ public final class ReplayedSite {
 
     private record Line(long atUs, String text) {}
 
+    /** One without the tiers that are unavailable at the site. */
+    private record OwnCatalog(Catalog catalog, long sinceUs) {}
+
     private final int id;
     private final RunFacts run;
     private final Findings findings;
@@ -56,6 +59,7 @@ public final class ReplayedSite {
     private long readingDueUs;
     private final NavigableSet<Long> fallbacksUs = new TreeSet<>();
     private final List<Cap> pastReadings = new ArrayList<>(0);
+    private final List<OwnCatalog> ownCatalogs = new ArrayList<>(1);
 
     ReplayedSite(int id, RunFacts run, UnreadSpans unread, Findings findings) {
         this.id = id;
@@ -79,8 +83,21 @@ public final class ReplayedSite {
 
     /** Whether it is the device's lowest tier, which needs no measurement, in any catalog that may have been used. */
     public boolean mayBeLowestTier(Place place, String device) {
-        return run.catalogsBy(place.sinceUs() + SLACK_US)
+        return Stream.concat(
+                        run.catalogsBy(place.sinceUs() + SLACK_US),
+                        ownCatalogs.stream().map(OwnCatalog::catalog))
                 .anyMatch(catalog -> catalog.menu(place.channel(), device).lowestKbps() == place.kbps());
+    }
+
+    /** One that it replaces counts until {@link #forgetReplacedCatalogs}, since one install may deliver records of both. */
+    void notePlannedWith(Catalog own, long atUs) {
+        ownCatalogs.add(new OwnCatalog(own, atUs));
+    }
+
+    void forgetReplacedCatalogs(long beforeUs) {
+        while (ownCatalogs.size() > 1 && ownCatalogs.get(1).sinceUs < beforeUs) {
+            ownCatalogs.remove(0);
+        }
     }
 
     public List<Catalog> catalogsBy(long atUs) {

@@ -6,6 +6,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.RecentReports;
+import tv.tiercast.protocol.ledger.Reason;
 
 /** All that was seen of one viewer. */
 public final class ReplayedViewer {
@@ -75,6 +76,12 @@ public final class ReplayedViewer {
     /** How much of its line no other screen, of whatever priority, can have wanted between these times. */
     public int lineSpareKbps(long fromUs, long untilUs) {
         return leastOfLines(line -> line.leftKbps(this, LineMates.Purpose.KEEP, fromUs, untilUs, false));
+    }
+
+    /** Whether it was put there for a line that can lower it without any report of its own. */
+    public boolean givesWayUnmeasured(Place to, long fromUs, long untilUs) {
+        return to.reason() == Reason.SHARED_PORT
+                && lines.stream().anyMatch(line -> line.canLowerUnmeasured(this, fromUs, untilUs));
     }
 
     /** Its port, and those around that. */

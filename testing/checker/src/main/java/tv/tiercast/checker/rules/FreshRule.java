@@ -72,7 +72,7 @@ final class FreshRule implements PromiseRule {
         boolean inEffect = commit.kind().isOneRecord() && !commit.carried();
         long fromUs = (inEffect ? commit.acceptedUs() : commit.decidedAfterUs()) - SLACK_US;
         LinkBounds link = move.viewer().link().between(fromUs, commit.acceptedUs());
-        if (!link.mayBeMeasured()) {
+        if (!link.mayBeMeasured() && (up || !move.viewer().givesWayUnmeasured(to, fromUs, commit.acceptedUs()))) {
             return "no report of the last 5 s had been sent";
         }
         // A filter sits out some dips, so it may leave a viewer on a tier that it has never stopped receiving.
@@ -112,7 +112,9 @@ final class FreshRule implements PromiseRule {
                     .filter(report -> report.sentUs() <= step.acceptedUs() + SLACK_US)
                     .toList();
             boolean crowded = move.viewer().lineSpareKbps(fromUs, step.acceptedUs()) < move.settledKbps();
-            String flaw = flaw(move, usable, reports.givesBandwidth(), crowded);
+            boolean givesWay =
+                    crowded && move.isDown() && move.viewer().givesWayUnmeasured(move.to(), fromUs, step.acceptedUs());
+            String flaw = givesWay ? null : flaw(move, usable, reports.givesBandwidth(), crowded);
             if (flaw != null) {
                 site.report(
                         FRESH,

@@ -13,8 +13,9 @@ import tv.tiercast.checker.replay.LineMates;
 import tv.tiercast.checker.replay.PromiseRule;
 import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedViewer;
+import tv.tiercast.protocol.ledger.Reason;
 
-/** No record's raises take a shared line past its rate, or past all that its screens have freshly reported. */
+/** No record's raises take a shared line past its rate, or past all that its screens have freshly reported. Nobody is moved for a line that it does not have. */
 final class LineRule implements PromiseRule {
 
     private final ReplayedSite site;
@@ -31,6 +32,7 @@ final class LineRule implements PromiseRule {
         Map<LineMates, ReplayedViewer> raisedByLine = new LinkedHashMap<>();
         Map<ReplayedViewer, Placement> moves = new HashMap<>();
         for (Placement move : commit.placements()) {
+            checkReason(commit, move);
             for (LineMates line : move.viewer().lines()) {
                 moves.put(move.viewer(), move);
                 if (isRaise(move)) {
@@ -39,6 +41,17 @@ final class LineRule implements PromiseRule {
             }
         }
         raisedByLine.forEach((line, raised) -> judge(commit, line, raised, moves));
+    }
+
+    private void checkReason(Commit commit, Placement move) {
+        if (move.to().reason() == Reason.SHARED_PORT
+                && move.viewer().lines().stream().noneMatch(line -> line.isLimited(commit.acceptedUs()))) {
+            site.report(
+                    FRESH,
+                    move.viewer(),
+                    commit.acceptedUs(),
+                    "it was committed to " + move.to() + ", but it shares no line, and has no port with a rate");
+        }
     }
 
     private boolean isRaise(Placement move) {
@@ -50,14 +63,10 @@ final class LineRule implements PromiseRule {
     private void judge(Commit commit, LineMates line, ReplayedViewer raised, Map<ReplayedViewer, Placement> moves) {
         long fromUs = commit.decidedAfterUs() - SLACK_US;
         long untilUs = commit.acceptedUs();
-        long beforeKbps = line.loadKbps(
-                fromUs,
-                untilUs,
-                mate -> moves.containsKey(mate) ? moves.get(mate).from() : mate.committed());
-        long afterKbps = line.loadKbps(
-                fromUs,
-                untilUs,
-                mate -> moves.containsKey(mate) ? moves.get(mate).to() : mate.committed());
+        long beforeKbps =
+                line.loadKbps(mate -> moves.containsKey(mate) ? moves.get(mate).from() : mate.committed());
+        long afterKbps =
+                line.loadKbps(mate -> moves.containsKey(mate) ? moves.get(mate).to() : mate.committed());
         int mostKbps = line.mostKbps(fromUs, untilUs);
         site.judge(Check.RAISE_ON_A_LINE);
         if (afterKbps > Math.max(beforeKbps, mostKbps)) {

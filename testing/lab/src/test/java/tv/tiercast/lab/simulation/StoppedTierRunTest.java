@@ -42,12 +42,12 @@ class StoppedTierRunTest {
     }
 
     @Test
-    void oneThatReportsOnlyWhatItReceivesLeavesADeadLowestTierOnceTheBudgetAllows() {
+    void oneThatReportsOnlyWhatItReceivesIsParkedWhileOnlyADeadTierWouldFit() {
         String cut = "- {at_s: 15, do: budget, to_share_of_need: 0.1, for_s: 11}";
 
         assertThat(kbpsAt(SCENARIO.formatted(1, 400, cut), 25, 34))
                 .satisfiesExactly(
-                        during -> assertThat(during).isEqualTo(400),
+                        during -> assertThat(during).isZero(),
                         after -> assertThat(after).isGreaterThan(400));
     }
 

@@ -223,7 +223,7 @@ final class TiercastRule implements GroupingRule {
     }
 
     private void divide(List<LineScreen> screens, long nowMs) {
-        new SharedLine(screens, 0, nowMs).divide(listing::addLines);
+        SharedLine.divide(screens, 0, nowMs, listing::addLines);
         screens.forEach(screen -> list(screen.viewer, screen.state()));
     }
 
