@@ -41,9 +41,10 @@ cores() {
     'BEGIN {if (own > 0) printf " %.2f (%.2f)", ticks / 500, own / 500}'
 }
 
-founders=() listeners=()
+founders=() peers=() listeners=()
 for ((i = 0; i < count; i++)); do
   founders+=("--controller=127.0.0.1:$((port + 3 * i))")
+  peers+=("--peer=127.0.0.1:$((port + 3 * i))")
   listeners+=("--controller=127.0.0.1:$((port + 3 * i + 1))")
 done
 
@@ -59,7 +60,7 @@ pids=()
 trap 'kill $(jobs -p) 2> /dev/null' EXIT
 for ((i = 0; i < count; i++)); do
   TIERCAST_JAVA_OPTS="-Xlog:safepoint:file=$out/pauses-$i.log:timemillis ${CONTROLLER_OPTS:-}" \
-    pinned $i controller --keys "$out/keys/controller-$i" --data "$out/data-$i" > "$out/controller-$i.log" 2>&1 &
+    pinned $i controller --keys "$out/keys/controller-$i" --data "$out/data-$i" "${peers[@]}" > "$out/controller-$i.log" 2>&1 &
   pids+=($!)
 done
 sleep 7

@@ -24,7 +24,7 @@ END
 trap 'kill $(jobs -p) 2> /dev/null' EXIT
 for i in 0 1 2; do
   "$tiercast" synthetic init "$out/fleet.yaml" --keys "$out/keys/controller-$i" --data "$out/data-$i"
-  "$tiercast" controller --keys "$out/keys/controller-$i" --data "$out/data-$i" > "$out/controller-$i.log" 2>&1 &
+  "$tiercast" controller --keys "$out/keys/controller-$i" --data "$out/data-$i" --peer=127.0.0.1:{$port,$((port + 3)),$((port + 6))} > "$out/controller-$i.log" 2>&1 &
 done
 "$tiercast" synthetic play "$out/fleet.yaml" --keys "$out/keys/sites" \
   --controller=127.0.0.1:{$((port + 1)),$((port + 4)),$((port + 7))} > /dev/null 2> "$out/sites.log" &

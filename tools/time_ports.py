@@ -34,7 +34,8 @@ class Cluster:
         self.run("keys create keys" + "".join(f" --controller 127.0.0.1:7{number + 1}00" for number in range(3)))
         for number in range(3):
             self.run(f"init --keys keys/controller-{number} --data data-{number} --network network.yaml")
-        self.nodes = [subprocess.Popen([LAUNCHER, "controller", f"--keys=keys/controller-{number}", f"--data=data-{number}"],
+        self.nodes = [subprocess.Popen([LAUNCHER, "controller", f"--keys=keys/controller-{number}", f"--data=data-{number}",
+                                        "--peer=127.0.0.1:7100,127.0.0.1:7200,127.0.0.1:7300"],
                                        cwd=folder, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) for number in range(3)]
 
     def run(self, command: str) -> None:

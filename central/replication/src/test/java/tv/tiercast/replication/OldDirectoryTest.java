@@ -98,6 +98,17 @@ class OldDirectoryTest {
         assertThatThrownBy(() -> cluster.start(0, List.of())).hasMessageContaining("--peer");
     }
 
+    /** An earlier release, or a restore, leaves no sign in the folder that its controller was once alone. */
+    @Test
+    void norDoesAnyOtherMemberOfSeveral() {
+        ReplicationCluster cluster = ReplicationCluster.started(1, 3, 1);
+        for (List<Address> peers :
+                List.of(List.<Address>of(), List.of(ReplicationCluster.member(0).peerAddress()))) {
+            cluster.machine(0).kill();
+            assertThatThrownBy(() -> cluster.start(0, peers)).hasMessageContaining("--peer");
+        }
+    }
+
     @Test
     void onlyTheFirstStartAfterARestoreWaitsForNoPeerThatWasLeftOut() {
         ReplicationCluster cluster = new ReplicationCluster(1, 0, List.of(List.of()));
@@ -137,7 +148,7 @@ class OldDirectoryTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aControllerWhosePeersWereAllReplacedCatchesUp(boolean givenPeers) {
+    void aControllerWhosePeersWereAllReplacedCatchesUp(boolean givenNewPeer) {
         ReplicationCluster cluster = ReplicationCluster.started(2, 3, 1);
         SimDisk.Copy old = cluster.machine(0).disk().copy();
         for (int replaced : List.of(1, 2)) {
@@ -149,7 +160,7 @@ class OldDirectoryTest {
         }
         cluster.machine(0).kill();
         cluster.machine(0).disk().restore(old);
-        cluster.start(0, givenPeers ? List.of(ReplicationCluster.member(3).peerAddress()) : List.of());
+        cluster.start(0, List.of(ReplicationCluster.member(givenNewPeer ? 3 : 1).peerAddress()));
         cluster.awaitSettled(3);
         assertThat(cluster.node(0).directory.members()).extracting(Member::id).containsExactly(0, 3, 4);
     }

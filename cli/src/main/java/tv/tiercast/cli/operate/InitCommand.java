@@ -1,5 +1,6 @@
 package tv.tiercast.cli.operate;
 
+import java.util.List;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -49,11 +50,11 @@ public final class InitCommand implements Runnable {
         NetworkConfig config = network == null
                 ? TierAddresses.fill(TierAddresses.builtInCatalog(), NetworkConfig.getDefaultInstance())
                 : NetworkFile.read(network, new Warnings(spec));
-        ClusterInit.init(keys, data, shards, config);
+        List<String> peers = ClusterInit.init(keys, data, shards, config).stream().map(member -> member.peerAddress().toString()).toList();
         spec.commandLine()
                 .getOut()
                 .println("Created " + data + " with " + config.getSitesCount() + " sites and "
                         + config.getChannelsCount() + " channels. Start it: tiercast controller --keys " + keys
-                        + " --data " + data);
+                        + " --data " + data + (peers.size() > 1 ? " --peer " + String.join(",", peers) : ""));
     }
 }

@@ -32,8 +32,8 @@ import tv.tiercast.runtime.real.RealPlatform;
 public final class ClusterInit {
     private ClusterInit() {}
 
-    /** Every founder needs the same shard count and network. */
-    public static void init(Path controllerKeys, Path data, int shards, NetworkConfig network) {
+    /** Every founder needs the same shard count and network. Returns the founders. */
+    public static List<Member> init(Path controllerKeys, Path data, int shards, NetworkConfig network) {
         Path file = controllerKeys.resolve(ClusterKeys.FOUNDING);
         if (!Files.exists(file)) {
             throw new BadInputException(controllerKeys + " is not a founding controller's key folder, such as the"
@@ -49,6 +49,7 @@ public final class ClusterInit {
                         .build()
                         .toByteString());
         create(controllerKeys, data, founding.getControllersList(), shards, first);
+        return founding.getControllersList().stream().map(MemberAddresses::of).toList();
     }
 
     /** Founds a cluster with a backup's settings and budgets. It then adopts the ledgers that the sites hold. */

@@ -1,5 +1,6 @@
 package tv.tiercast.api.server;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -103,7 +104,7 @@ final class ThreeControllers implements AutoCloseable {
             histories.add(history);
             ControllerNode node = new ControllerNode(
                     platform,
-                    new ControllerSettings(ClusterSettings.of(member.id(), data), null, new Queries()),
+                    new ControllerSettings(new ClusterSettings(member.id(), data, null, members.stream().map(Member::peerAddress).toList(), Map.of()), null, new Queries()),
                     history.chronicler());
             history.join(node);
             servers.add(

@@ -57,9 +57,6 @@ public interface Edit {
     static Edit admit(Member member) {
         return (now, next) -> {
             add(member).apply(now, next);
-            if (now.members().size() == 1) {
-                next.setOnceAlone(now.members().get(0).id());
-            }
             now.members().stream()
                     .filter(other -> other.id() != member.id() && !now.gone().contains(other.id()))
                     .forEach(other -> Member.requireOwnPorts(List.of(other, member)));

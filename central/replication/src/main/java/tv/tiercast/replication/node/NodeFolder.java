@@ -1,5 +1,8 @@
 package tv.tiercast.replication.node;
 
+import tv.tiercast.runtime.Address;
+import java.util.List;
+import tv.tiercast.replication.Member;
 import java.io.IOException;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -58,18 +61,19 @@ record NodeFolder(NodeStore store, Optional<DirectoryFile> file) {
             throw new BadInputException(
                     settings.folder() + " belongs to controller " + file.get().getMember() + ", not " + settings.id());
         }
-        file.ifPresent(own -> requirePeerIfOnceAlone(own.getDirectory(), settings));
+        file.ifPresent(own -> requirePeer(Directories.view(own.getDirectory()), settings));
         return file;
     }
 
-    /** Its disk from those days names no other controller, so only a given peer would keep it from serving alone on that. */
-    private static void requirePeerIfOnceAlone(DirectoryState directory, ClusterSettings settings) {
-        if (directory.hasOnceAlone()
-                && directory.getOnceAlone() == settings.id()
-                && directory.getKeepers().getIdsCount() > 1
-                && settings.peers().isEmpty()) {
+    /** A disk from days when it was alone would name nobody else, and no folder can prove that there were none. */
+    private static void requirePeer(Directory directory, ClusterSettings settings) {
+        List<Address> own = directory.members().stream()
+                .filter(member -> member.id() == settings.id())
+                .map(Member::peerAddress)
+                .toList();
+        if (directory.keepers().replicas().size() > 1 && own.containsAll(settings.peers())) {
             throw new BadInputException(
-                    "this controller was once the whole cluster, so it needs another one in --peer to notice an old disk");
+                    "a controller of a cluster of several needs the others' addresses in --peer, to notice an old disk");
         }
     }
 
