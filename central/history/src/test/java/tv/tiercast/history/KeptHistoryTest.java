@@ -117,10 +117,10 @@ class KeptHistoryTest {
             joinFor(three, 130);
             MoreFiles.deleteRecursively(three.folderOf(0));
             Path obstacle =
-                    Files.createFile(Files.createDirectory(three.folderOf(0)).resolve("coverage"));
+                    Files.createFile(Files.createDirectories(three.folderOf(0).resolve("copied")).resolve("coverage"));
             three.start(0);
             three.fillGaps(0);
-            assertThat(filesOf(three, "viewer_events")).isNotEmpty();
+            assertThat(filesOf(three, "copied/viewer_events")).isNotEmpty();
             assertThat(three.minutesOnlyAt(2)).isEqualTo(2);
 
             Files.delete(obstacle);
@@ -149,6 +149,38 @@ class KeptHistoryTest {
                 assertThat(past.stream(START_MS, START_MS + MINUTE_MS, 1000)).isEmpty();
                 assertThat(past.gaps()).isNotEmpty();
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMissingFileIsAnsweredForByOthersAndCopiedFromThem(boolean setAsideFirst) throws IOException {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            joinFor(three, 190);
+            assertWhole(three);
+            if (setAsideFirst) {
+                Files.writeString(filesOf(three, "viewer_events").get(1), "not what was written");
+                assertWhole(three);
+            }
+            Files.delete(filesOf(three, "viewer_events").get(1));
+            assertWhole(three);
+
+            three.fillGaps(0);
+            three.stop(1, 2);
+            assertWhole(three);
+        }
+    }
+
+    @Test
+    void aQuestionUnderWayLearnsOfDamageThatAnotherHasFound() throws IOException {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            joinFor(three, 70);
+            Investigation first = three.ask();
+            Investigation second = three.ask();
+            Files.writeString(filesOf(three, "viewer_events").get(0), "not what was written");
+
+            assertThat(first.stream(START_MS, three.wallMs, 1000)).hasSize(14);
+            assertThat(second.stream(START_MS, three.wallMs, 1000)).hasSize(14);
         }
     }
 

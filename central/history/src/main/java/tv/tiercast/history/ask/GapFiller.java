@@ -64,7 +64,7 @@ public final class GapFiller {
         }
         past.lackedBy(controller -> controller == self).forEach((holder, spans) -> {
             try {
-                copy(holder, spans);
+                copy(holder, past.editionAt(holder), spans);
             } catch (IOException e) {
                 LOG.info("Some history could not yet be copied from controller {}: {}", holder, e.getMessage());
             }
@@ -78,12 +78,13 @@ public final class GapFiller {
                 witnesses, shards, fromMs, toMs, Inquiry.newBuilder().setWrittenOnly(true));
     }
 
-    private void copy(int holder, List<CoveredSpan> spans) throws IOException {
+    private void copy(int holder, long edition, List<CoveredSpan> spans) throws IOException {
         RangeSet<Long> minutes = TreeRangeSet.create();
         spans.forEach(span -> minutes.add(Range.closedOpen((long) span.getFromMinute(), (long) span.getToMinute())));
-        minutes.removeAll(folder.damagedMinutes()); // no rows of those would count here
+        minutes.removeAll(folder.damagedMinutes(true)); // no copy of those would count here
         Inquiry.Builder parcel = Inquiry.newBuilder()
                 .setSubject(Inquiry.Subject.PARCEL)
+.setEdition(edition)
                 .setWrittenOnly(true)
                 .setShardCount(witnesses.shardCount())
                 .setWithoutViewers(!namesViewers)

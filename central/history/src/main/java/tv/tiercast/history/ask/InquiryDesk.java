@@ -90,7 +90,12 @@ public final class InquiryDesk {
         folder.reading().lock();
         try (SqlEngine engine = new SqlEngine(threads, MEMORY_MIB, folder.scratch());
                 Search search = new Search(inquiry, engine)) {
-            return search.answer().build();
+            long edition = inquiry.getSubject() == Inquiry.Subject.COVERAGE ? folder.edition() : inquiry.getEdition();
+            InquiryAnswer answer = search.answer().setEdition(edition).build();
+            if (folder.edition() != edition) {
+                throw new DamagedHistoryException();
+            }
+            return answer;
         } finally {
             folder.reading().unlock();
         }
@@ -157,14 +162,10 @@ public final class InquiryDesk {
 
         /** Consecutive minutes of one grade are as far from their rank as each other. */
         private InquiryAnswer.Builder coverage() throws IOException, SQLException {
-            String undamaged = folder.damagedMinutes().asRanges().stream()
-                    .map(minutes -> " AND minute_ms // 60000 NOT BETWEEN " + minutes.lowerEndpoint() + " AND "
-                            + (minutes.upperEndpoint() - 1))
-                    .collect(Collectors.joining());
             InquiryAnswer.Builder answer = InquiryAnswer.newBuilder();
             for (CoveredSpan span : select(
                     found(
-                            during("minute_ms") + (inquiry.getNeedsViewers() ? " AND names_viewers" : "") + undamaged,
+                            during("minute_ms") + (inquiry.getNeedsViewers() ? " AND names_viewers" : "") + undamaged(false) + undamaged(true),
                             HistoryTable.COVERAGE),
                     CoveredSpan.getDefaultInstance(),
                     """
@@ -177,6 +178,13 @@ public final class InquiryDesk {
                 (span.getParcel() == 0 ? answer.addSpansBuilder() : answer.addCopiedSpansBuilder()).mergeFrom(span);
             }
             return answer;
+        }
+
+        private String undamaged(boolean copied) throws IOException {
+            return folder.damagedMinutes(copied).asRanges().stream()
+                    .map(minutes -> " AND NOT ((parcel != 0) = " + copied + " AND minute_ms // 60000 BETWEEN "
+                            + minutes.lowerEndpoint() + " AND " + (minutes.upperEndpoint() - 1) + ")")
+                    .collect(Collectors.joining());
         }
 
         private InquiryAnswer.Builder parcel() throws IOException, SQLException {
@@ -278,17 +286,17 @@ public final class InquiryDesk {
 
         /** SQL for the rows that meet the condition, unless no file has any. */
         private Optional<String> found(String condition, HistoryTable... tables) throws IOException {
-            List<Path> paths = new ArrayList<>();
+            List<String> parts = new ArrayList<>();
             for (HistoryTable table : tables) {
                 TableFiles files = inquiry.getWrittenOnly()
                         ? folder.written(table, inquiry.getFromMs(), inquiry.getToMs())
                         : filesOf(table);
                 opened.add(files);
-                paths.addAll(files.verifiedPaths());
+                parts.addAll(files.verifiedRows());
             }
-            return paths.isEmpty()
+            return parts.isEmpty()
                     ? Optional.empty()
-                    : Optional.of("(FROM " + SqlEngine.rowsOf(paths) + " WHERE " + condition + ")");
+                    : Optional.of("(FROM (" + String.join(" UNION ALL ", parts) + ") WHERE " + condition + ")");
         }
 
         private TableFiles filesOf(HistoryTable table) throws IOException {

@@ -54,6 +54,7 @@ public final class Investigation {
     private final Set<Integer> shards;
     private final Map<Integer, List<CoveredSpan>> coverage = new TreeMap<>();
     private final Map<Integer, String> failures = new TreeMap<>();
+    private final Map<Integer, Long> editions = new HashMap<>();
     private final List<Integer> damaged = new ArrayList<>();
     private BestCopies copies;
 
@@ -231,6 +232,10 @@ public final class Investigation {
         return copies.recordedMinutes(period.getFromMs(), lastMinuteMs() + HistoryTable.MINUTE_MS);
     }
 
+    long editionAt(int controller) {
+        return editions.getOrDefault(controller, 0L);
+    }
+
     boolean hasHeardFrom(int controller) {
         return coverage.containsKey(controller);
     }
@@ -307,7 +312,7 @@ public final class Investigation {
             Map<Integer, Inquiry> inquiries = new TreeMap<>();
             copies.shares()
                     .forEach((controller, spans) -> inquiries.put(
-                            controller, inquiry.clone().addAllSpans(spans).build()));
+                            controller, inquiry.clone().setEdition(editionAt(controller)).addAllSpans(spans).build()));
             Map<Integer, InquiryAnswer> answers = send(inquiries, PATIENCE);
             if (answers.size() == inquiries.size()) {
                 return answers.values().stream()
@@ -330,6 +335,7 @@ public final class Investigation {
             InquiryAnswer answer = call.get();
             if (answer.getError().isEmpty()) {
                 answers.put(controller, answer);
+                editions.put(controller, answer.getEdition());
             } else if (answer.getFoundDamage()) {
                 damaged.add(controller);
             } else {

@@ -18,15 +18,19 @@ import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
- * A file, which never changes. Its name has the first and last minute of its rows in UTC, the numbers of the first and
- * last writes that went into it, and the CRC-32C of its bytes, such as {@code 20270108T2015_20270108T2019_310_318_0badcafe.parquet}.
+ * A file, which never changes. Its name has the first and last minute of its rows in UTC, and the numbers of the first and
+ * last writes that went into it, such as {@code 20270108T2015_20270108T2019_310_318.parquet}. Its <i>receipt</i> is an empty
+ * file elsewhere, whose name adds the CRC-32C of its bytes. That outlasts the file, and so shows its loss.
  *
+ * @param copied its rows came in {@link Parcels}. Such files are numbered apart, and release 0.6.0 reads all others.
  * @param fromMs the start of its first minute
  * @param lastMs the start of its last minute
- * @param checksum empty for a file of release 0.6.0
+ * @param checksum empty if it has no receipt, like a file of release 0.6.0
+ * @param damaged it is set aside or missing
  */
 record HistoryFile(
         HistoryTable table,
+        boolean copied,
         long fromMs,
         long lastMs,
         long firstWrite,
@@ -34,23 +38,24 @@ record HistoryFile(
         String checksum,
         boolean damaged) {
     private static final Pattern NAME = Pattern.compile(
-            "(\\d{8}T\\d{4})_(\\d{8}T\\d{4})_(\\d{1,18})_(\\d{1,18})(?:_([0-9a-f]{8}))?\\.(parquet|damaged)");
+            "(\\d{8}T\\d{4})_(\\d{8}T\\d{4})_(\\d{1,18})_(\\d{1,18})\\.(?:parquet|(damaged|([0-9a-f]{8})))");
     private static final DateTimeFormatter MINUTE =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmm", Locale.ROOT).withZone(ZoneOffset.UTC);
 
-    /** Empty for a file that is not the history's. */
-    static Optional<HistoryFile> named(HistoryTable table, String name) {
+    /** What the name of a file or a receipt says by itself. It is empty if that is not the history's. */
+    static Optional<HistoryFile> named(HistoryTable table, boolean copied, String name) {
         Matcher parts = NAME.matcher(name);
         try {
             return parts.matches()
                     ? Optional.of(new HistoryFile(
                             table,
+                            copied,
                             msOf(parts.group(1)),
                             msOf(parts.group(2)),
                             Long.parseLong(parts.group(3)),
                             Long.parseLong(parts.group(4)),
-                            Strings.nullToEmpty(parts.group(5)),
-                            parts.group(6).equals("damaged")))
+                            Strings.nullToEmpty(parts.group(6)),
+                            parts.group(5) != null))
                     : Optional.empty();
         } catch (DateTimeException e) {
             return Optional.empty();
@@ -68,10 +73,14 @@ record HistoryFile(
         return HexFormat.of().toHexDigits((int) sum.getValue());
     }
 
-    String name() {
+    String name(String ending) {
         return MINUTE.format(Instant.ofEpochMilli(fromMs)) + "_" + MINUTE.format(Instant.ofEpochMilli(lastMs)) + "_"
-                + firstWrite + "_" + lastWrite + (checksum.isEmpty() ? "" : "_" + checksum)
-                + (damaged ? ".damaged" : ".parquet");
+                + firstWrite + "_" + lastWrite + "." + ending;
+    }
+
+    /** What two of its names say together. */
+    HistoryFile join(HistoryFile other) {
+        return with(checksum.isEmpty() ? other.checksum : checksum, damaged && other.damaged);
     }
 
     /** Files are merged within, and deleted by, the hour of their newest rows. */
@@ -91,18 +100,17 @@ record HistoryFile(
         return checksum.isEmpty() && !damaged;
     }
 
-    /** Whether it was made from the other, by a merge or a conversion. Write numbers alone may repeat. */
+    /** Whether it was made from the other, by a merge. Write numbers alone may repeat. */
     boolean supersedes(HistoryFile other) {
-        return firstWrite <= other.firstWrite
+        return copied == other.copied && firstWrite <= other.firstWrite
                 && lastWrite >= other.lastWrite
                 && fromMs <= other.fromMs
                 && lastMs >= other.lastMs
-                && (lastWrite - firstWrite > other.lastWrite - other.firstWrite
-                        || (other.checksum.isEmpty() && !checksum.isEmpty()));
+                && lastWrite - firstWrite > other.lastWrite - other.firstWrite;
     }
 
-    HistoryFile asDamaged() {
-        return new HistoryFile(table, fromMs, lastMs, firstWrite, lastWrite, checksum, true);
+    HistoryFile with(String sum, boolean lost) {
+        return new HistoryFile(table, copied, fromMs, lastMs, firstWrite, lastWrite, sum, lost);
     }
 
     private static long msOf(String minute) {

@@ -1,5 +1,11 @@
 package tv.tiercast.history.store;
 
+import com.google.common.hash.Hashing;
+import com.google.common.hash.Hasher;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -37,6 +43,8 @@ import tv.tiercast.runtime.Folders;
 public final class HistoryFolder {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryFolder.class);
     private static final String SCRATCH = "tiercast-scratch";
+    private static final String RECEIPTS = "tiercast-receipts";
+    private static final String COPIES = "copied";
 
     private final Path root;
     private final LongSupplier freeBytes;
@@ -44,6 +52,9 @@ public final class HistoryFolder {
     private final AtomicLong scratchNames = new AtomicLong();
     /** Held while a number is taken, and while files change their names, which a listing could miss. */
     private final Object numbering = new Object();
+
+    /** It starts at random, since a restart may lose the rows that were in memory. */
+    private final AtomicLong deletions = new AtomicLong(ThreadLocalRandom.current().nextLong());
 
     private boolean scratchEmptied;
 
@@ -69,16 +80,21 @@ public final class HistoryFolder {
         return scratchNamed(scratchNames.incrementAndGet());
     }
 
-    /** The minutes, counted from 1970, of which a file is known to be damaged. */
-    public RangeSet<Long> damagedMinutes() throws IOException {
+    /** The minutes, counted from 1970, of which a copied file is damaged or missing, or else one of the controller's own. */
+    public RangeSet<Long> damagedMinutes(boolean copied) throws IOException {
         RangeSet<Long> minutes = TreeRangeSet.create();
-        for (HistoryTable table : HistoryTable.values()) {
-            for (HistoryFile file : list(table, "*.damaged")) {
-                minutes.add(Range.closedOpen(
-                        file.fromMs() / HistoryTable.MINUTE_MS, file.lastMs() / HistoryTable.MINUTE_MS + 1));
-            }
+        for (HistoryFile file : all(each -> each.damaged() && each.copied() == copied)) {
+            minutes.add(Range.closedOpen(
+                    file.fromMs() / HistoryTable.MINUTE_MS, file.lastMs() / HistoryTable.MINUTE_MS + 1));
         }
         return minutes;
+    }
+
+    /** A number that changes whenever rows are lost or deleted. Coverage holds only while it stays the same. */
+    public long edition() throws IOException {
+        Hasher hash = Hashing.farmHashFingerprint64().newHasher().putLong(deletions.get());
+        all(HistoryFile::damaged).forEach(file -> hash.putUnencodedChars(pathOf(file).toString()));
+        return hash.hash().asLong();
     }
 
     /** Whether some rows of these times cannot be read until {@link OldFiles} has got to them. */
@@ -88,10 +104,7 @@ public final class HistoryFolder {
 
     /** The newest first. */
     List<HistoryFile> unconverted() throws IOException {
-        List<HistoryFile> files = new ArrayList<>();
-        for (HistoryTable table : HistoryTable.values()) {
-            list(table).stream().filter(HistoryFile::awaitsConversion).forEach(files::add);
-        }
+        List<HistoryFile> files = all(HistoryFile::awaitsConversion);
         files.sort(Comparator.comparingLong(HistoryFile::lastMs).reversed());
         return files;
     }
@@ -102,7 +115,7 @@ public final class HistoryFolder {
         for (HistoryFile file : files) {
             if (file.awaitsConversion()) {
                 throw new IOException(OldFiles.UNDER_WAY);
-            } else if (HistoryFile.checksumOf(pathOf(file)).equals(file.checksum())) {
+            } else if (isSound(file)) {
                 sound.add(pathOf(file));
             } else {
                 setAside(file);
@@ -114,10 +127,22 @@ public final class HistoryFolder {
         return sound;
     }
 
+    private boolean isSound(HistoryFile file) throws IOException {
+        try {
+            return HistoryFile.checksumOf(pathOf(file)).equals(file.checksum());
+        } catch (NoSuchFileException e) {
+            return false;
+        }
+    }
+
     /** Its minutes then count as not recorded. */
     void setAside(HistoryFile file) throws IOException {
         LOG.warn("{} is damaged, and is set aside", pathOf(file));
-        Files.move(pathOf(file), pathOf(file.asDamaged()), StandardCopyOption.ATOMIC_MOVE);
+        synchronized (numbering) {
+            if (Files.exists(pathOf(file))) {
+                Files.move(pathOf(file), pathOf(file.with("", true)), StandardCopyOption.ATOMIC_MOVE);
+            }
+        }
     }
 
     /** The files that have rows of these times. */
@@ -133,21 +158,24 @@ public final class HistoryFolder {
 
     /** In the order of their writing, without those whose rows another has. */
     List<HistoryFile> list(HistoryTable table) throws IOException {
-        List<HistoryFile> files = list(table, "*");
+        List<HistoryFile> files = listAll(table);
         files.removeAll(supersededAmong(files));
         return files;
     }
 
     Path pathOf(HistoryFile file) {
-        return root.resolve(file.table().folderName()).resolve(file.name());
+        return folderOf(root, file.table(), file.copied()).resolve(file.name(file.damaged() ? "damaged" : "parquet"));
     }
 
-    /** Ends the merges and conversions that a crash has interrupted. */
-    void deleteSuperseded() throws IOException {
+    /** Ends the merges that a crash has interrupted, and gives each damaged file a receipt, so that it may be deleted. */
+    void settle() throws IOException {
         for (HistoryTable table : HistoryTable.values()) {
-            for (HistoryFile file : supersededAmong(list(table, "*"))) {
-                Files.deleteIfExists(pathOf(file));
+            for (HistoryFile file : supersededAmong(listAll(table))) {
+                erase(file);
             }
+        }
+        for (HistoryFile file : all(each -> each.damaged() && each.checksum().isEmpty())) {
+            writeReceipt(file.with(HistoryFile.checksumOf(pathOf(file)), true));
         }
     }
 
@@ -165,16 +193,16 @@ public final class HistoryFolder {
     }
 
     /** Takes a file from {@link #scratch}, whose rows lie between these times. The folder may be another disk's by now. */
-    void add(Path written, HistoryTable table, long fromMs, long lastMs) throws IOException {
+    void add(Path written, HistoryTable table, boolean copied, long fromMs, long lastMs) throws IOException {
         String checksum = HistoryFile.checksumOf(written);
         sync(written);
         synchronized (numbering) {
             long write = 1
-                    + list(table, "*").stream()
+                    + listAll(table).stream().filter(file -> file.copied() == copied)
                             .mapToLong(HistoryFile::lastWrite)
                             .max()
                             .orElse(0);
-            place(written, new HistoryFile(table, fromMs, lastMs, write, write, checksum, false));
+            place(written, new HistoryFile(table, copied, fromMs, lastMs, write, write, checksum, false));
         }
     }
 
@@ -182,6 +210,7 @@ public final class HistoryFolder {
     void replace(List<HistoryFile> parts, Path written) throws IOException {
         HistoryFile merged = new HistoryFile(
                 parts.get(0).table(),
+                parts.get(0).copied(),
                 parts.stream().mapToLong(HistoryFile::fromMs).min().orElseThrow(),
                 parts.stream().mapToLong(HistoryFile::lastMs).max().orElseThrow(),
                 parts.get(0).firstWrite(),
@@ -193,7 +222,11 @@ public final class HistoryFolder {
         try {
             synchronized (numbering) {
                 place(written, merged);
-                delete(parts);
+                for (HistoryFile part : parts) {
+                    if (merged.supersedes(part)) {
+                        erase(part);
+                    }
+                }
             }
         } finally {
             inUse.writeLock().unlock();
@@ -203,8 +236,9 @@ public final class HistoryFolder {
     void delete(List<HistoryFile> files) throws IOException {
         lockOutReaders();
         try {
+            deletions.incrementAndGet();
             for (HistoryFile file : files) {
-                Files.deleteIfExists(pathOf(file));
+                erase(file);
             }
         } finally {
             inUse.writeLock().unlock();
@@ -222,18 +256,55 @@ public final class HistoryFolder {
         inUse.writeLock().lock();
     }
 
-    private List<HistoryFile> list(HistoryTable table, String glob) throws IOException {
+    private List<HistoryFile> all(Predicate<HistoryFile> chosen) throws IOException {
         List<HistoryFile> files = new ArrayList<>();
-        try (DirectoryStream<Path> paths = Files.newDirectoryStream(root.resolve(table.folderName()), glob)) {
-            paths.forEach(path ->
-                    HistoryFile.named(table, String.valueOf(path.getFileName())).ifPresent(files::add));
-        } catch (NoSuchFileException | NotDirectoryException e) {
-            return files;
+        for (HistoryTable table : HistoryTable.values()) {
+            list(table).stream().filter(chosen).forEach(files::add);
         }
-        files.sort(Comparator.comparingLong(HistoryFile::firstWrite)
-                .thenComparingLong(file -> -file.lastWrite())
-                .thenComparing(file -> file.checksum().isEmpty()));
         return files;
+    }
+
+    private List<HistoryFile> listAll(HistoryTable table) throws IOException {
+        Map<HistoryFile, HistoryFile> known = new HashMap<>();
+        synchronized (numbering) {
+            for (Path top : List.of(root, root.resolve(RECEIPTS))) {
+                readNames(top, table, false, known);
+                readNames(top, table, true, known);
+            }
+        }
+        List<HistoryFile> files = new ArrayList<>(known.values());
+        files.sort(Comparator.comparing(HistoryFile::copied)
+                .thenComparingLong(HistoryFile::firstWrite)
+                .thenComparingLong(file -> -file.lastWrite())
+                .thenComparingLong(HistoryFile::fromMs)
+                .thenComparingLong(HistoryFile::lastMs));
+        return files;
+    }
+
+    private static void readNames(Path top, HistoryTable table, boolean copied, Map<HistoryFile, HistoryFile> known)
+            throws IOException {
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(folderOf(top, table, copied))) {
+            paths.forEach(path -> HistoryFile.named(table, copied, String.valueOf(path.getFileName()))
+                    .ifPresent(file -> known.merge(file.with("", false), file, HistoryFile::join)));
+        } catch (NoSuchFileException | NotDirectoryException expected) {
+            // It has no files.
+        }
+    }
+
+    private static Path folderOf(Path top, HistoryTable table, boolean copied) {
+        return (copied ? top.resolve(COPIES) : top).resolve(table.folderName());
+    }
+
+    private Path receiptOf(HistoryFile file) {
+        return folderOf(root.resolve(RECEIPTS), file.table(), file.copied()).resolve(file.name(file.checksum()));
+    }
+
+    private void erase(HistoryFile file) throws IOException {
+        synchronized (numbering) {
+            for (Path path : List.of(pathOf(file.with("", false)), pathOf(file.with("", true)), receiptOf(file))) {
+                Files.deleteIfExists(path);
+            }
+        }
     }
 
     /** Takes them in the order of their writing. */
@@ -241,7 +312,7 @@ public final class HistoryFolder {
         Set<HistoryFile> superseded = new HashSet<>();
         List<HistoryFile> reaching = new ArrayList<>();
         for (HistoryFile file : files) {
-            reaching.removeIf(earlier -> earlier.lastWrite() < file.firstWrite());
+            reaching.removeIf(earlier -> earlier.copied() != file.copied() || earlier.lastWrite() < file.firstWrite());
             if (reaching.stream().anyMatch(earlier -> earlier.supersedes(file))) {
                 superseded.add(file);
             }
@@ -258,11 +329,18 @@ public final class HistoryFolder {
         createPrivate(root.resolve(SCRATCH));
     }
 
+    /** A crash may leave the file without its receipt, which {@link OldFiles} then makes up for. */
     private void place(Path written, HistoryFile file) throws IOException {
-        Path folder = root.resolve(file.table().folderName());
+        Path folder = folderOf(root, file.table(), file.copied());
         createPrivate(folder);
         Files.move(written, pathOf(file), StandardCopyOption.ATOMIC_MOVE);
         Folders.sync(folder);
+        writeReceipt(file);
+    }
+
+    private void writeReceipt(HistoryFile file) throws IOException {
+        createPrivate(folderOf(root.resolve(RECEIPTS), file.table(), file.copied()));
+        Files.createFile(receiptOf(file), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     }
 
     private static void createPrivate(Path folder) throws IOException {

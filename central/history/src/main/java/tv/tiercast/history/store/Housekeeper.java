@@ -1,5 +1,6 @@
 package tv.tiercast.history.store;
 
+import java.util.stream.Collectors;
 import com.google.common.collect.Lists;
 import java.io.File;
 import java.io.IOException;
@@ -65,7 +66,7 @@ public final class Housekeeper {
         }
         nextTidyMs = monotonicMs + TIDY_EVERY_MS;
         try {
-            folder.deleteSuperseded();
+            folder.settle();
             sweepScratch(monotonicMs);
             deleteExpired(wallMs, monotonicMs);
             deleteOldest(wallMs);
@@ -74,7 +75,9 @@ public final class Housekeeper {
             }
             putOff = 0;
             for (HistoryTable table : HistoryTable.values()) {
-                mergeSmall(table, TimeUnit.MILLISECONDS.toHours(wallMs - 2 * HistoryTable.MINUTE_MS));
+                for (List<HistoryFile> series : folder.list(table).stream().collect(Collectors.partitioningBy(HistoryFile::copied)).values()) {
+                mergeSmall(series, TimeUnit.MILLISECONDS.toHours(wallMs - 2 * HistoryTable.MINUTE_MS));
+                }
             }
         } catch (IOException | SQLException | RuntimeException e) {
             LOG.warn("The history's files could not be tidied: {}", e.toString());
@@ -165,10 +168,10 @@ public final class Housekeeper {
     }
 
     /** Each row is merged at most once: when enough follows it, or when its hour is over. */
-    private void mergeSmall(HistoryTable table, long openHour) throws IOException, SQLException {
+    private void mergeSmall(List<HistoryFile> series, long openHour) throws IOException, SQLException {
         List<HistoryFile> run = new ArrayList<>();
         long bytes = 0;
-        for (HistoryFile file : folder.list(table)) {
+        for (HistoryFile file : series) {
             boolean mergeable = !file.isMerged() && !file.damaged();
             if (!run.isEmpty()
                     && (!mergeable || file.hour() != run.get(0).hour() || bytes + sizeOf(file) > MERGED_BYTES)) {

@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * The process that decodes files without a checksum for {@link OldFiles}, and may crash in doing so. It reads a table's name,
- * a source and a target at a time, answers each with a byte, and ends with its input.
+ * whether the rows are copied, a source and a target at a time, answers each with a byte, and ends with its input.
  */
 public final class OldFileRewriter {
     static final int READY = 'r';
@@ -29,6 +29,7 @@ public final class OldFileRewriter {
                     answer = rewrite(
                             engine,
                             HistoryTable.valueOf(orders.readUTF()),
+ orders.readBoolean(),
                             Path.of(orders.readUTF()),
                             Path.of(orders.readUTF()))) {
                 System.out.write(answer);
@@ -45,10 +46,10 @@ public final class OldFileRewriter {
         controller.onExit().thenRun(() -> Runtime.getRuntime().halt(0));
     }
 
-    private static int rewrite(SqlEngine engine, HistoryTable table, Path source, Path target) {
+    private static int rewrite(SqlEngine engine, HistoryTable table, boolean copied, Path source, Path target) {
         try {
             engine.write(
-                    "(SELECT " + RowColumns.casts(table.row) + ", 0::BIGINT AS parcel FROM "
+                    "(SELECT " + RowColumns.casts(table.row) + (copied ? ", parcel::BIGINT AS parcel" : "") + " FROM "
                             + SqlEngine.rowsOf(List.of(source)) + ")",
                     table,
                     target);

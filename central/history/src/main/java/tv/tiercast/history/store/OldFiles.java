@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Converts the files of release 0.6.0, which have no checksum, the newest first. Since nothing vouches for their bytes, another
+ * Converts the files that have no checksum, such as those of release 0.6.0, the newest first. Since nothing vouches for their bytes, another
  * process decodes them and writes them anew. A file is set aside only if a fresh process fails on it too.
  */
 public final class OldFiles {
@@ -71,6 +71,7 @@ public final class OldFiles {
         Process process = rewriter != null ? rewriter : start();
         DataOutputStream orders = new DataOutputStream(process.getOutputStream());
         orders.writeUTF(file.table().name());
+        orders.writeBoolean(file.copied());
         orders.writeUTF(folder.pathOf(file).toString());
         orders.writeUTF(target.toString());
         orders.flush();

@@ -11,8 +11,8 @@ import java.util.List;
 import tv.tiercast.history.row.ParcelFile;
 
 /**
- * Rows on their way from one controller's folder to another's. They bear their parcel's number there, which keeps them apart from
- * its own rows of the same minutes. They count only once their coverage has come too, so an interrupted parcel does no harm.
+ * Rows on their way from one controller's folder to another's. They bear their parcel's number in a last column, which keeps them apart from
+ * other copies of the same minutes. They count only once their coverage has come too, so an interrupted parcel does no harm.
  */
 public final class Parcels {
     /** The link that carries a piece also carries the controllers' signs of life. */
@@ -76,7 +76,7 @@ public final class Parcels {
             if (!HistoryFile.checksumOf(file).equals(packed.getChecksum())) {
                 throw new IOException("a file was damaged on its way");
             } else if (packed.hasFromMs()) {
-                folder.add(file, table, packed.getFromMs(), lastMs);
+                folder.add(file, table, true, packed.getFromMs(), lastMs);
             }
         } finally {
             Files.deleteIfExists(file);

@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.duckdb.DuckDBAppender;
 
-/** Maps the fields of a flat message to columns, and back. A last column has the number of a {@link Parcels parcel}, or 0. */
+/** Maps the fields of a flat message to columns, and back. */
 final class RowColumns {
     private static final Map<EnumValueDescriptor, String> LABELS = new ConcurrentHashMap<>();
 
@@ -25,7 +25,7 @@ final class RowColumns {
     static String declare(Descriptor row) {
         return row.getFields().stream()
                 .map(field -> field.getName() + " " + typeOf(field))
-                .collect(Collectors.joining(", ", "", ", parcel BIGINT"));
+                .collect(Collectors.joining(", "));
     }
 
     /** SQL for each field, in its own type. */
@@ -53,7 +53,6 @@ final class RowColumns {
                 to.append((String) value);
             }
         }
-        to.append(0L);
         to.endRow();
     }
 

@@ -111,7 +111,7 @@ public final class RowWriter {
             try (DuckDBAppender appender = gathered.appender) {
                 appender.flush(); // closing would swallow an error
             }
-            folder.add(toScratch(table.folderName(), table), table, gathered.fromMs, gathered.lastMs);
+            folder.add(toScratch(table.folderName(), table), table, false, gathered.fromMs, gathered.lastMs);
         }
     }
 

@@ -1,5 +1,7 @@
 package tv.tiercast.history.store;
 
+import java.util.Optional;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,10 +22,19 @@ public final class TableFiles implements AutoCloseable {
         this.draft = draft;
     }
 
-    /** It reads them whole. */
-    public List<Path> verifiedPaths() throws IOException {
-        return Stream.concat(folder.verified(written).stream(), Stream.ofNullable(draft))
-                .toList();
+    /** Queries that together give the rows, each with its {@code parcel}. It reads the files whole, to verify them. */
+    public List<String> verifiedRows() throws IOException {
+        List<Path> own = new ArrayList<>(folder.verified(written.stream().filter(file -> !file.copied()).toList()));
+        Optional.ofNullable(draft).ifPresent(own::add);
+        List<Path> copied = folder.verified(written.stream().filter(HistoryFile::copied).toList());
+        List<String> queries = new ArrayList<>();
+        if (!own.isEmpty()) {
+            queries.add("SELECT *, 0::BIGINT AS parcel FROM " + SqlEngine.rowsOf(own));
+        }
+        if (!copied.isEmpty()) {
+            queries.add("SELECT * FROM " + SqlEngine.rowsOf(copied));
+        }
+        return queries;
     }
 
     @Override

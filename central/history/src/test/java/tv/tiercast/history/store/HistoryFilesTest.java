@@ -1,5 +1,6 @@
 package tv.tiercast.history.store;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -88,13 +89,30 @@ class HistoryFilesTest {
         assertThatThrownBy(this::viewers).hasMessageContaining("still converting");
 
         keeping(HOUR_MS).tidy(START_MS, 0, false);
-        List<PastEvent> rows = rowsOf(List.of(released), "*");
+        List<PastEvent> rows = select("*", SqlEngine.rowsOf(List.of(released)));
         assertThat(rows).isNotEmpty();
         assertThat(events()).containsExactlyInAnyOrderElementsOf(Iterables.concat(rows, rows));
         assertThat(new HistoryFolder(root).list(EVENTS))
                 .filteredOn(HistoryFile::damaged)
                 .extracting(HistoryFile::lastWrite)
                 .containsExactly(2L, 3L);
+    }
+
+    @Test
+    void theLastReleaseFindsItsConvertedFilesAndOursAndReadsThemBesideNewOnesOfItsOwn() throws Exception {
+        Path released = Path.of("src/test/resources/viewer-events-0.6.0.parquet");
+        Path events = Files.createDirectory(root.resolve(EVENTS.folderName()));
+        Path converted = Files.copy(released, events.resolve("20270115T0800_20270115T0800_1_1.parquet"));
+        keeping(HOUR_MS).tidy(START_MS, 0, false);
+        write(new HistoryFolder(root), 7, START_MS + 60_000);
+        Path ours = events.resolve("20270115T0801_20270115T0801_2_2.parquet");
+        Path later = Files.copy(released, events.resolve("20270115T0802_20270115T0802_3_3.parquet"));
+
+        List<PastEvent> asItReads = select("*", SqlEngine.rowsOf(List.of(converted, ours, later)));
+        assertThat(asItReads).hasSize(2 * select("*", SqlEngine.rowsOf(List.of(released))).size() + 1);
+
+        keeping(HOUR_MS).tidy(START_MS, 0, false);
+        assertThat(events()).containsExactlyInAnyOrderElementsOf(asItReads);
     }
 
     @Test
@@ -136,16 +154,16 @@ class HistoryFilesTest {
     }
 
     private List<PastEvent> events() throws IOException, SQLException {
-        List<Path> files =
-                new HistoryFolder(root).written(EVENTS, 0, Long.MAX_VALUE).verifiedPaths();
-        return files.isEmpty() ? List.of() : rowsOf(files, "* EXCLUDE (parcel)");
+        List<PastEvent> events = new ArrayList<>();
+        for (String rows : new HistoryFolder(root).written(EVENTS, 0, Long.MAX_VALUE).verifiedRows()) {
+            events.addAll(select("* EXCLUDE (parcel)", "(" + rows + ")"));
+        }
+        return events;
     }
 
-    private List<PastEvent> rowsOf(List<Path> files, String columns) throws SQLException {
+    private List<PastEvent> select(String columns, String rows) throws SQLException {
         try (SqlEngine engine = new SqlEngine(1, 64, root.resolve("spill"))) {
-            return engine.select(
-                    PastEvent.getDefaultInstance(),
-                    "SELECT " + columns + " FROM " + SqlEngine.rowsOf(files) + " ORDER BY viewer");
+            return engine.select(PastEvent.getDefaultInstance(), "SELECT " + columns + " FROM " + rows + " ORDER BY viewer");
         }
     }
 }
