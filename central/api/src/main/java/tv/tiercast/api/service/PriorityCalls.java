@@ -51,7 +51,7 @@ public final class PriorityCalls {
         PriorityOverrides overrides = SettingsEdits.overridesOf(backend.settings(), site);
         PriorityOverrideList.Builder list = PriorityOverrideList.newBuilder();
         for (int row = 0; row < overrides.viewers().size(); row++) {
-            Priority priority = overrides.columns().getPriority(row);
+            Priority priority = overrides.rulingIn(row);
             list.addOverridesBuilder()
                     .setSite(Integer.toString(site))
                     .setViewer(overrides.viewers().get(row))

@@ -1,5 +1,7 @@
 package tv.tiercast.protocol.ticket;
 
+import com.google.protobuf.ByteString;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +15,6 @@ public record PriorityOverrides(ViewerOverrides columns) {
 
     /** Likewise, and its session is ended too. */
     public static final Priority STOPPED = Priority.UNRECOGNIZED;
-
-    /** What the columns have for {@link #STOPPED}. No priority has this number. */
-    private static final int STOPPED_VALUE = 100;
 
     /** They travel with the site's keys, in a forwarder's note of at most 64 KiB. */
     public static final int MAX_PER_SITE = 5000;
@@ -34,7 +33,11 @@ public record PriorityOverrides(ViewerOverrides columns) {
     /** Null if the viewer's tickets count. */
     public @Nullable Priority get(long viewer) {
         int row = Collections.binarySearch(viewers(), viewer);
-        return row < 0 || row >= columns.getPriorityCount() ? null : columns.getPriority(row);
+        return row < 0 || row >= columns.getPriorityCount() ? null : rulingIn(row);
+    }
+
+    public Priority rulingIn(int row) {
+        return isStopped(row) ? STOPPED : columns.getPriority(row);
     }
 
     /** A copy with this ruling for the viewer, or with none. */
@@ -42,16 +45,26 @@ public record PriorityOverrides(ViewerOverrides columns) {
         int found = Collections.binarySearch(viewers(), viewer);
         int before = found < 0 ? -found - 1 : found;
         ViewerOverrides.Builder next = ViewerOverrides.newBuilder();
-        copy(0, before, next);
+        BitSet stopped = new BitSet();
+        copy(0, before, next, stopped);
         if (priority != null) {
-            next.addViewer(viewer).addPriorityValue(priority == STOPPED ? STOPPED_VALUE : priority.getNumber());
+            stopped.set(before, priority == STOPPED);
+            next.addViewer(viewer).addPriority(priority == STOPPED ? REVOKED : priority);
         }
-        copy(found < 0 ? before : before + 1, viewers().size(), next);
-        return new PriorityOverrides(next.build());
+        copy(found < 0 ? before : before + 1, viewers().size(), next, stopped);
+        return new PriorityOverrides(next.setStopped(ByteString.copyFrom(stopped.toByteArray())).build());
     }
 
-    private void copy(int from, int to, ViewerOverrides.Builder into) {
-        into.addAllViewer(viewers().subList(from, to))
-                .addAllPriorityValue(columns.getPriorityValueList().subList(from, to));
+    /** A release that knows no stop reads such a row as revoked. */
+    private boolean isStopped(int row) {
+        ByteString bits = columns.getStopped();
+        return row / Byte.SIZE < bits.size() && ((bits.byteAt(row / Byte.SIZE) >> (row % Byte.SIZE)) & 1) != 0;
+    }
+
+    private void copy(int from, int to, ViewerOverrides.Builder into, BitSet stopped) {
+        for (int row = from; row < to; row++) {
+            stopped.set(into.getViewerCount(), isStopped(row));
+            into.addViewer(columns.getViewer(row)).addPriorityValue(columns.getPriorityValue(row));
+        }
     }
 }
