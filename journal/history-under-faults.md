@@ -4,7 +4,7 @@ The [first design](history.md) trusted its files, its counter and its clock. Mod
 
 ## Checksums
 
-The checksum is in the file's name, so it appears in the same rename as the bytes, and the files stay plain Parquet. We passed over three other ways.
+The checksum was at first in the file's name, so that it appeared in the same rename as the bytes. It is now in [a receipt](bugs/way-back-hides-the-history.md). The files stay plain Parquet. We passed over three other ways.
 
 - A process of its own for DuckDB cures the crash, but not the wrong answers.
 - Parquet's encryption authenticates each page, but operators could no longer open the files.

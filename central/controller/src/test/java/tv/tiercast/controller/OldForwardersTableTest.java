@@ -1,5 +1,10 @@
 package tv.tiercast.controller;
 
+import tv.tiercast.controller.operator.SiteView;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.io.IOException;
+import tv.tiercast.controller.query.Query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -26,16 +31,49 @@ class OldForwardersTableTest {
         cluster.run(1_000);
     }
 
-    @Test
-    void anOldAgentThatHasRestartedLeavesTheSiteToItsOwner() {
-        cluster.world.network().partition(List.of(owner.machine), cluster.controllers);
-        cluster.found(Generations.restored(TestCluster.firstSettings()));
-        TestAgent restarted = old.restarted();
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void anOldAgentThatHasRestartedLeavesTheSiteToItsOwner(int restores) throws IOException {
+        TestAgent restarted = restoreWithoutTheOwner(restores);
         restarted.standby = true;
         cluster.run(8_000);
+        assertThat(restarted.owns()).isFalse();
 
-        OpenBug.breaks(
-                "The site is opened from the old forwarder's table.",
-                () -> assertThat(restarted.owns()).isFalse());
+        cluster.world.network().healAll();
+        cluster.await("the owner's report", () -> !cluster.read(0, 0, SiteView::isUnreported));
+        assertThat(owner.owns()).isTrue();
+        assertThat(cluster.read(0, 0, SiteView::ledger).contains(2)).isTrue();
+    }
+
+    @Test
+    void unlessItIsToldToTakeOver() throws IOException {
+        TestAgent restarted = restoreWithoutTheOwner(1);
+        cluster.run(8_000);
+
+        assertThat(restarted.owns()).isTrue();
+    }
+
+    @Test
+    void theOwnerItselfMayComeBackWithAnOldTable() throws IOException {
+        TestAgent restarted = restoreWithoutTheOwner(1);
+        restarted.standby = true;
+        restarted.address = owner.address;
+        cluster.run(8_000);
+
+        assertThat(restarted.owns()).isTrue();
+    }
+
+    /** Each restore is of a new backup. Returns the old agent, started anew. */
+    private TestAgent restoreWithoutTheOwner(int restores) throws IOException {
+        old.machine.kill();
+        cluster.world.network().partition(List.of(owner.machine), cluster.controllers);
+        for (int done = 0; done < restores; done++) {
+            Query.Builder query = Query.newBuilder();
+            query.getDeclarationsBuilder();
+            cluster.found(Generations.restored(cluster.operator(0).settings().toBuilder()
+                    .addAllRestoredOpeners(cluster.reply(0, 0, query).getOpenersList())
+                    .build()));
+        }
+        return old.restarted();
     }
 }

@@ -88,6 +88,7 @@ public final class SiteSteward {
     public TableTerms tableTerms() {
         Ledger table = tenure instanceof ChainWriter ? delivered() : copy.table();
         return TableTerms.newBuilder()
+                .setEpoch(table.owner().getEpoch())
                 .setConfigVersion(table.configVersion())
                 .addAllDeclarations(table.budget().getDeclarationsList())
                 .build();
@@ -245,6 +246,13 @@ public final class SiteSteward {
     public void reportDelivery() {
         if (tenure != null) {
             tenure.appender().reportNow();
+        }
+    }
+
+    /** Has an agent that does not own the site replace the note at its forwarder, if that has a table. */
+    public void saveNote() {
+        if (tenure == null) {
+            copy.saveNote();
         }
     }
 

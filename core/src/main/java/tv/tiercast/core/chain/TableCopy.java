@@ -228,6 +228,13 @@ final class TableCopy {
                 });
     }
 
+    void saveNote() {
+        Install.Builder install = Install.newBuilder().setEpoch(forwardersEpoch);
+        if (isAtForwarder() && table.version() > 0 && calls.addNote(install)) {
+            calls.install(install, ForwarderCalls.IGNORED);
+        }
+    }
+
     /** Another agent's install. */
     void onApplied(Applied applied) {
         if (match == Match.UNKNOWN) {

@@ -1,5 +1,9 @@
 package tv.tiercast.agent;
 
+import tv.tiercast.core.chain.ChainKeeper;
+import tv.tiercast.core.ledger.Ledger;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.SITE;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
@@ -54,12 +58,18 @@ class MovedSiteTest {
     }
 
     /** Controllers that have lost history grant no such claim. */
-    @Test
-    void theOldAgentNoLongerOffersItsTableForTheSites() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOldAgentNoLongerOffersItsTableForTheSites(boolean restarts) {
         Machine agent = rig.startElsewhere(NEW_AGENT);
         rig.run(10_000);
         rig.controllers.grantsClaims = false;
         agent.kill();
+        if (restarts) {
+            rig.controllers.keeper = new ChainKeeper(new Ledger(SITE));
+            rig.forwarder.restart();
+            rig.agent.restart();
+        }
         rig.run(5_000);
 
         assertThat(rig.controllers.lastAttach.getViewerAddress()).isNotEqualTo(NEW_AGENT.toString());

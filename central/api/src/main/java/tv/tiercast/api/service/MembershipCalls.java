@@ -82,9 +82,10 @@ public final class MembershipCalls {
                         access -> access.clearAudit().addAllAudit(trail))
                 .toBuilder()
                 .clearRestoredDeclarations()
+                .clearRestoredOpeners()
                 .addAllFormerPeers(backend.cluster().formerPeers());
         answers.forEach(
-                answer -> settings.addAllRestoredDeclarations(answer.reply().getDeclarationsList()));
+                answer -> settings.addAllRestoredDeclarations(answer.reply().getDeclarationsList()).addAllRestoredOpeners(answer.reply().getOpenersList()));
         audit.note(who, "backup", parts.mayLack().isEmpty() ? "" : "without a quorum");
         ByteString bytes = settings.build().toByteString();
         Backup.Builder backup = Backup.newBuilder();

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.format;
 
+import tv.tiercast.controller.operator.LastOpener;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,7 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
-/** The ledgers that a restored cluster starts with. They hold only the backup's declarations, which the settings have no room for. */
+/** The ledgers that a restored cluster starts with. They hold only the backup's declarations and openers, which the settings have no room for. */
 public final class RestoredLedgers {
     private RestoredLedgers() {}
 
@@ -30,12 +31,17 @@ public final class RestoredLedgers {
                     .getBudgetBuilder()
                     .addDeclarations(each.getDeclaration());
         }
+        Map<Integer, SiteImage.Builder> images = new TreeMap<>();
+        for (LastOpener each : backedUp.getRestoredOpenersList()) {
+            ledgers.putIfAbsent(each.getSite(), SiteSnapshot.newBuilder().setSite(each.getSite()).setVersion(1));
+            images.put(each.getSite(), SiteImage.newBuilder().setRestoredOpener(each.getOwner()));
+        }
         for (SiteConfig site : backedUp.getConfig().getSitesList()) {
             SiteSnapshot.Builder ledger = ledgers.get(site.getId());
             if (ledger != null && shards > 0) {
                 ledger.getBudgetBuilder().setBaseKbps(Budgets.baseKbps(site));
                 chunks.get(Integer.remainderUnsigned(site.getId(), shards))
-                        .add(SiteImage.newBuilder()
+                        .add(images.getOrDefault(site.getId(), SiteImage.newBuilder())
                                 .setFormat(Formats.LEDGER_IMAGE)
                                 .setLedger(ledger)
                                 .setBudgetVersion(ledger.getVersion())

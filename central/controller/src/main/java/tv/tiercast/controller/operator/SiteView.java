@@ -38,6 +38,11 @@ public interface SiteView {
         return ledger().owner();
     }
 
+    /** The last owner that is known to have opened the site, perhaps only from a backup. */
+    default Owner lastOpener() {
+        return ledger().owner();
+    }
+
     /** Runs the task once the owner has sent fresh {@link #measurements} and said what it has delivered, or after a second. */
     default void askOwner(Runnable then) {
         then.run();

@@ -1,5 +1,6 @@
 package tv.tiercast.controller.query;
 
+import tv.tiercast.protocol.ledger.Owner;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -203,6 +204,14 @@ public final class Queries implements QueryHandler {
     }
 
     private static void declarations(SiteView site, Reply.Builder reply) {
+        Owner opener = site.lastOpener();
+        if (opener.getEpoch() != 0) {
+            reply.addOpenersBuilder()
+                    .setSite(site.ledger().site())
+                    .getOwnerBuilder()
+                    .setEpoch(opener.getEpoch())
+                    .setViewerAddress(opener.getViewerAddress());
+        }
         for (Declaration declaration : site.dueBudget().getDeclarationsList()) {
             reply.addDeclarationsBuilder().setSite(site.ledger().site()).setDeclaration(declaration);
         }

@@ -42,6 +42,7 @@ public final class SiteLog {
     private @Nullable Ledger inherited;
 
     private SitePorts ports = SitePorts.getDefaultInstance();
+    private @Nullable Owner restoredOpener;
     private long restoredIndex;
     private long logIndex;
     private long budgetVersion;
@@ -64,6 +65,7 @@ public final class SiteLog {
         logIndex = restoredIndex;
         budgetVersion = image.getBudgetVersion();
         ports = image.getPorts();
+        restoredOpener = image.hasRestoredOpener() ? image.getRestoredOpener() : null;
         figureRevision = image.getFigureRevision();
         sealingKey = image.getSealingKey();
         openedGeneration = image.getGeneration();
@@ -87,13 +89,16 @@ public final class SiteLog {
         if (ports.getVersion() != 0) {
             image.setPorts(ports);
         }
+        if (restoredOpener != null) {
+            image.setRestoredOpener(restoredOpener);
+        }
         history.save(image);
         return image.build();
     }
 
     /** Whether a snapshot may leave it out. */
     public boolean isBlank() {
-        return logIndex == 0 && base().version() == 0;
+        return logIndex == 0 && base().version() == 0 && restoredOpener == null;
     }
 
     /** Applies a step that release 0.6.0 or an earlier one has logged. */
@@ -203,6 +208,10 @@ public final class SiteLog {
         return owner.getEpoch() != 0 && !keeper().isGranted(owner.getClockId());
     }
 
+    Owner lastOpener() {
+        return restoredOpener != null ? restoredOpener : base().owner();
+    }
+
     ChainKeeper keeper() {
         if (inherited != null) {
             keeper = new ChainKeeper(inherited);
@@ -273,6 +282,7 @@ public final class SiteLog {
                     .build();
             history.add(moves, ViewerHistory.notesOn(moves, before), opening.getViewerCount());
         }
+        restoredOpener = null;
         history.adopt(opening);
         onBudget(opening.getBudget(), opening.getVersion(), before, wallMs);
         if (opening.getOwner().equals(keeper.granted())) {

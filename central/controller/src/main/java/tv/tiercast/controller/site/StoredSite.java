@@ -214,6 +214,11 @@ public final class StoredSite implements SiteView {
     }
 
     @Override
+    public Owner lastOpener() {
+        return log.lastOpener();
+    }
+
+    @Override
     public void askOwner(Runnable then) {
         if (isConnected()) {
             survey.ask(then);

@@ -64,7 +64,8 @@ final class WriteIntake {
         // An owner that 0.5.0 has named is refused here, so there is no silence to wait for.
         boolean inherited = log.hasInheritedOwner() && rival.equals(present);
         if (!(inherited || policy.allows(attach, rival, owner.listenedInVainMs(), owner.hasForwarder()))
-                || mustWait(attach, present)) {
+                || mustWait(attach, present)
+ || isLeftBehind(attach, message.getTableTerms().getEpoch())) {
             agents.reply(origin, ToSite.newBuilder().setGranted(present));
             return message.getRelay();
         }
@@ -157,9 +158,28 @@ final class WriteIntake {
     /** A step has been rejected, here or by the log. */
     void onUnfit(String detail) {
         host.node().counters().count(Counter.STEPS_REJECTED);
+        warn("its agent has written a record that cannot be stored: " + detail);
+    }
+
+    /** A forwarder that the site has left keeps its table. Only a whole log would make up for what that lacks. */
+    private boolean isLeftBehind(Attach attach, long tableEpoch) {
+        Owner last = log.lastOpener();
+        boolean behind = tableEpoch != 0
+                && tableEpoch < last.getEpoch()
+                && attach.getStandby()
+                && !attach.getViewerAddress().equals(last.getViewerAddress())
+                && log.awaitsClaim(host.node().fleet());
+        if (behind) {
+            warn("the agent at " + attach.getViewerAddress() + " has an outdated table, so the one at "
+                    + last.getViewerAddress() + " is awaited. If that is gone, start this one with --role take_over");
+        }
+        return behind;
+    }
+
+    private void warn(String text) {
         if (host.isLeading() && host.nowMs() >= warnAgainMs) {
             warnAgainMs = host.nowMs() + WARN_EVERY_MS;
-            host.siteLog().warn(log.site(), "its agent has written a record that cannot be stored: " + detail);
+            host.siteLog().warn(log.site(), text);
         }
     }
 

@@ -310,6 +310,7 @@ public final class AgentSite implements Standing {
 
     /** An owner that has caught up knows better than any note, and so does any agent whose table is later than the note's. */
     void onNote(ByteString note, long version, Owner writer) {
+        claimer.leftForwarder.onNote(ownership.owned() ? ByteString.EMPTY : note);
         if (keyring.isEmpty() || (!caughtUp && version >= records.tableVersion())) {
             keyring.onNote(note, ownership.owned());
             keyHandover.onForwardersNote(note.isEmpty() ? 0 : writer.getEpoch());

@@ -16,6 +16,8 @@ final class OwnershipClaimer {
     private static final long LEAVE_VACANT_MS = 15_000;
     private static final long NEVER = Long.MAX_VALUE;
 
+    final LeftForwarder leftForwarder = new LeftForwarder();
+
     private final SiteOwnership ownership;
     private final OwnerFailureDetector ownerDetector;
     private final Briefings briefings;
@@ -49,6 +51,7 @@ final class OwnershipClaimer {
         String why = claimedFor != null
                 ? claimedFor
                 : seizing ? "it was told to" : "the controllers no longer hear its agent";
+        leftForwarder.clear();
         claimedFor = null;
         seizing = false;
         turnCame = false;
@@ -97,7 +100,20 @@ final class OwnershipClaimer {
 
     /** Whether the site's real table is at another forwarder. Controllers that have lost history must then wait for that one. */
     private boolean hasMovedAway() {
-        return !seizing && ownership.isPastOurForwarder() && ownerDetector.hasNeverMetOwner();
+        return !seizing && (leftForwarder.isLeftFor(lane.viewerAddress()) || knowsOwnerElsewhere());
+    }
+
+    /** A controller has refused a claim. Returns whether our forwarder's note must say that the site has left it. */
+    boolean onRefused(Owner owner) {
+        boolean left = cause != null && owner.getEpoch() == ownership.highestEpoch() && knowsOwnerElsewhere();
+if (left) {
+leftForwarder.onMovedTo(owner.getViewerAddress());
+}
+        return left;
+    }
+
+    private boolean knowsOwnerElsewhere() {
+        return ownership.isPastOurForwarder() && ownerDetector.hasNeverMetOwner();
     }
 
     /** Whether a site that has never had an owner is left to another agent. {@code table_unread} sees to that. */

@@ -118,6 +118,9 @@ final class SiteRecords {
             site.ownerDetector.onAnswer(nowMs);
             if (!reports.takeAnswerToHello(from)) {
                 site.ownerDetector.onRefused(message.getGranted().getEpoch(), nowMs);
+                if (site.claimer.onRefused(message.getGranted())) {
+                    steward.saveNote();
+                }
             }
             site.observe(message.getGranted());
         }

@@ -95,7 +95,7 @@ final class StewardsWorld implements SiteWorld {
 
     @Override
     public ByteString note() {
-        return site.keyring.note();
+        return site.claimer.leftForwarder.marked(site.keyring.note());
     }
 
     @Override

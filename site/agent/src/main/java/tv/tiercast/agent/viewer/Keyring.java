@@ -23,8 +23,8 @@ import tv.tiercast.protocol.viewer.TicketClaims;
 public final class Keyring {
     private static final Logger LOG = LoggerFactory.getLogger(Keyring.class);
 
-    /** What a forwarder keeps. */
-    private static final int MAX_NOTE_BYTES = 64 << 10;
+    /** What a forwarder keeps, less room for a {@code MoveMark}. */
+    private static final int MAX_NOTE_BYTES = (64 << 10) - 6;
 
     final MemberFacts members;
     final RetiredKeys retired;
