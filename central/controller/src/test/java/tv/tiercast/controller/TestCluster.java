@@ -70,6 +70,9 @@ final class TestCluster {
     /** What any controller's history has been told of. */
     final List<SiteRecord> chronicled = new ArrayList<>();
 
+    /** In place of the usual one, from a controller's next start. */
+    final Map<Integer, Chronicler> chroniclers = new HashMap<>();
+
     private final Chronicler chronicler = new Chronicler() {
         @Override
         public void onRecord(SiteRecord record, long loggedWallMs) {
@@ -158,7 +161,7 @@ final class TestCluster {
         ClusterSettings cluster = new ClusterSettings(id, FOLDER, null, peers, Map.of());
         controllers.get(id).start(platform -> {
             guards.put(id, platform.network().guard());
-            return new ControllerNode(platform, new ControllerSettings(cluster, null, handler()), chronicler);
+            return new ControllerNode(platform, new ControllerSettings(cluster, null, handler()), chroniclers.getOrDefault(id, chronicler));
         });
     }
 

@@ -221,8 +221,23 @@ public final class ControllerHistory implements AutoCloseable {
         }
 
         @Override
-        public void onLocalRefusal(int site, Refusal refusal, long refusedWallMs) {
-            tap.onLocalRefusal(site, refusal, refusedWallMs);
+        public boolean wantsNews() {
+            return true; // even if it keeps nothing, since other controllers may
+        }
+
+        @Override
+        public void onAlarm(int site, String name, boolean stands, long loggedWallMs) {
+            tap.onAlarm(site, name, stands, loggedWallMs);
+        }
+
+        @Override
+        public void onRefusalsMissed(int site, long loggedWallMs) {
+            tap.onRefusalsMissed(site, loggedWallMs);
+        }
+
+        @Override
+        public void onLocalRefusal(int site, Refusal refusal, long refusedWallMs, long loggedWallMs) {
+            tap.onLocalRefusal(site, refusal, refusedWallMs, loggedWallMs);
         }
 
         @Override

@@ -400,6 +400,7 @@ class KeptHistoryTest {
             three.paused.addAll(List.of(1, 2));
             three.pass(1);
             three.paused.clear();
+            three.catchUp();
             three.pass(10);
             EventCursor.Page first = new EventCursor(START_MS, 0).read(three.ask(), START_MS + 10_500, 9);
             assertThat(first.events()).extracting(PastEvent::getDetail).containsExactly("site_cut_off");
@@ -407,9 +408,8 @@ class KeptHistoryTest {
             three.stop(0);
             List<PastEvent> rest =
                     first.next().read(three.ask(), three.wallMs, 9).events();
-            OpenBug.breaks(
-                    "The stream can repeat or miss an alarm when another controller's copy takes over.",
-                    () -> assertThat(rest).isEmpty());
+            assertThat(rest).isEmpty();
+            assertThat(three.ask().stream(START_MS, three.wallMs, 9)).isEqualTo(first.events());
         }
     }
 

@@ -1,5 +1,6 @@
 package tv.tiercast.history;
 
+import tv.tiercast.history.row.HistoryGap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static tv.tiercast.history.ThreeHistories.NORMAL_KBPS;
@@ -167,12 +168,23 @@ class RecordedEventsTest {
                 .setChannel(3)
                 .setReason(Reason.CUT_OFF)
                 .build();
-        three.tell(chronicler -> chronicler.onLocalRefusal(0, refusal, three.wallMs - 8000));
-        three.tell(chronicler -> chronicler.onLocalRefusal(0, refusal, three.wallMs - 3000));
+        three.tell(chronicler -> chronicler.onLocalRefusal(0, refusal, three.wallMs - 8000, three.wallMs));
+        three.tell(chronicler -> chronicler.onLocalRefusal(0, refusal, three.wallMs - 3000, three.wallMs));
         three.pass(1);
         assertThat(three.ask(List.of(0), START_MS, false).siteTotals().get(0).getShutOutS())
                 .isEqualTo(8);
         assertThat(storyOf(20)).extracting(PastEvent::getFromChannel).containsExactly(0, 0, 0);
+    }
+
+    @Test
+    void refusalsThatTheAgentCouldNotKeepAreAGapOfItsShard() {
+        three.tell(chronicler -> chronicler.onRefusalsMissed(0, three.wallMs));
+        three.pass(70);
+
+        assertThat(three.ask(List.of(0), START_MS, false).gaps())
+                .extracting(HistoryGap::getFromMs, HistoryGap::getToMs)
+                .containsExactly(tuple(START_MS, START_MS + 60_000));
+        assertThat(three.ask(List.of(1), START_MS, false).gaps()).isEmpty();
     }
 
     @Test

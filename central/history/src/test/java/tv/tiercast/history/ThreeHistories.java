@@ -1,5 +1,9 @@
 package tv.tiercast.history;
 
+import tv.tiercast.controller.query.SiteAlarm;
+import tv.tiercast.controller.query.Queries;
+import com.google.common.collect.Sets;
+import java.util.HashMap;
 import com.google.common.collect.Maps;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,6 +50,7 @@ final class ThreeHistories implements AutoCloseable {
     Budget fittedEarly;
 
     private final Map<Integer, ControllerHistory> running = new ConcurrentSkipListMap<>();
+    private final Map<Integer, Set<String>> alarms = new HashMap<>();
     private final List<Runnable> missed = new ArrayList<>();
     private final Lineup lineup = Lineup.builtIn();
     private final Path root;
@@ -145,12 +150,23 @@ final class ThreeHistories implements AutoCloseable {
         for (int second = 0; second < seconds; second++) {
             for (int site = 0; site < 2; site++) {
                 OneSiteShard shard = new OneSiteShard(lineup, ledgers[site], !cutOff.contains(site), fittedEarly);
+                logAlarms(shard);
                 Maps.filterKeys(running, id -> !paused.contains(id))
                         .forEach((id, history) -> history.chronicler()
                                 .onTick(shard, wallMs, true, id.equals(Collections.min(running.keySet()))));
             }
             wallMs += 1000;
         }
+    }
+
+    /** As a leader does. */
+    private void logAlarms(OneSiteShard shard) {
+        Set<String> now = SiteAlarm.namesAt(Queries.state(shard, shard), wallMs);
+        long loggedMs = wallMs;
+        for (String name : Sets.symmetricDifference(now, alarms.getOrDefault(shard.shard(), Set.of()))) {
+            tell(chronicler -> chronicler.onAlarm(shard.shard(), name, now.contains(name), loggedMs));
+        }
+        alarms.put(shard.shard(), now);
     }
 
     /** About everything from the start. */

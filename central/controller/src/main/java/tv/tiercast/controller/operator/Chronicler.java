@@ -22,8 +22,19 @@ public interface Chronicler {
     /** The log has put this ledger in the place of the site's, as when an agent opens the site. After a loss of history, the difference may be old news. */
     default void onOpening(SiteSnapshot opening, boolean afterLoss, long loggedWallMs) {}
 
+    /** Whether a leader is to log what the next three calls tell of. */
+    default boolean wantsNews() {
+        return false;
+    }
+
+    /** An alarm has begun or ended. */
+    default void onAlarm(int site, String name, boolean stands, long loggedWallMs) {}
+
+    /** The site's agent has refused more requests than it could report. */
+    default void onRefusalsMissed(int site, long loggedWallMs) {}
+
     /** The site's agent has refused a request by itself, so that no record holds it. */
-    default void onLocalRefusal(int site, Refusal refusal, long refusedWallMs) {}
+    default void onLocalRefusal(int site, Refusal refusal, long refusedWallMs, long loggedWallMs) {}
 
     /** Called several times a second for each shard. The view is good only during the call. */
     default void onTick(ShardView shard, long wallMs, boolean hasQuorum, boolean leading) {}

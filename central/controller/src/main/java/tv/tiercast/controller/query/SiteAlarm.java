@@ -1,5 +1,6 @@
 package tv.tiercast.controller.query;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -57,6 +58,11 @@ public enum SiteAlarm {
                 .forEach(
                         node -> concernsOf(node, LOW_SITE_DISK_BYTES).forEach(concern -> names.add(concern.getName())));
         return names;
+    }
+
+    /** Whether a node may have raised it, so that only word from the site can end it. */
+    public static boolean mayBeAConcern(String name) {
+        return Stream.of(values()).noneMatch(alarm -> alarm != CERTIFICATE && alarm.label().equals(name));
     }
 
     public String label() {

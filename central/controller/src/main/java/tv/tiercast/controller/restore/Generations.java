@@ -32,6 +32,11 @@ public final class Generations {
                 || (settings.getGeneration() != 0 && wallMs - FIRST_MS < settings.getGeneration() + RECENT_MS);
     }
 
+    /** About when the present generation began; 0 if there is none. */
+    public static long beganWallMs(Settings settings) {
+        return settings.getGeneration() == 0 ? 0 : FIRST_MS + settings.getGeneration();
+    }
+
     /** A version above this one that is not below the present generation, and will be below the next. */
     public static long versionAfter(long version, Settings settings, long wallMs) {
         return Math.max(version + 1, Math.max(settings.getGeneration(), wallMs - FIRST_MS));

@@ -282,8 +282,12 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         long tickMs = post.nowMs();
         tickedMs = tickMs;
         post.after(0, () -> turnTimes.add(post.nowMs() - tickMs, post.nowMs()));
+        boolean wantsNews = node.chronicler().wantsNews() && post.hasQuorum();
         for (StoredSite site : sites.all()) {
             site.tick();
+            if (wantsNews && node.fleet().hasSite(site.id())) {
+                site.lookForNews(sites);
+            }
             consider(site);
         }
         gauges = ShardGauges.of(leadership != null, sites.all());

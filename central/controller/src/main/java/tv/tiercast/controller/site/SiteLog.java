@@ -36,6 +36,8 @@ public final class SiteLog {
 
     final ViewerHistory history = new ViewerHistory();
     final DeclarationHistory audit = new DeclarationHistory();
+    final NewsLog news = new NewsLog();
+
     private ChainKeeper keeper;
 
     /** The ledger while entries of 0.6.0 or earlier are applied to it. The keeper is made anew from it when next asked for. */
@@ -71,6 +73,7 @@ public final class SiteLog {
         openedGeneration = image.getGeneration();
         grantedGeneration = Math.max(openedGeneration, image.getGrantedGeneration());
         history.load(image);
+        news.load(image.getNews());
         audit.load(image, wallMs);
     }
 
@@ -91,6 +94,9 @@ public final class SiteLog {
         }
         if (restoredOpener != null) {
             image.setRestoredOpener(restoredOpener);
+        }
+        if (news.noted().getSerializedSize() > 0) {
+            image.setNews(news.noted());
         }
         history.save(image);
         return image.build();

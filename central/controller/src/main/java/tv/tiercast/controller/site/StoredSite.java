@@ -1,5 +1,7 @@
 package tv.tiercast.controller.site;
 
+import tv.tiercast.controller.query.Queries;
+import tv.tiercast.controller.operator.ShardView;
 import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.List;
@@ -55,6 +57,7 @@ public final class StoredSite implements SiteView {
     private final WriteIntake intake;
     private final SiteRevisions revisions;
     private final OwnerSurvey survey;
+    private final NewsWatch news;
     private final SiteReports reports = new SiteReports();
     private final LoadSeries series = new LoadSeries();
 
@@ -68,6 +71,7 @@ public final class StoredSite implements SiteView {
         this.agents = new AgentFeeds(log, host, lost);
         this.policy = new OwnerPolicy(host);
         this.writes = new WriteQueue(log, host);
+        this.news = new NewsWatch(log.news, host, reports, writes);
         this.intake = new WriteIntake(log, host, agents, writes, policy);
         this.owner = new OwnerContact(host, false);
         this.revisions = new SiteRevisions(log, host, lost, () -> owner.isConnected() && owner.hasForwarder());
@@ -87,6 +91,11 @@ public final class StoredSite implements SiteView {
         revisions.propose(writes, wallMs);
     }
 
+    /** Has a leader queue the alarms and refusals that the log lacks. */
+    public void lookForNews(ShardView shard) {
+        news.tick(() -> Queries.state(shard, this));
+    }
+
     /** Whether a follower may have to send its receipt, or would misjudge a cut without it. */
     public boolean mattersToFollowers(SiteAppend append) {
         int changes = 0;
@@ -104,6 +113,7 @@ public final class StoredSite implements SiteView {
         switch (write.getCallCase()) {
             case APPEND -> applyAppend(write.getAppend(), wallMs);
             case CLAIM -> applyClaim(write, wallMs);
+            case NEWS -> log.news.apply(id(), write.getNews(), wallMs, host.node().chronicler());
             case PORTS -> log.store(write.getPorts());
             default -> log.revise(write, wallMs);
         }
@@ -130,8 +140,7 @@ public final class StoredSite implements SiteView {
                 && !log.awaitsClaim(host.node().fleet())) {
             owner.onMessage(origin, message);
             policy.onOwnersVitals(message.getSummary().getVitalsList());
-            reports.onMessage(
-                    message, host.node().wallMs().getAsLong(), host.node().chronicler());
+            reports.onMessage(message, host.node().wallMs().getAsLong());
             forLeader |= message.hasLinkStates() && !survey.onAnswer(message);
             revisions.settle();
         }

@@ -54,6 +54,7 @@ public final class WriteQueue {
 
     private final LongSet claimants = new LongOpenHashSet(0);
     private final Set<PortsWrite> openPorts = new HashSet<>(0);
+    private boolean openNews;
     private int urgent;
 
     /** How many appends with steps are not yet applied, and the version that they lead to. */
@@ -93,6 +94,7 @@ public final class WriteQueue {
         openRevisions.clear();
         claimants.clear();
         openPorts.clear();
+        openNews = false;
         urgent = 0;
         openAppends = 0;
     }
@@ -146,10 +148,21 @@ public final class WriteQueue {
         return openPorts.contains(write);
     }
 
+    /** Only one may be open at a time, which bounds it. */
+    void addNews(SiteNews.Builder news) {
+        openNews = true;
+        waiting.add(new Waiting(SiteWrite.newBuilder().setSite(log.site()).setNews(news).build(), Haste.ON_THE_BEAT));
+    }
+
+    boolean hasOpenNews() {
+        return openNews;
+    }
+
     public void onApplied(SiteWrite write) {
         switch (write.getCallCase()) {
             case APPEND -> openAppends -= write.getAppend().getStepsCount() > 0 ? 1 : 0;
             case CLAIM -> claimants.remove(write.getClaim().getOwner().getClockId());
+            case NEWS -> openNews = false;
             case PORTS -> openPorts.remove(write.getPorts());
             default -> openRevisions.remove(write);
         }

@@ -14,7 +14,7 @@ import tv.tiercast.protocol.site.LocalRefusal;
 import tv.tiercast.protocol.site.SiteSummary;
 import tv.tiercast.protocol.vitals.NodeVitals;
 
-/** What a site's owner says for the API alone. None of it is replicated or saved. */
+/** What a site's owner says for the API and the history. None of it is replicated or saved. */
 public final class SiteReports {
     private static final int KEPT_REFUSALS = 1024;
     private static final int KEPT_VITALS = 8;
@@ -24,6 +24,11 @@ public final class SiteReports {
     /** A replica that has just started can hear the newest before the first summary that has the rest. */
     private final Map<LocalRefusal, Refused> refusals = new LinkedHashMap<>(0);
 
+
+    /** Those of the newest series by their numbers, dated by the time of day. */
+    private final NavigableMap<Long, LocalRefusal> numbered = new TreeMap<>();
+
+    private long refusalSeries;
     private List<NodeVitals> vitals = List.of();
     private List<Long> untold = List.of();
     private List<Long> misranked = List.of();
@@ -33,7 +38,7 @@ public final class SiteReports {
     private long keysVersion;
 
     /** Takes a message from the site's owner. */
-    public void onMessage(FromSite message, long wallMs, Chronicler chronicler) {
+    public void onMessage(FromSite message, long wallMs) {
         if (message.getClockId() != clockId) {
             clockId = message.getClockId();
             vitals = List.of();
@@ -53,11 +58,20 @@ public final class SiteReports {
         }
         for (LocalRefusal refusal : summary.getLocalRefusalsList()) {
             long refusedWallMs = wallMs - (message.getNowMs() - refusal.getAtMs());
-            if (!refusals.containsKey(refusal)) {
-                chronicler.onLocalRefusal(message.getSite(), refusal.getRefusal(), refusedWallMs);
-            }
+            number(summary.getRefusalSeries(), refusal, refusedWallMs);
             keep(refusal, refusedWallMs);
         }
+    }
+
+    public long refusalSeries() {
+        return refusalSeries;
+    }
+
+    /** Those of that series with a higher number and a later time. */
+    public List<LocalRefusal> refusalsAfter(long number, long wallMs) {
+        return numbered.tailMap(number, false).values().stream()
+                .filter(refusal -> refusal.getAtMs() > wallMs)
+                .toList();
     }
 
     public Optional<Boolean> steersVideo() {
@@ -94,6 +108,22 @@ public final class SiteReports {
             }
         }
         return story;
+    }
+
+    private void number(long series, LocalRefusal local, long wallMs) {
+        if (series != refusalSeries) {
+            refusalSeries = series;
+            numbered.clear();
+        }
+        LocalRefusal.Builder bare = LocalRefusal.newBuilder().setNumber(local.getNumber()).setAtMs(wallMs);
+        bare.getRefusalBuilder()
+                .setViewer(local.getRefusal().getViewer())
+                .setChannel(local.getRefusal().getChannel())
+                .setReasonValue(local.getRefusal().getReasonValue());
+        numbered.putIfAbsent(local.getNumber(), bare.build());
+        if (numbered.size() > KEPT_REFUSALS) {
+            numbered.pollFirstEntry();
+        }
     }
 
     private void keep(LocalRefusal local, long wallMs) {

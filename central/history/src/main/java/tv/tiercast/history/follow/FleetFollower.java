@@ -105,9 +105,13 @@ public final class FleetFollower {
         minutes.values().forEach(ShardMinute::spoil);
     }
 
-    /** Of the newest look. */
-    long wallMs() {
-        return wallMs;
+    /** The minute in which they would have been learnt of is not whole. */
+    void onRowsLost(int site, long loggedMs) {
+        if (loggedMs >= startedMs) {
+            minutes.values().stream()
+                    .filter(minute -> minute.has(site(site)) && (minute.isOpen() || loggedMs < minute.minuteMs + HistoryTable.MINUTE_MS))
+                    .forEach(ShardMinute::spoil);
+        }
     }
 
     SiteFollower site(int site) {
@@ -138,7 +142,7 @@ public final class FleetFollower {
     /** Returns false for an event that an earlier run has had. */
     private boolean add(PastEvent.Builder event) {
         long learntMs = event.getAtMs() + event.getDelayMs();
-        if ((event.getVersion() == 0 ? event.getAtMs() : learntMs) < startedMs) {
+        if (learntMs < startedMs) {
             return false;
         }
         HistoryTable table = event.hasViewer() ? HistoryTable.VIEWER_EVENTS : HistoryTable.SITE_EVENTS;

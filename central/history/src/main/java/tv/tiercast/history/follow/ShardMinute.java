@@ -71,6 +71,10 @@ final class ShardMinute {
         return lastAudiences == null;
     }
 
+    boolean has(SiteFollower site) {
+        return sites.contains(site);
+    }
+
     /** Some of its rows are lost. */
     void spoil() {
         spoiled = true;

@@ -71,8 +71,23 @@ final class ShardTap implements Chronicler {
     }
 
     @Override
-    public void onLocalRefusal(int site, Refusal refusal, long refusedWallMs) {
-        offer(1, fleet -> fleet.site(site).onLocalRefusal(refusal, refusedWallMs, fleet.wallMs()));
+    public boolean wantsNews() {
+        return true;
+    }
+
+    @Override
+    public void onAlarm(int site, String name, boolean stands, long loggedWallMs) {
+        offer(1, fleet -> fleet.site(site).onAlarm(name, stands, loggedWallMs));
+    }
+
+    @Override
+    public void onRefusalsMissed(int site, long loggedWallMs) {
+        offer(1, fleet -> fleet.onRowsLost(site, loggedWallMs));
+    }
+
+    @Override
+    public void onLocalRefusal(int site, Refusal refusal, long refusedWallMs, long loggedWallMs) {
+        offer(1, fleet -> fleet.site(site).onLocalRefusal(refusal, refusedWallMs, loggedWallMs));
     }
 
     @Override

@@ -24,8 +24,6 @@ final class SiteFollower {
     /** A site dates its own records, so a wrong clock must not spread them over the history. */
     private static final long MAX_DELAY_MS = 86_400_000;
 
-    /** A site that runs has reached a new replica by then. */
-    private static final int HEARD_WITHIN_S = 10;
     /** An agent tells of its own refusals within this time of any later record. */
     private static final long OVERTAKEN_MS = 3000;
 
@@ -37,9 +35,6 @@ final class SiteFollower {
     private final Predicate<PastEvent.Builder> rows;
     private final SiteNeed need = new SiteNeed();
     private Ledger ledger;
-    private Set<String> alarms = Set.of();
-    private List<NodeVitals> lastVitals = List.of();
-    private long silentS;
     private long lastRecordMs;
     private long rollCall = -1;
     private long rollCallVersion = Long.MAX_VALUE;
@@ -82,7 +77,7 @@ final class SiteFollower {
     }
 
     /** The viewer's next request may have been admitted and recorded before this news came. */
-    void onLocalRefusal(Refusal refusal, long refusedMs, long wallMs) {
+    void onLocalRefusal(Refusal refusal, long refusedMs, long loggedMs) {
         PastEvent.Builder event = LedgerEvents.of(refusal, ledger);
         recent.stream()
                 .filter(held -> held.viewer == refusal.getViewer() && held.untilMs > refusedMs)
@@ -91,17 +86,13 @@ final class SiteFollower {
                     event.setFromChannel(held.channel).setFromKbps(held.kbps);
                     tally.endWaitAtNextLook(held.viewer, held.untilMs);
                 });
-        dated(refusedMs, Math.max(wallMs, Math.min(refusedMs, wallMs + 1000))).accept(event);
+        dated(refusedMs, loggedMs).accept(event);
     }
 
     void onSecond(SiteSecond second, ShardSecond look, int seconds) {
         long wallMs = look.wallMs();
         need.update(look.lineup(), ledger, second, wallMs);
         tally.addSeconds(second, seconds, ledger, look, need);
-        silentS += second.state().getSilentSinceStart() ? seconds : 0;
-        if (!second.state().getSilentSinceStart() || silentS > HEARD_WITHIN_S) {
-            noteAlarms(second.state(), wallMs);
-        }
         recent.removeIf(held -> Math.abs(wallMs - held.untilMs) > OVERTAKEN_MS);
         // Sites take turns, and all replicas pick the same minute.
         long turn = (wallMs + (1 + ledger.site()) * 61_000L) / ROLL_CALL_MS;
@@ -112,21 +103,11 @@ final class SiteFollower {
         rollCall = turn;
     }
 
-    /** A cut-off ends no node's concern. */
-    private void noteAlarms(SiteState state, long wallMs) {
-        lastVitals = state.getConnected() ? state.getVitalsList() : lastVitals;
-        Set<String> now = SiteAlarm.namesAt(
-                state.getConnected()
-                        ? state
-                        : state.toBuilder().addAllVitals(lastVitals).build(),
-                wallMs);
-        for (String name : Sets.symmetricDifference(alarms, now)) {
-            dated(wallMs, wallMs)
-                    .accept(PastEvent.newBuilder()
-                            .setKind(now.contains(name) ? PastEvent.Kind.ALARM : PastEvent.Kind.ALARM_ENDED)
-                            .setDetail(name));
-        }
-        alarms = now;
+    void onAlarm(String name, boolean stands, long loggedMs) {
+        dated(loggedMs, loggedMs)
+                .accept(PastEvent.newBuilder()
+                        .setKind(stands ? PastEvent.Kind.ALARM : PastEvent.Kind.ALARM_ENDED)
+                        .setDetail(name));
     }
 
     private Consumer<PastEvent.Builder> dated(long happenedMs, long learntMs) {

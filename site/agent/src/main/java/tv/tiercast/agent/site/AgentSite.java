@@ -49,6 +49,10 @@ public final class AgentSite implements Standing {
     private static final long LONGEST_REST_MS = 100;
 
     final int id;
+
+    /** It differs after a restart of the agent, or of this site within it. */
+    final long incarnation;
+
     final LaneServices lane;
     final SiteOwnership ownership;
     final OwnerFailureDetector ownerDetector;
@@ -78,6 +82,7 @@ public final class AgentSite implements Standing {
     AgentSite(int id, double phase, LaneServices lane, SiteFailure failure) {
         this.id = id;
         this.lane = lane;
+        incarnation = lane.id() + failure.count();
         ownership = new SiteOwnership(lane.platform()::randomLong);
         ownerDetector = new OwnerFailureDetector(id, ownership, lane, failure);
         keyring = new Keyring(id, lane.clock()::wallMs);

@@ -80,6 +80,9 @@ final class ReplicaReports {
                 .setSentKbps(summary.getForwarderDown() ? 0 : site.vitals.sentKbps())
                 .addAllLocalRefusals(site.audience.localRefusals().takeNew())
                 .addAllUntold(site.audience.untold());
+        if (!site.audience.localRefusals().isEmpty()) {
+            summary.setRefusalSeries(site.incarnation);
+        }
         if (++summaries % SiteVitals.ONE_IN == 0) {
             summary.addAllVitals(site.vitals.list());
         }

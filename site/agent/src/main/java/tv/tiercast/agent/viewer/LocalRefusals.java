@@ -49,6 +49,10 @@ public final class LocalRefusals {
                 : kept.stream().filter(refusal -> refusal.getNumber() > before).toList();
     }
 
+    public boolean isEmpty() {
+        return kept.isEmpty();
+    }
+
     public List<LocalRefusal> all() {
         return List.copyOf(kept);
     }
