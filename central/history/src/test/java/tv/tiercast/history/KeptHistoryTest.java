@@ -133,6 +133,22 @@ class KeptHistoryTest {
     }
 
     @Test
+    void aMinuteThatIsNotYetWrittenWouldBeLostWithItsLastWholeCopy() {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            joinFor(three, 20);
+            assertThat(three.minutesOnlyAt(2, three.wallMs)).isZero();
+            three.stop(0, 1);
+            three.start(0);
+            joinFor(three, 20);
+            assertThat(three.minutesOnlyAt(2, three.wallMs)).isEqualTo(1);
+
+            joinFor(three, 40);
+            three.fillGaps(0);
+            assertThat(three.minutesOnlyAt(2, three.wallMs)).isZero();
+        }
+    }
+
+    @Test
     void aFlippedBitIsAGapAndNeverOtherRows() throws IOException {
         try (ThreeHistories three = new ThreeHistories(root, true)) {
             three.stop(1, 2);

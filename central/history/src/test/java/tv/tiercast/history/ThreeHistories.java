@@ -185,8 +185,12 @@ final class ThreeHistories implements AutoCloseable {
     }
 
     int minutesOnlyAt(int id) {
+        return minutesOnlyAt(id, wallMs - wallMs % 60_000);
+    }
+
+    int minutesOnlyAt(int id, long toMs) {
         ask();
-        return GapFiller.minutesOnlyAt(witnessesOf(id), id, START_MS, wallMs - wallMs % 60_000);
+        return GapFiller.minutesOnlyAt(witnessesOf(id), id, START_MS, toMs);
     }
 
     private Investigation.Witnesses witnessesOf(int id) {
