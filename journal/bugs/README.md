@@ -184,6 +184,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [lost-disk-drops-stopped-monitors-reading](lost-disk-drops-stopped-monitors-reading.md): An empty forwarder disk ended a stopped monitor's reading.
 - [lost-fallback-number-reused](lost-fallback-number-reused.md): A record reused the number of a lost fallback.
 - [lost-items-are-left-out-in-silence](lost-items-are-left-out-in-silence.md): Lost channels and devices are left out without a word.
+- [lost-refusals-show-no-gap](lost-refusals-show-no-gap.md): Refusals that a cut-off site could not keep showed no gap.
 - [lowered-for-an-equal](lowered-for-an-equal.md): A viewer was lowered to raise its equal.
 - [lowered-share-commits-for-ever](lowered-share-commits-for-ever.md): A lowered share committed records for ever.
 - [m3u-entry-dropped-unnamed](m3u-entry-dropped-unnamed.md): An M3U entry without an address was dropped unnamed.
@@ -295,6 +296,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [relay-queries-without-a-sender](relay-queries-without-a-sender.md): A snooping switch learnt no router port from the relay's queries.
 - [relay-slews-its-clock-too-far](relay-slews-its-clock-too-far.md): A relayed stream's clock left MPEG-TS's tolerance.
 - [remade-token-inherits-sequence](remade-token-inherits-sequence.md): A token that was made again inherited its name's sequence.
+- [removal-loses-the-last-minute](removal-loses-the-last-minute.md): Removing controllers lost the history's last minute.
 - [remove-leaves-two-controllers](remove-leaves-two-controllers.md): `cluster remove` could leave two controllers.
 - [removed-controllers-number-given-again](removed-controllers-number-given-again.md): A removed controller's number was given again.
 - [removed-device-wedges-fallen-site](removed-device-wedges-fallen-site.md): Removing a device wedged a site that had fallen back.
@@ -495,6 +497,8 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [vlan-tags-are-not-seen](vlan-tags-are-not-seen.md): A tagged join was charged, and served untagged.
 - [waiting-joins-pass-a-lines-limit](waiting-joins-pass-a-lines-limit.md): Joins that waited passed a line's limit of 64 screens.
 - [watching-phone-counts-as-dark](watching-phone-counts-as-dark.md): A watching phone whose ticket named a port was called dark.
+- [way-back-breaks-the-overrides](way-back-breaks-the-overrides.md): After the way back, a stopped viewer broke the list of overrides.
+- [way-back-hides-the-history](way-back-hides-the-history.md): Going back to 0.6.0 hid the history.
 - [weak-phone-pins-a-paced-tv](weak-phone-pins-a-paced-tv.md): A phone's weak Wi-Fi pinned a paced critical TV to its lowest tier.
 - [web-players-use-up-the-descriptors](web-players-use-up-the-descriptors.md): Two lanes of web players took all the files.
 - [weeks-peak-below-the-hours](weeks-peak-below-the-hours.md): A channel's peak over a week was below its peak over an hour.

@@ -8,3 +8,7 @@
 The only way out is to confirm no revocation until every shard has heard of it. The token would then work for as long as a partition lasts, and a cut can park a whole site.
 
 **What works.** The tokens of the key folder, which need no lease. The manual now says so where it promises budgets without a quorum.
+
+## A second reading
+
+Another model, which had not written the proof, judged it, and found that it holds. The two histories look alike for as long as the partition lasts, so a longer lease only moves the 5 s, and delays every revocation by as much. Letting such a token only lower budgets is no way out, since that is the harmful call. Making every controller a keeper would mend the example, but not seven controllers of which only one shard's three remain.

@@ -12,3 +12,7 @@
 Refusing such calls would break every poller that follows the released manual, and a setting that refuses them would protect nobody by default.
 
 **Test.** `AccessLimitsTest.aLateOverrideWhoseTurnHasPassedUndoesNothing`. The command makes one more call.
+
+## A second reading
+
+Another model, which had not written the proof, judged it. It holds for a delay in the network or at a proxy. It does *not* hold for a delay inside a paused controller, which can know of its pause, but `Caller` already refuses such a call, and one whose connection has closed. It also rests on a choice: that unnumbered calls stay legal, as both released manuals allow. Given that, this is a limit and no bug.

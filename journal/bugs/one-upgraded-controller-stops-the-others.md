@@ -11,6 +11,7 @@ It is now 0.7.0, and the changelog and the manual give one order of steps from b
 
 **Tests.** `EarlierReleasesTest`, and the tester's script, which passes from both releases. `ReleasedDataIT` opens the folders, history and backup of 0.6.0. CI upgrades 800 viewers from each release and back, under the independent check.
 
-**The 2,972 findings** of [the first loaded upgrade](../controllers-keep-the-log.md) are still untraced one by one, since I had no record of that run. The runs that replace it have none. Mine had three cores, which is too few for the check to judge times.
+**The 2,972 findings** of [the first loaded upgrade](../controllers-keep-the-log.md) were never traced one by one, and cannot be, since that run's record was not kept. Its checker knew one release's records at a time, and was not told of the restarts. So it had to call each record of 0.5.0 a broken chain, which fits the 2,924 findings of `durable` and those that it printed. That is an inference, and it says nothing of the 4 of `budget` and the 44 of `priority`.
+What replaces the run is the independent check's part `upgrade`, which CI plays from each release, and which fails on a single finding. It judges deliveries, budgets and answers across the change, with parked viewers and cuts under way. It has a quarter of the viewers, and does not judge how the old release planned.
 
 **Cost.** The controllers stop once, and a site without a standby refuses requests until its agent is upgraded.

@@ -6,8 +6,10 @@
 
 **Cause.** A stop was stored as the priority 100. The site handed that back under a good seal, and no earlier release can print it.
 
-**Fix.** A stop is a revocation, plus a bit in a field that earlier releases pass on unread. So the seal holds, and they treat the viewer as revoked, which is the nearest thing that they have. A column of booleans would have taken 5,000 bytes of a full site's note, where bits take 625.
+**Fix.** A stop is a revocation, plus a bit in a new field. Earlier releases treat the viewer as revoked, which is the nearest thing that they have. A column of booleans would have taken 5,000 bytes of a full site's note, where bits take 625.
 
-**Test.** `PriorityOverridesTest`.
+**A wrong guess.** I took it that they pass an unknown field on. Their agents drop it as they read the forwarder's note, which would have broken the seal and lost *all* the site's later overrides. So the seal covers the bits only within the site's settings, which agents keep as plain bytes.
+
+**Tests.** `PriorityOverridesTest` and `OffersTest.aStopIsHandedBackThoughAnOldAgentHasDroppedItsColumn`.
 
 **Cost.** None that matters.

@@ -1,5 +1,6 @@
 package tv.tiercast.api.service;
 
+import tv.tiercast.replication.directory.Balancer;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
@@ -26,8 +27,6 @@ import tv.tiercast.replication.Member;
 public final class MembershipCalls {
     /** Begins the refusal to drain or remove a controller, which is worth repeating. */
     public static final String BEING_COPIED = "the history is still being copied";
-
-    private static final int REPLICAS = 3;
 
     private final Backend backend;
     private final AuditLog audit;
@@ -118,7 +117,7 @@ public final class MembershipCalls {
                 .filter(id -> id != controller && directory.isActive(id))
                 .filter(id -> id == backend.id() || backend.cluster().isInTouchWith(id))
                 .count();
-        return directory.isActive(controller) && others >= REPLICAS;
+        return directory.isActive(controller) && others >= Balancer.REPLICAS;
     }
 
     /** A controller stops once it is out, and could not answer. */

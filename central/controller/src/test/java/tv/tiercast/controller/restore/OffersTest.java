@@ -308,6 +308,15 @@ class OffersTest {
     }
 
     @Test
+    void aStopIsHandedBackThoughAnOldAgentHasDroppedItsColumn() {
+        SiteKeys.Builder kept = view(ruled(backedUp, 1, PriorityOverrides.STOPPED)).keysOf(0).toBuilder();
+        kept.getOverridesBuilder().clearStopped();
+
+        Settings taken = add(new Offers(false, List.of(), Map.of(0, kept.build()), List.of()), restored);
+        assertThat(SettingsEdits.overridesOf(taken, 0).get(1)).isEqualTo(PriorityOverrides.STOPPED);
+    }
+
+    @Test
     void aNameThatTwoSitesClaimGoesToTheLaterOne() {
         Settings lost = SettingsEdits.withConfig(backedUp, named("", "north"));
         Settings taken = withSiteOf(lost, 1, SettingsEdits.withConfig(restored, named("north")));
