@@ -43,7 +43,12 @@ public final class ControllerNode {
     public static void create(
             Platform platform, Path folder, int id, List<Member> members, int shards, Settings first) {
         ByteString settings = ClusterOperator.encode(
-                first.toBuilder().clearRestoredDeclarations().clearRestoredOpeners().clearFormerPeers().build(), null);
+                first.toBuilder()
+                        .clearRestoredDeclarations()
+                        .clearRestoredOpeners()
+                        .clearFormerPeers()
+                        .build(),
+                null);
         Founding.create(
                 platform, folder, id, members, first.getFormerPeersList(), settings, RestoredLedgers.of(first, shards));
     }

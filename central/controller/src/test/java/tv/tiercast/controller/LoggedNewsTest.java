@@ -84,7 +84,10 @@ class LoggedNewsTest {
     private List<String> agreed(String prefix) {
         Set<Item> first = histories.get(0).heard;
         assertThat(histories).allSatisfy(other -> assertThat(other.heard).isEqualTo(first));
-        return first.stream().map(Item::what).filter(what -> what.startsWith(prefix)).toList();
+        return first.stream()
+                .map(Item::what)
+                .filter(what -> what.startsWith(prefix))
+                .toList();
     }
 
     private record Item(String what, long atMs, long loggedMs) {}

@@ -1,18 +1,17 @@
 package tv.tiercast.controller;
 
-import tv.tiercast.controller.operator.SiteView;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.io.IOException;
-import tv.tiercast.controller.query.Query;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.testing.OpenBug;
 
 /** A site has moved to another agent and forwarder, where viewer 2 has joined. The old pair is first back after a restore. */
 class OldForwardersTableTest {

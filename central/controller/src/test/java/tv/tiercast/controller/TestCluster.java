@@ -161,7 +161,10 @@ final class TestCluster {
         ClusterSettings cluster = new ClusterSettings(id, FOLDER, null, peers, Map.of());
         controllers.get(id).start(platform -> {
             guards.put(id, platform.network().guard());
-            return new ControllerNode(platform, new ControllerSettings(cluster, null, handler()), chroniclers.getOrDefault(id, chronicler));
+            return new ControllerNode(
+                    platform,
+                    new ControllerSettings(cluster, null, handler()),
+                    chroniclers.getOrDefault(id, chronicler));
         });
     }
 

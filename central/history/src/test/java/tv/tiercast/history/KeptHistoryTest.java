@@ -37,7 +37,6 @@ import tv.tiercast.history.store.HistoryFolder;
 import tv.tiercast.history.store.Housekeeper;
 import tv.tiercast.history.store.RowWriter;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.testing.OpenBug;
 
 /** The history under faults and limits: each event is there once, or a gap says that it may not be. */
 class KeptHistoryTest {
@@ -116,8 +115,8 @@ class KeptHistoryTest {
             three.stop(0, 1);
             joinFor(three, 130);
             MoreFiles.deleteRecursively(three.folderOf(0));
-            Path obstacle =
-                    Files.createFile(Files.createDirectories(three.folderOf(0).resolve("copied")).resolve("coverage"));
+            Path obstacle = Files.createFile(
+                    Files.createDirectories(three.folderOf(0).resolve("copied")).resolve("coverage"));
             three.start(0);
             three.fillGaps(0);
             assertThat(filesOf(three, "copied/viewer_events")).isNotEmpty();

@@ -1,6 +1,5 @@
 package tv.tiercast.history;
 
-import tv.tiercast.history.row.HistoryGap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static tv.tiercast.history.ThreeHistories.NORMAL_KBPS;
@@ -26,6 +25,7 @@ import tv.tiercast.history.ask.AudienceTotal;
 import tv.tiercast.history.row.AudienceMinute;
 import tv.tiercast.history.row.HarmMinute;
 import tv.tiercast.history.row.HarmMinute.Harm;
+import tv.tiercast.history.row.HistoryGap;
 import tv.tiercast.history.row.PastEvent;
 import tv.tiercast.history.row.PastEvent.Kind;
 import tv.tiercast.history.row.SiteMinute;

@@ -1,14 +1,12 @@
 package tv.tiercast.history;
 
-import tv.tiercast.controller.query.SiteAlarm;
-import tv.tiercast.controller.query.Queries;
-import com.google.common.collect.Sets;
-import java.util.HashMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +17,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.Chronicler;
+import tv.tiercast.controller.query.Queries;
+import tv.tiercast.controller.query.SiteAlarm;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;

@@ -1,7 +1,7 @@
 package tv.tiercast.cli.operate;
 
-import java.util.List;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -50,7 +50,9 @@ public final class InitCommand implements Runnable {
         NetworkConfig config = network == null
                 ? TierAddresses.fill(TierAddresses.builtInCatalog(), NetworkConfig.getDefaultInstance())
                 : NetworkFile.read(network, new Warnings(spec));
-        List<String> peers = ClusterInit.init(keys, data, shards, config).stream().map(member -> member.peerAddress().toString()).toList();
+        List<String> peers = ClusterInit.init(keys, data, shards, config).stream()
+                .map(member -> member.peerAddress().toString())
+                .toList();
         spec.commandLine()
                 .getOut()
                 .println("Created " + data + " with " + config.getSitesCount() + " sites and "

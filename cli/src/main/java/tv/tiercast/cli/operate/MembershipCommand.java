@@ -128,8 +128,11 @@ abstract class MembershipCommand extends ClientCommand {
     }
 
     void drain(OperatorClient client, int id) {
-        onceHistoryIsCopied(client, () -> client.call(
-                Endpoints.CONTROLLER_DRAIN, DrainRequest.newBuilder().setId(id).build()));
+        onceHistoryIsCopied(
+                client,
+                () -> client.call(
+                        Endpoints.CONTROLLER_DRAIN,
+                        DrainRequest.newBuilder().setId(id).build()));
         await(client, status -> {
             int held = controller(status, id).getShardsHeld();
             return held == 0 ? null : "Controller " + id + " still holds " + held + " shards";
@@ -140,7 +143,11 @@ abstract class MembershipCommand extends ClientCommand {
         if (controller(client.call(Endpoints.STATUS), id).getShardsHeld() > 0) {
             drain(client, id);
         }
-        onceHistoryIsCopied(client, () -> client.call(Endpoints.CONTROLLER_REMOVE, ControllerId.newBuilder().setId(id).build()));
+        onceHistoryIsCopied(
+                client,
+                () -> client.call(
+                        Endpoints.CONTROLLER_REMOVE,
+                        ControllerId.newBuilder().setId(id).build()));
         progress("Controller " + id + " is removed. If it was running, it stops by itself.");
     }
 

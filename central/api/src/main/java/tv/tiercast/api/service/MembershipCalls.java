@@ -1,6 +1,5 @@
 package tv.tiercast.api.service;
 
-import tv.tiercast.replication.directory.Balancer;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
@@ -22,6 +21,7 @@ import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
+import tv.tiercast.replication.directory.Balancer;
 
 /** Adding, draining and removing controllers, recovery, and backups. */
 public final class MembershipCalls {
@@ -89,7 +89,8 @@ public final class MembershipCalls {
                 .clearRestoredOpeners()
                 .addAllFormerPeers(backend.cluster().formerPeers());
         answers.forEach(
-                answer -> settings.addAllRestoredDeclarations(answer.reply().getDeclarationsList()).addAllRestoredOpeners(answer.reply().getOpenersList()));
+                answer -> settings.addAllRestoredDeclarations(answer.reply().getDeclarationsList())
+                        .addAllRestoredOpeners(answer.reply().getOpenersList()));
         audit.note(who, "backup", parts.mayLack().isEmpty() ? "" : "without a quorum");
         ByteString bytes = settings.build().toByteString();
         Backup.Builder backup = Backup.newBuilder();

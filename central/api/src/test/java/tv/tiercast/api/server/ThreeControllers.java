@@ -1,6 +1,5 @@
 package tv.tiercast.api.server;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -104,7 +104,15 @@ final class ThreeControllers implements AutoCloseable {
             histories.add(history);
             ControllerNode node = new ControllerNode(
                     platform,
-                    new ControllerSettings(new ClusterSettings(member.id(), data, null, members.stream().map(Member::peerAddress).toList(), Map.of()), null, new Queries()),
+                    new ControllerSettings(
+                            new ClusterSettings(
+                                    member.id(),
+                                    data,
+                                    null,
+                                    members.stream().map(Member::peerAddress).toList(),
+                                    Map.of()),
+                            null,
+                            new Queries()),
                     history.chronicler());
             history.join(node);
             servers.add(

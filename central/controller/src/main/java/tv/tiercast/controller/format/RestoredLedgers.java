@@ -1,12 +1,12 @@
 package tv.tiercast.controller.format;
 
-import tv.tiercast.controller.operator.LastOpener;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import tv.tiercast.controller.operator.LastOpener;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.wire.SiteImage;
@@ -33,7 +33,9 @@ public final class RestoredLedgers {
         }
         Map<Integer, SiteImage.Builder> images = new TreeMap<>();
         for (LastOpener each : backedUp.getRestoredOpenersList()) {
-            ledgers.putIfAbsent(each.getSite(), SiteSnapshot.newBuilder().setSite(each.getSite()).setVersion(1));
+            ledgers.putIfAbsent(
+                    each.getSite(),
+                    SiteSnapshot.newBuilder().setSite(each.getSite()).setVersion(1));
             images.put(each.getSite(), SiteImage.newBuilder().setRestoredOpener(each.getOwner()));
         }
         for (SiteConfig site : backedUp.getConfig().getSitesList()) {

@@ -1,6 +1,5 @@
 package tv.tiercast.controller.query;
 
-import tv.tiercast.protocol.ledger.Owner;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,6 +24,7 @@ import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.hold.HoldEnd;
 import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /**

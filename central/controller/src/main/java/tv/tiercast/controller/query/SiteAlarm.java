@@ -1,6 +1,5 @@
 package tv.tiercast.controller.query;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -8,6 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.controller.operator.Takeover;
 import tv.tiercast.protocol.vitals.Concern;
@@ -62,7 +62,8 @@ public enum SiteAlarm {
 
     /** Whether a node may have raised it, so that only word from the site can end it. */
     public static boolean mayBeAConcern(String name) {
-        return Stream.of(values()).noneMatch(alarm -> alarm != CERTIFICATE && alarm.label().equals(name));
+        return Stream.of(values())
+                .noneMatch(alarm -> alarm != CERTIFICATE && alarm.label().equals(name));
     }
 
     public String label() {

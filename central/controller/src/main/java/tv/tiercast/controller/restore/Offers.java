@@ -37,7 +37,11 @@ record Offers(boolean recovery, List<SealedCatalog> catalogs, Map<Integer, SiteK
         sites.forEach((site, kept) -> {
             SiteSettings opened = genuine.get(site);
             if (opened != null && opened.getFounding() == settings.getFounding()) {
-                handBack.takeSite(opened, kept.getOverrides().toBuilder().setStopped(opened.getStopped()).build());
+                handBack.takeSite(
+                        opened,
+                        kept.getOverrides().toBuilder()
+                                .setStopped(opened.getStopped())
+                                .build());
             }
             handBack.onHeard(site);
         });

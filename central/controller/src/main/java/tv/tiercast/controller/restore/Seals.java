@@ -105,7 +105,10 @@ public final class Seals {
     }
 
     private static byte[] statement(ByteString site, ViewerOverrides overrides) {
-        byte[] both = Bytes.concat(Ints.toByteArray(site.size()), site.toByteArray(), overrides.toBuilder().clearStopped().build().toByteArray());
+        byte[] both = Bytes.concat(
+                Ints.toByteArray(site.size()),
+                site.toByteArray(),
+                overrides.toBuilder().clearStopped().build().toByteArray());
         return Bytes.concat(
                 "tiercast site ".getBytes(US_ASCII),
                 Hashing.sha256().hashBytes(both).asBytes());

@@ -34,7 +34,9 @@ final class NewsWatch {
     /** Call it at every tick with a quorum. */
     void tick(Supplier<SiteState> state) {
         listensSinceMs = Math.min(listensSinceMs, host.nowMs());
-        if (!host.isLeading() || queue.hasOpenNews() || host.node().fleet().settings().getGenerationDue()) {
+        if (!host.isLeading()
+                || queue.hasOpenNews()
+                || host.node().fleet().settings().getGenerationDue()) {
             return;
         }
         List<String> noted = log.noted().getAlarmsList();

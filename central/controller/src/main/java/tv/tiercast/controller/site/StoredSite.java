@@ -1,7 +1,5 @@
 package tv.tiercast.controller.site;
 
-import tv.tiercast.controller.query.Queries;
-import tv.tiercast.controller.operator.ShardView;
 import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.List;
@@ -11,9 +9,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.operator.LoadSample;
+import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.StandingFallback;
 import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.controller.query.Queries;
 import tv.tiercast.controller.story.LoadSeries;
 import tv.tiercast.controller.story.SiteReports;
 import tv.tiercast.controller.story.ViewerHistory;
@@ -113,7 +113,8 @@ public final class StoredSite implements SiteView {
         switch (write.getCallCase()) {
             case APPEND -> applyAppend(write.getAppend(), wallMs);
             case CLAIM -> applyClaim(write, wallMs);
-            case NEWS -> log.news.apply(id(), write.getNews(), wallMs, host.node().chronicler());
+            case NEWS ->
+                log.news.apply(id(), write.getNews(), wallMs, host.node().chronicler());
             case PORTS -> log.store(write.getPorts());
             default -> log.revise(write, wallMs);
         }

@@ -65,7 +65,7 @@ final class WriteIntake {
         boolean inherited = log.hasInheritedOwner() && rival.equals(present);
         if (!(inherited || policy.allows(attach, rival, owner.listenedInVainMs(), owner.hasForwarder()))
                 || mustWait(attach, present)
- || isLeftBehind(attach, message.getTableTerms().getEpoch())) {
+                || isLeftBehind(attach, message.getTableTerms().getEpoch())) {
             agents.reply(origin, ToSite.newBuilder().setGranted(present));
             return message.getRelay();
         }

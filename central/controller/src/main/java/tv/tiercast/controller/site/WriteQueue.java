@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.Counter;
+import tv.tiercast.controller.wire.SiteNews;
 import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Budgets;
@@ -151,7 +152,8 @@ public final class WriteQueue {
     /** Only one may be open at a time, which bounds it. */
     void addNews(SiteNews.Builder news) {
         openNews = true;
-        waiting.add(new Waiting(SiteWrite.newBuilder().setSite(log.site()).setNews(news).build(), Haste.ON_THE_BEAT));
+        waiting.add(new Waiting(
+                SiteWrite.newBuilder().setSite(log.site()).setNews(news).build(), Haste.ON_THE_BEAT));
     }
 
     boolean hasOpenNews() {

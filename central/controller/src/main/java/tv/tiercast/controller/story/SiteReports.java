@@ -4,8 +4,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import tv.tiercast.controller.operator.Chronicler;
+import java.util.TreeMap;
 import tv.tiercast.controller.operator.ViewerEvent;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.ledger.Owner;
@@ -23,7 +24,6 @@ public final class SiteReports {
 
     /** A replica that has just started can hear the newest before the first summary that has the rest. */
     private final Map<LocalRefusal, Refused> refusals = new LinkedHashMap<>(0);
-
 
     /** Those of the newest series by their numbers, dated by the time of day. */
     private final NavigableMap<Long, LocalRefusal> numbered = new TreeMap<>();
@@ -115,7 +115,8 @@ public final class SiteReports {
             refusalSeries = series;
             numbered.clear();
         }
-        LocalRefusal.Builder bare = LocalRefusal.newBuilder().setNumber(local.getNumber()).setAtMs(wallMs);
+        LocalRefusal.Builder bare =
+                LocalRefusal.newBuilder().setNumber(local.getNumber()).setAtMs(wallMs);
         bare.getRefusalBuilder()
                 .setViewer(local.getRefusal().getViewer())
                 .setChannel(local.getRefusal().getChannel())

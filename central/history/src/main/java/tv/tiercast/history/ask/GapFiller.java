@@ -84,7 +84,7 @@ public final class GapFiller {
         minutes.removeAll(folder.damagedMinutes(true)); // no copy of those would count here
         Inquiry.Builder parcel = Inquiry.newBuilder()
                 .setSubject(Inquiry.Subject.PARCEL)
-.setEdition(edition)
+                .setEdition(edition)
                 .setWrittenOnly(true)
                 .setShardCount(witnesses.shardCount())
                 .setWithoutViewers(!namesViewers)

@@ -7,7 +7,6 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Message;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -165,7 +164,10 @@ public final class InquiryDesk {
             InquiryAnswer.Builder answer = InquiryAnswer.newBuilder();
             for (CoveredSpan span : select(
                     found(
-                            during("minute_ms") + (inquiry.getNeedsViewers() ? " AND names_viewers" : "") + undamaged(false) + undamaged(true),
+                            during("minute_ms")
+                                    + (inquiry.getNeedsViewers() ? " AND names_viewers" : "")
+                                    + undamaged(false)
+                                    + undamaged(true),
                             HistoryTable.COVERAGE),
                     CoveredSpan.getDefaultInstance(),
                     """

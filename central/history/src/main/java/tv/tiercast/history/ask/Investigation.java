@@ -312,7 +312,11 @@ public final class Investigation {
             Map<Integer, Inquiry> inquiries = new TreeMap<>();
             copies.shares()
                     .forEach((controller, spans) -> inquiries.put(
-                            controller, inquiry.clone().setEdition(editionAt(controller)).addAllSpans(spans).build()));
+                            controller,
+                            inquiry.clone()
+                                    .setEdition(editionAt(controller))
+                                    .addAllSpans(spans)
+                                    .build()));
             Map<Integer, InquiryAnswer> answers = send(inquiries, PATIENCE);
             if (answers.size() == inquiries.size()) {
                 return answers.values().stream()

@@ -109,9 +109,15 @@ public final class FleetFollower {
     void onRowsLost(int site, long loggedMs) {
         if (loggedMs >= startedMs) {
             minutes.values().stream()
-                    .filter(minute -> minute.has(site(site)) && (minute.isOpen() || loggedMs < minute.minuteMs + HistoryTable.MINUTE_MS))
+                    .filter(minute -> minute.has(site(site))
+                            && (minute.isOpen() || loggedMs < minute.minuteMs + HistoryTable.MINUTE_MS))
                     .forEach(ShardMinute::spoil);
         }
+    }
+
+    /** Of the newest look. */
+    long wallMs() {
+        return wallMs;
     }
 
     SiteFollower site(int site) {

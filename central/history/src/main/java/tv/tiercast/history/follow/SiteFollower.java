@@ -1,20 +1,14 @@
 package tv.tiercast.history.follow;
 
-import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import tv.tiercast.controller.query.SiteAlarm;
-import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.history.row.PastEvent;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
-import tv.tiercast.protocol.vitals.NodeVitals;
 
 /** Follows one site in a ledger of its own, so that it can take its time over each record. */
 final class SiteFollower {

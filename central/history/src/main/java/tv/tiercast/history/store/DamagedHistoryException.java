@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class DamagedHistoryException extends IOException {
     private static final long serialVersionUID = 1;
 
-    DamagedHistoryException() {
+    public DamagedHistoryException() {
         super("a file is damaged or gone");
     }
 }

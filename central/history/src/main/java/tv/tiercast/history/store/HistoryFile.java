@@ -102,7 +102,8 @@ record HistoryFile(
 
     /** Whether it was made from the other, by a merge. Write numbers alone may repeat. */
     boolean supersedes(HistoryFile other) {
-        return copied == other.copied && firstWrite <= other.firstWrite
+        return copied == other.copied
+                && firstWrite <= other.firstWrite
                 && lastWrite >= other.lastWrite
                 && fromMs <= other.fromMs
                 && lastMs >= other.lastMs

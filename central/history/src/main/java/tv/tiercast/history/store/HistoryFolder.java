@@ -1,14 +1,10 @@
 package tv.tiercast.history.store;
 
-import com.google.common.hash.Hashing;
-import com.google.common.hash.Hasher;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -26,15 +22,19 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Folders;
@@ -54,7 +54,8 @@ public final class HistoryFolder {
     private final Object numbering = new Object();
 
     /** It starts at random, since a restart may lose the rows that were in memory. */
-    private final AtomicLong deletions = new AtomicLong(ThreadLocalRandom.current().nextLong());
+    private final AtomicLong deletions =
+            new AtomicLong(ThreadLocalRandom.current().nextLong());
 
     private boolean scratchEmptied;
 
@@ -93,7 +94,8 @@ public final class HistoryFolder {
     /** A number that changes whenever rows are lost or deleted. Coverage holds only while it stays the same. */
     public long edition() throws IOException {
         Hasher hash = Hashing.farmHashFingerprint64().newHasher().putLong(deletions.get());
-        all(HistoryFile::damaged).forEach(file -> hash.putUnencodedChars(pathOf(file).toString()));
+        all(HistoryFile::damaged)
+                .forEach(file -> hash.putUnencodedChars(pathOf(file).toString()));
         return hash.hash().asLong();
     }
 
@@ -198,7 +200,8 @@ public final class HistoryFolder {
         sync(written);
         synchronized (numbering) {
             long write = 1
-                    + listAll(table).stream().filter(file -> file.copied() == copied)
+                    + listAll(table).stream()
+                            .filter(file -> file.copied() == copied)
                             .mapToLong(HistoryFile::lastWrite)
                             .max()
                             .orElse(0);
@@ -340,7 +343,8 @@ public final class HistoryFolder {
 
     private void writeReceipt(HistoryFile file) throws IOException {
         createPrivate(folderOf(root.resolve(RECEIPTS), file.table(), file.copied()));
-        Files.createFile(receiptOf(file), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.createFile(
+                receiptOf(file), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     }
 
     private static void createPrivate(Path folder) throws IOException {

@@ -1,6 +1,5 @@
 package tv.tiercast.history.store;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.Lists;
 import java.io.File;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,8 +75,10 @@ public final class Housekeeper {
             }
             putOff = 0;
             for (HistoryTable table : HistoryTable.values()) {
-                for (List<HistoryFile> series : folder.list(table).stream().collect(Collectors.partitioningBy(HistoryFile::copied)).values()) {
-                mergeSmall(series, TimeUnit.MILLISECONDS.toHours(wallMs - 2 * HistoryTable.MINUTE_MS));
+                for (List<HistoryFile> series : folder.list(table).stream()
+                        .collect(Collectors.partitioningBy(HistoryFile::copied))
+                        .values()) {
+                    mergeSmall(series, TimeUnit.MILLISECONDS.toHours(wallMs - 2 * HistoryTable.MINUTE_MS));
                 }
             }
         } catch (IOException | SQLException | RuntimeException e) {
@@ -190,10 +192,10 @@ public final class Housekeeper {
     }
 
     private void merge(List<HistoryFile> parts) throws IOException, SQLException {
-        if (parts.size() == 1) {
-            return;
-        }
         HistoryFile first = parts.get(0);
+        if (first.firstWrite() == parts.get(parts.size() - 1).lastWrite()) {
+            return; // the result would not supersede them
+        }
         Path merged = folder.scratch();
         try (SqlEngine engine = new SqlEngine(1, MEMORY_MIB, folder.scratch())) {
             engine.write(SqlEngine.rowsOf(folder.verified(parts)), first.table(), merged);

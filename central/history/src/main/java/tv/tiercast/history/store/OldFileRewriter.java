@@ -29,7 +29,7 @@ public final class OldFileRewriter {
                     answer = rewrite(
                             engine,
                             HistoryTable.valueOf(orders.readUTF()),
- orders.readBoolean(),
+                            orders.readBoolean(),
                             Path.of(orders.readUTF()),
                             Path.of(orders.readUTF()))) {
                 System.out.write(answer);

@@ -1,12 +1,11 @@
 package tv.tiercast.history.store;
 
-import java.util.Optional;
-import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The files that hold some of a table's rows, each row once. */
@@ -24,9 +23,11 @@ public final class TableFiles implements AutoCloseable {
 
     /** Queries that together give the rows, each with its {@code parcel}. It reads the files whole, to verify them. */
     public List<String> verifiedRows() throws IOException {
-        List<Path> own = new ArrayList<>(folder.verified(written.stream().filter(file -> !file.copied()).toList()));
+        List<Path> own = new ArrayList<>(
+                folder.verified(written.stream().filter(file -> !file.copied()).toList()));
         Optional.ofNullable(draft).ifPresent(own::add);
-        List<Path> copied = folder.verified(written.stream().filter(HistoryFile::copied).toList());
+        List<Path> copied =
+                folder.verified(written.stream().filter(HistoryFile::copied).toList());
         List<String> queries = new ArrayList<>();
         if (!own.isEmpty()) {
             queries.add("SELECT *, 0::BIGINT AS parcel FROM " + SqlEngine.rowsOf(own));

@@ -1,6 +1,5 @@
 package tv.tiercast.history.store;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,7 +109,8 @@ class HistoryFilesTest {
         Path later = Files.copy(released, events.resolve("20270115T0802_20270115T0802_3_3.parquet"));
 
         List<PastEvent> asItReads = select("*", SqlEngine.rowsOf(List.of(converted, ours, later)));
-        assertThat(asItReads).hasSize(2 * select("*", SqlEngine.rowsOf(List.of(released))).size() + 1);
+        assertThat(asItReads)
+                .hasSize(2 * select("*", SqlEngine.rowsOf(List.of(released))).size() + 1);
 
         keeping(HOUR_MS).tidy(START_MS, 0, false);
         assertThat(events()).containsExactlyInAnyOrderElementsOf(asItReads);
@@ -155,7 +156,8 @@ class HistoryFilesTest {
 
     private List<PastEvent> events() throws IOException, SQLException {
         List<PastEvent> events = new ArrayList<>();
-        for (String rows : new HistoryFolder(root).written(EVENTS, 0, Long.MAX_VALUE).verifiedRows()) {
+        for (String rows :
+                new HistoryFolder(root).written(EVENTS, 0, Long.MAX_VALUE).verifiedRows()) {
             events.addAll(select("* EXCLUDE (parcel)", "(" + rows + ")"));
         }
         return events;
@@ -163,7 +165,8 @@ class HistoryFilesTest {
 
     private List<PastEvent> select(String columns, String rows) throws SQLException {
         try (SqlEngine engine = new SqlEngine(1, 64, root.resolve("spill"))) {
-            return engine.select(PastEvent.getDefaultInstance(), "SELECT " + columns + " FROM " + rows + " ORDER BY viewer");
+            return engine.select(
+                    PastEvent.getDefaultInstance(), "SELECT " + columns + " FROM " + rows + " ORDER BY viewer");
         }
     }
 }

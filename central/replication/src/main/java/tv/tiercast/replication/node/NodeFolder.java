@@ -1,20 +1,19 @@
 package tv.tiercast.replication.node;
 
-import tv.tiercast.runtime.Address;
-import java.util.List;
-import tv.tiercast.replication.Member;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.ClusterSettings;
 import tv.tiercast.replication.Directory;
+import tv.tiercast.replication.Member;
 import tv.tiercast.replication.directory.Directories;
 import tv.tiercast.replication.store.DataFolder;
 import tv.tiercast.replication.store.NodeStore;
 import tv.tiercast.replication.wire.DirectoryFile;
-import tv.tiercast.replication.wire.DirectoryState;
+import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.Platform;

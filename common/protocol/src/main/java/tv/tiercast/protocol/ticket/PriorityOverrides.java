@@ -52,7 +52,8 @@ public record PriorityOverrides(ViewerOverrides columns) {
             next.addViewer(viewer).addPriority(priority == STOPPED ? REVOKED : priority);
         }
         copy(found < 0 ? before : before + 1, viewers().size(), next, stopped);
-        return new PriorityOverrides(next.setStopped(ByteString.copyFrom(stopped.toByteArray())).build());
+        return new PriorityOverrides(
+                next.setStopped(ByteString.copyFrom(stopped.toByteArray())).build());
     }
 
     /** A release that knows no stop reads such a row as revoked. */

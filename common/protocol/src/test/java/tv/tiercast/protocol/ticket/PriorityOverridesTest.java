@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 class PriorityOverridesTest {
     @Test
     void aReleaseThatKnowsNoStopReadsARevocation() {
-        assertThat(PriorityOverrides.NONE.with(5, STOPPED).columns().getPriorityList()).containsExactly(REVOKED);
+        assertThat(PriorityOverrides.NONE.with(5, STOPPED).columns().getPriorityList())
+                .containsExactly(REVOKED);
     }
 
     @Test

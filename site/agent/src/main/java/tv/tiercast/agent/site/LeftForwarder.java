@@ -1,7 +1,7 @@
 package tv.tiercast.agent.site;
 
-import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import tv.tiercast.protocol.site.MoveMark;
 

@@ -3,6 +3,7 @@ package tv.tiercast.agent.site;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.StartingRole;
+import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.site.Attach;
 
 /** When and how an agent asks the controllers for a site that it does not own. */
@@ -106,9 +107,9 @@ final class OwnershipClaimer {
     /** A controller has refused a claim. Returns whether our forwarder's note must say that the site has left it. */
     boolean onRefused(Owner owner) {
         boolean left = cause != null && owner.getEpoch() == ownership.highestEpoch() && knowsOwnerElsewhere();
-if (left) {
-leftForwarder.onMovedTo(owner.getViewerAddress());
-}
+        if (left) {
+            leftForwarder.onMovedTo(owner.getViewerAddress());
+        }
         return left;
     }
 
