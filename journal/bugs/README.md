@@ -38,6 +38,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [budget-reported-failed-but-applied](budget-reported-failed-but-applied.md): `budget` reported a refusal, and the budget took effect.
 - [burst-collapses-a-lane](burst-collapses-a-lane.md): A burst of channel changes collapsed a lane.
 - [bursty-group-looks-drained](bursty-group-looks-drained.md): A group that came in bursts looked drained.
+- [cancel-misses-an-unreported-site](cancel-misses-an-unreported-site.md): `budgets --cancel` missed a site that had yet to report.
 - [change-after-a-restore-loses-later-channels](change-after-a-restore-loses-later-channels.md): A change of the network after a restore lost later channels, sites and devices.
 - [changes-that-a-site-has-missed](changes-that-a-site-has-missed.md): Changes that a site has missed.
 - [channel-change-deepens-a-hold-down](channel-change-deepens-a-hold-down.md): A regrouping lowered a viewer that had just held the new group's tier.
@@ -49,6 +50,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [checker-misdates-slow-records](checker-misdates-slow-records.md): The checker misdated records behind a slow commit.
 - [claim-in-the-margin-blocks](claim-in-the-margin-blocks.md): A claim in the last 1% kept a lower priority waiting for good.
 - [claimants-read-as-retired-keys](claimants-read-as-retired-keys.md): A note's claimants were read as retired ticket keys.
+- [clear-before-the-report-is-lost](clear-before-the-report-is-lost.md): Enabling a tier or clearing a rule was undone after a restore.
 - [cleared-override-is-in-force-too-early](cleared-override-is-in-force-too-early.md): A cleared override is called `in_force` before the ledger follows.
 - [cleared-override-stays](cleared-override-stays.md): A cleared override stayed if the agent came up before the forwarder.
 - [client-keeps-dead-address-of-name](client-keeps-dead-address-of-name.md): Viewers kept reporting to the old address of their agent's name.
@@ -141,6 +143,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [holds-stand-still](holds-stand-still.md): Room was kept for over 10 s after an agent's clock stood still.
 - [hung-disk-stops-moving-shard](hung-disk-stops-moving-shard.md): A leader with a hung disk stops its shards.
 - [hung-forwarder-disk-looks-healthy](hung-forwarder-disk-looks-healthy.md): A forwarder with a hung disk freezes its sites unseen.
+- [init-awaits-no-site](init-awaits-no-site.md): `init` in place of a restore awaits no site.
 - [init-drops-standing-orders](init-drops-standing-orders.md): `init` in place of a restore dropped disabled tiers and channels' rules.
 - [interrupted-add-cannot-be-repeated](interrupted-add-cannot-be-repeated.md): A repeated `cluster add` handed out half a key folder.
 - [interrupted-renewal-wedges-keys](interrupted-renewal-wedges-keys.md): An interrupted renewal left a folder that no command could mend.
@@ -158,6 +161,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [large-ports-table-hangs-the-forwarder](large-ports-table-hangs-the-forwarder.md): An operator's whole export hung the forwarder while relays ran.
 - [large-site-on-a-thin-link-never-opens](large-site-on-a-thin-link-never-opens.md): A large site on a thin link never opened.
 - [late-controller-blinds-the-plan](late-controller-blinds-the-plan.md): A controller that got later blinded the plan.
+- [late-copy-through-a-restore](late-copy-through-a-restore.md): After a restore, a late copy of a numbered call undid a newer one.
 - [late-disk-loses-history](late-disk-loses-history.md): A history disk that was mounted late lost files.
 - [late-override-undoes-a-newer-one](late-override-undoes-a-newer-one.md): A late copy of the command's override undid a newer one.
 - [late-refusals-shut-nobody-out](late-refusals-shut-nobody-out.md): The report left out viewers that a cut-off had shut out.
@@ -215,6 +219,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [nobody-stands-in](nobody-stands-in.md): Nobody stood in when the forwarder died just before the owner.
 - [odd-address-kills-every-controller](odd-address-kills-every-controller.md): An odd address stopped the controllers for good.
 - [offloaded-bridge-goes-unnoticed](offloaded-bridge-goes-unnoticed.md): An offloaded bridge was not detected.
+- [old-agent-counts-as-the-report](old-agent-counts-as-the-report.md): A moved site's old agent counted as the site's report.
 - [old-disk-drops-stopped-monitors-reading](old-disk-drops-stopped-monitors-reading.md): An old forwarder disk ended a stopped monitor's reading.
 - [old-disk-ended-reading](old-disk-ended-reading.md): An old forwarder disk brought back an ended link reading.
 - [old-disk-never-catches-up](old-disk-never-catches-up.md): An old disk whose peers had been replaced never caught up.
@@ -325,6 +330,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [restless-reading-throttles-a-large-site](restless-reading-throttles-a-large-site.md): A restless reading held up the requests of a large site.
 - [restless-site-refuses-for-an-unmet-claim](restless-site-refuses-for-an-unmet-claim.md): A restless site refused joins for a claim that it never met.
 - [restore-after-agents-restart](restore-after-agents-restart.md): A restore lost newer channels and sites.
+- [restore-after-init-ignores-the-sites](restore-after-init-ignores-the-sites.md): A restore after an `init` ignored what the sites held.
 - [restore-after-key-rotation-parks-viewers](restore-after-key-rotation-parks-viewers.md): A restore refused the catalog after a rotation of ticket keys.
 - [restore-drops-repeated-revocation](restore-drops-repeated-revocation.md): A revocation after a restore was dropped when the site returned.
 - [restore-gives-a-moved-site-back](restore-gives-a-moved-site-back.md): A restore gave a moved site back to its old forwarder.
@@ -380,6 +386,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [screens-past-32-escape-their-line](screens-past-32-escape-their-line.md): Screens past the 32nd escaped their line.
 - [seal-doubles-a-commit](seal-doubles-a-commit.md): A commit took an extra sync wherever a log file ended.
 - [second-relay-cannot-find-the-agent](second-relay-cannot-find-the-agent.md): After an agent's takeover, the next relay never found the site.
+- [second-restore-loses-an-override](second-restore-loses-an-override.md): A second restore lost an override that was in force.
 - [second-restore-numbers-below-the-first](second-restore-numbers-below-the-first.md): A second restore numbered below the first, and its sites never opened.
 - [second-restore-parks-viewers](second-restore-parks-viewers.md): An agent that started after a restore could not hand the channels back.
 - [second-restore-undoes-revocation](second-restore-undoes-revocation.md): A backup of an unreported site undid later overrides there.

@@ -13,7 +13,7 @@ export function budgetsPage() {
   async function refresh() {
     const {budgets, unknown_sites: unknown} = await call('/v1/budgets');
     show(list,
-      unknown !== '' && el('p', {}, badge('warning', 'Some sites have no quorum, so their budgets may be out of date or missing.')),
+      unknown !== '' && el('p', {}, badge('warning', 'Some sites have no quorum or have yet to report, so their budgets may be out of date or missing.')),
       budgets.length === 0
         ? muted('No budget is known to stand or to be due.')
         : table(['State', 'Source', 'Sites', '>Budget', 'From', 'Until', 'By', 'Note'], budgets, cells));

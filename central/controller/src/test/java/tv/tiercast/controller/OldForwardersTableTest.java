@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.restore.Generations;
@@ -37,6 +38,7 @@ class OldForwardersTableTest {
         restarted.standby = true;
         cluster.run(8_000);
         assertThat(restarted.owns()).isFalse();
+        assertThat(SiteOrigins.isUnheard(cluster.operator(0).settings(), 0)).isTrue();
 
         cluster.world.network().healAll();
         cluster.await("the owner's report", () -> !cluster.read(0, 0, SiteView::isUnreported));

@@ -89,7 +89,7 @@ public final class BudgetsCommand extends ClientCommand {
         }
         if (!list.getUnknownSites().isEmpty()) {
             screen.line("Sites " + list.getUnknownSites()
-                    + " have no quorum, so their budgets may be out of date or missing.");
+                    + " have no quorum or have yet to report, so their budgets may be out of date or missing.");
         }
     }
 

@@ -80,6 +80,14 @@ public final class BudgetCalls {
                     .setNormalKbps(Budgets.baseKbps(index.site(site)))
                     .setCall(declaration.getCall());
             Turn turn = given.get(site);
+            if (turn != null && turn.generation() < backend.settings().getGeneration()) {
+                outcomes.put(
+                        site,
+                        refused(
+                                site,
+                                "its turn is from before a restore or a recovery; get a new one if the call still holds"));
+                return;
+            }
             if (turn == null && request.getSequence() == 0 && request.getDryRun()) {
                 turn = next.get().apply(site);
                 if (turn == null && kbps.isEmpty()) {
@@ -197,7 +205,8 @@ public final class BudgetCalls {
                 outcome.setReplaced(answer.getReplaced());
             }
             if (answer.getTookEffect() && answer.getState() != DeclarationOutcome.State.SUPERSEDED) {
-                outcome.setTurn(Turn.of(answer.getNewest()).text());
+                outcome.setTurn(Turn.of(answer.getNewest(), backend.settings().getGeneration())
+                        .text());
             }
             outcomes.put(answer.getSite(), outcome.build());
         }

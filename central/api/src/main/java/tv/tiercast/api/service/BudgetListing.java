@@ -47,9 +47,12 @@ public final class BudgetListing {
                 .sweepPatiently(
                         sites.stream().mapToInt(backend::shardOf),
                         page -> Query.newBuilder().setDeclarations(page));
+        Set<Integer> unreported = answers.values().stream()
+                .flatMap(answer -> answer.reply().getUnreportedList().stream())
+                .collect(Collectors.toSet());
         SiteSet unknown = SiteSet.of(sites.stream().mapToInt(site -> site).filter(site -> {
             ShardQueries.Answer answer = answers.get(backend.shardOf(site));
-            return answer == null || answer.stale();
+            return answer == null || answer.stale() || unreported.contains(site);
         }));
         Map<Call, List<SiteDeclaration>> calls = answers.values().stream()
                 .flatMap(answer -> answer.reply().getDeclarationsList().stream())

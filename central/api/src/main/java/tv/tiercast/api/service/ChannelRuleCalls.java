@@ -100,6 +100,7 @@ public final class ChannelRuleCalls {
         String region = request.getRegion();
         Predicate<ChannelRule> named = rule -> rule.getChannel() == channel
                 && (region.isEmpty() || Regions.key(rule.getRegion()).equals(Regions.key(region)));
+        TierCalls.requireReported(backend.settings());
         ChannelRules before = list();
         if (before.getRulesList().stream().noneMatch(named)) {
             spelling(region); // a mistyped one must not pass for success

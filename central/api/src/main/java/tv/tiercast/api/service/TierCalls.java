@@ -50,6 +50,7 @@ public final class TierCalls {
     /** Enabling a tier that is in service changes nothing. */
     public DisabledTiers enable(TierRequest request, String who) {
         DisabledTier tier = named(request.getChannel(), request.getKbps()).build();
+        requireReported(backend.settings());
         DisabledTiers before = list();
         return before.getTiersList().stream().noneMatch(other -> isSame(other, tier))
                 ? before

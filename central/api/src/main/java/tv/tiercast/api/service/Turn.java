@@ -9,6 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.BudgetEntry;
+import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -17,10 +18,11 @@ import tv.tiercast.runtime.BadInputException;
 /**
  * The place just after a source's newest declaration at a site, and before its next. Whoever steps in for a source takes
  * it, and so needs to know nothing of how the source numbers. It travels as text, since JavaScript rounds large numbers.
+ *
+ * @param generation in which it was given. A later one may have lost the calls that passed it.
  */
-record Turn(long sequence, int borrowed) {
-    private static final Turn FIRST = after(Declaration.getDefaultInstance());
-    private static final Pattern TEXT = Pattern.compile("([1-8]?\\d{1,18})\\.([1-9]\\d{0,8})");
+record Turn(long sequence, int borrowed, long generation) {
+    private static final Pattern TEXT = Pattern.compile("([1-8]?\\d{1,18})\\.([1-9]\\d{0,8})(?:@(\\d{1,18}))?");
 
     /** Reads these sites' next turns for the source. It is null where no leader with a quorum has answered. */
     static IntFunction<@Nullable Turn> next(Backend backend, String source, Collection<Integer> sites) {
@@ -28,13 +30,17 @@ record Turn(long sequence, int borrowed) {
                 .sweepPatiently(
                         sites.stream().mapToInt(backend::shardOf),
                         page -> Query.newBuilder().setDeclarations(page));
-        answers.values().removeIf(ShardQueries.Answer::stale);
+        Settings settings = backend.settings();
+        answers.values().removeIf(answer -> answer.stale() || settings.getGenerationDue());
+        long generation = settings.getGeneration();
         Map<Integer, Turn> turns = new HashMap<>();
         answers.values().stream()
                 .flatMap(answer -> answer.reply().getDeclarationsList().stream())
                 .filter(each -> each.getDeclaration().getSource().equals(source))
-                .forEach(each -> turns.put(each.getSite(), after(each.getDeclaration())));
-        return site -> answers.containsKey(backend.shardOf(site)) ? turns.getOrDefault(site, FIRST) : null;
+                .forEach(each -> turns.put(each.getSite(), after(each.getDeclaration(), generation)));
+        return site -> answers.containsKey(backend.shardOf(site))
+                ? turns.getOrDefault(site, after(Declaration.getDefaultInstance(), generation))
+                : null;
     }
 
     /** By site, those that a call names. */
@@ -46,21 +52,26 @@ record Turn(long sequence, int borrowed) {
                 if (!text.matches() || !entry.hasSite()) {
                     throw new BadInputException("a 'turn' goes with one 'site', and is copied from a dry run's answer");
                 }
-                turns.put(entry.getSite(), new Turn(Long.parseLong(text.group(1)), Integer.parseInt(text.group(2))));
+                turns.put(
+                        entry.getSite(),
+                        new Turn(
+                                Long.parseLong(text.group(1)),
+                                Integer.parseInt(text.group(2)),
+                                text.group(3) == null ? 0 : Long.parseLong(text.group(3))));
             }
         }
         return turns;
     }
 
-    private static Turn after(Declaration newest) {
-        return of(Budgets.after(newest, Declaration.getDefaultInstance()));
+    private static Turn after(Declaration newest, long generation) {
+        return of(Budgets.after(newest, Declaration.getDefaultInstance()), generation);
     }
 
-    static Turn of(Declaration declaration) {
-        return new Turn(declaration.getSequence(), declaration.getBorrowed());
+    static Turn of(Declaration declaration, long generation) {
+        return new Turn(declaration.getSequence(), declaration.getBorrowed(), generation);
     }
 
     String text() {
-        return sequence + "." + borrowed;
+        return sequence + "." + borrowed + (generation == 0 ? "" : "@" + generation);
     }
 }

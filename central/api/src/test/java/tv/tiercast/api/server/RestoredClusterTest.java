@@ -1,6 +1,7 @@
 package tv.tiercast.api.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,8 @@ import org.junit.jupiter.api.io.TempDir;
 import tv.tiercast.api.model.Backup;
 import tv.tiercast.api.setup.ClusterInit;
 import tv.tiercast.api.wire.JsonFiles;
+import tv.tiercast.config.network.NetworkFile;
+import tv.tiercast.protocol.config.ChannelConfig;
 
 class RestoredClusterTest {
     private static final String OVERRIDE = "/v1/sites/0/priorities/7";
@@ -43,6 +46,31 @@ class RestoredClusterTest {
                                 .asLong())
                         .isEqualTo(restored + 1);
             }
+        }
+    }
+
+    @Test
+    void nothingPassesForKnownThatAnUnreportedSiteMayContradict(@TempDir Path folder) throws Exception {
+        try (ThreeControllers cluster = new ThreeControllers(folder)) {
+            restore(cluster, cluster.get("/v1/backup").body(), folder);
+            String lateCopy = "{'source': 'noc', 'budgets': [{'site': 0, 'kbps': 12345, 'turn': '1.1'}]}";
+            ChannelConfig channel = NetworkFile.read(Path.of("../../examples/network/network.yaml"))
+                    .getChannels(0);
+            String tier = "/v1/disabled-tiers/" + channel.getNumber() + "/"
+                    + channel.getTiers(0).getKbps();
+            String rules = "/v1/channel-rules/" + channel.getNumber();
+
+            assertSoftly(softly -> {
+                softly.assertThat(cluster.get("/v1/budgets")
+                                .json()
+                                .path("unknown_sites")
+                                .asText())
+                        .startsWith("0");
+                softly.assertThat(cluster.call("POST", "/v1/budgets", lateCopy).body())
+                        .contains("before a restore");
+                softly.assertThat(cluster.call("DELETE", tier, "").body()).contains("have not reported");
+                softly.assertThat(cluster.call("DELETE", rules, "").body()).contains("have not reported");
+            });
         }
     }
 

@@ -17,6 +17,7 @@ import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.restore.LostSettings;
+import tv.tiercast.controller.site.OutdatedTables;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.ControllerFrame;
@@ -242,6 +243,9 @@ final class LinkLane implements LinkHandler {
         SiteKeys kept = message.getKeptKeys();
         // The table that an agent has not read comes with the keys that an earlier one kept.
         boolean unheard = fleet.originOf(site).hasUnheard()
+                && !message.getMovedAway()
+                && !OutdatedTables.isBehind(
+                        message, fleet.originOf(site).getUnheard().getOpener())
                 && (kept.hasSealed()
                         || (message.hasAttach() && !message.getAttach().getTableUnread()));
         if (unheard

@@ -33,10 +33,15 @@ public final class SiteOrigins {
     }
 
     /** Makes the site's state unknown until it has reported in this generation. */
-    public static void await(Map<Integer, SiteOrigin> origins, int site, long generation, long overridesVersion) {
+    public static void await(
+            Map<Integer, SiteOrigin> origins,
+            int site,
+            long generation,
+            long overridesVersion,
+            long ticketKeysVersion) {
         SiteOrigin.Builder origin = edit(origins, site).setAwaitedIn(generation);
         if (!origin.hasUnheard()) {
-            origin.getUnheardBuilder().setFromVersion(overridesVersion);
+            origin.getUnheardBuilder().setFromVersion(overridesVersion).setFromTicketKeysVersion(ticketKeysVersion);
         }
         origins.put(site, origin.build());
     }
@@ -122,7 +127,7 @@ public final class SiteOrigins {
             }
             // The lost cluster may have had it.
             if (!before.containsKey(site) && edit(origins, site).getAwaitedIn() < settings.getGeneration()) {
-                await(origins, site, settings.getGeneration(), overrides.getOrDefault(site, 0L));
+                await(origins, site, settings.getGeneration(), overrides.getOrDefault(site, 0L), 0);
             }
         }
         return in(settings, origins).setTicketKeysVersion(settings.getTicketKeysVersion() + 1);

@@ -204,6 +204,9 @@ public final class Queries implements QueryHandler {
     }
 
     private static void declarations(SiteView site, Reply.Builder reply) {
+        if (site.isUnreported()) {
+            reply.addUnreported(site.ledger().site());
+        }
         Owner opener = site.lastOpener();
         if (opener.getEpoch() != 0) {
             reply.addOpenersBuilder()

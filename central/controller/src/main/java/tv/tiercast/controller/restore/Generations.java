@@ -5,11 +5,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import tv.tiercast.controller.operator.FormerVersions;
+import tv.tiercast.controller.operator.LastOpener;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.site.SiteSettings;
 
 /**
  * A generation begins whenever the controllers may have lost history. Every site must then report, and versions go on
@@ -30,6 +32,12 @@ public final class Generations {
     static boolean isRecent(Settings settings, long wallMs) {
         return settings.getGenerationDue()
                 || (settings.getGeneration() != 0 && wallMs - FIRST_MS < settings.getGeneration() + RECENT_MS);
+    }
+
+    /** Whether the site had these from a generation that began after all that the controllers have. Its counters are then of another history. */
+    static boolean isOfLaterOne(SiteSettings kept, SiteOrigin origin) {
+        long ours = origin.getUnheard().getFromTicketKeysVersion();
+        return ours != 0 && kept.getKeysVersion() - kept.getOverridesVersion() > Math.max(ours, FIRST_MS * 1_000);
     }
 
     /** About when the present generation began; 0 if there is none. */
@@ -71,7 +79,19 @@ public final class Generations {
         Map<Integer, Long> overrides = SiteOrigins.overridesVersions(settings);
         SiteOrigins.ageRulings(origins, settings.getTicketKeysVersion());
         for (SiteConfig site : settings.getConfig().getSitesList()) {
-            SiteOrigins.await(origins, site.getId(), generation, overrides.getOrDefault(site.getId(), 0L));
+            SiteOrigins.await(
+                    origins,
+                    site.getId(),
+                    generation,
+                    overrides.getOrDefault(site.getId(), 0L),
+                    settings.getTicketKeysVersion());
+        }
+        for (LastOpener opener : settings.getRestoredOpenersList()) {
+            SiteOrigin.Builder origin = SiteOrigins.edit(origins, opener.getSite());
+            if (origin.hasUnheard()) {
+                origin.getUnheardBuilder().setOpener(opener.getOwner());
+                origins.put(opener.getSite(), origin.build());
+            }
         }
         return FormerVersions.add(
                         SiteOrigins.in(settings, origins), settings.getConfig().getVersion(), generation)

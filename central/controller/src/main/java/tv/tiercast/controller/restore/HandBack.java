@@ -159,7 +159,11 @@ final class HandBack {
         long keptVersion = copy.getOverridesVersion();
         int site = origin.getSite();
         SiteOverrides ours = overrides.getOrDefault(site, SiteOverrides.getDefaultInstance());
-        if (keptVersion <= (origin.hasUnheard() ? origin.getUnheard().getFromVersion() : ours.getVersion())) {
+        boolean counted =
+                keptVersion > (origin.hasUnheard() ? origin.getUnheard().getFromVersion() : ours.getVersion());
+        boolean forked =
+                Generations.isOfLaterOne(copy, origin) && !kept.columns().equals(ours.getOverrides());
+        if (!counted && !forked) {
             return;
         }
         Set<Long> edited = new TreeSet<>(origin.getUnheard().getEditedViewersList());
@@ -183,7 +187,8 @@ final class HandBack {
                 site,
                 SiteOverrides.newBuilder()
                         .setSite(site)
-                        .setVersion(Math.max(keptVersion, ours.getVersion()) + (edited.isEmpty() ? 0 : 1))
+                        .setVersion(Math.max(keptVersion, ours.getVersion())
+                                + (edited.isEmpty() && keptVersion > ours.getVersion() ? 0 : 1))
                         .setOverrides(merged.columns())
                         .build());
     }

@@ -27,8 +27,11 @@ record Offers(boolean recovery, List<SealedCatalog> catalogs, Map<Integer, SiteK
         Map<Integer, SiteSettings> genuine = open(settings, wallMs);
         Settings begun = begun(SiteOrigins.dated(settings), genuine, wallMs);
         HandBack handBack = new HandBack(begun);
+        // A cluster that was made anew goes by its file. A restored one has none, and may follow such a cluster.
+        boolean restored = begun.getGeneration() != 0 && !begun.getRecovered();
+        Map<Integer, SiteOrigin> origins = SiteOrigins.of(begun);
         for (SealedCatalog catalog : catalogs) {
-            if (catalog.getFounding() == settings.getFounding()) {
+            if (catalog.getFounding() == settings.getFounding() || restored) {
                 handBack.takeCatalog(catalog.getConfig(), Seals.allowsParking(catalog, settings, wallMs));
             } else {
                 handBack.takeOrders(catalog.getConfig());
@@ -36,7 +39,12 @@ record Offers(boolean recovery, List<SealedCatalog> catalogs, Map<Integer, SiteK
         }
         sites.forEach((site, kept) -> {
             SiteSettings opened = genuine.get(site);
-            if (opened != null && opened.getFounding() == settings.getFounding()) {
+            if (opened != null
+                    && (opened.getFounding() == settings.getFounding()
+                            || (restored
+                                    && Generations.isOfLaterOne(
+                                            opened,
+                                            SiteOrigins.edit(origins, site).build())))) {
                 handBack.takeSite(
                         opened,
                         kept.getOverrides().toBuilder()

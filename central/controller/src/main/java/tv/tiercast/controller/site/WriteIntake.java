@@ -65,7 +65,7 @@ final class WriteIntake {
         boolean inherited = log.hasInheritedOwner() && rival.equals(present);
         if (!(inherited || policy.allows(attach, rival, owner.listenedInVainMs(), owner.hasForwarder()))
                 || mustWait(attach, present)
-                || isLeftBehind(attach, message.getTableTerms().getEpoch())) {
+                || isLeftBehind(message)) {
             agents.reply(origin, ToSite.newBuilder().setGranted(present));
             return message.getRelay();
         }
@@ -161,16 +161,13 @@ final class WriteIntake {
         warn("its agent has written a record that cannot be stored: " + detail);
     }
 
-    /** A forwarder that the site has left keeps its table. Only a whole log would make up for what that lacks. */
-    private boolean isLeftBehind(Attach attach, long tableEpoch) {
+    /** Only a whole log would make up for what an outdated table lacks. */
+    private boolean isLeftBehind(FromSite message) {
         Owner last = log.lastOpener();
-        boolean behind = tableEpoch != 0
-                && tableEpoch < last.getEpoch()
-                && attach.getStandby()
-                && !attach.getViewerAddress().equals(last.getViewerAddress())
+        boolean behind = OutdatedTables.isBehind(message, last)
                 && log.awaitsClaim(host.node().fleet());
         if (behind) {
-            warn("the agent at " + attach.getViewerAddress() + " has an outdated table, so the one at "
+            warn("the agent at " + message.getAttach().getViewerAddress() + " has an outdated table, so the one at "
                     + last.getViewerAddress() + " is awaited. If that is gone, start this one with --role take_over");
         }
         return behind;

@@ -30,6 +30,7 @@ import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.ticket.RevokedTokens;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Placement;
+import tv.tiercast.testing.OpenBug;
 
 class OffersTest {
     private static final TicketKey FIRST_KEY = MasterKeys.generate(1, () -> 7);
@@ -314,6 +315,36 @@ class OffersTest {
 
         Settings taken = add(new Offers(false, List.of(), Map.of(0, kept.build()), List.of()), restored);
         assertThat(SettingsEdits.overridesOf(taken, 0).get(1)).isEqualTo(PriorityOverrides.STOPPED);
+    }
+
+    @Test
+    void anOverrideOutlastsTheRestoreOfABackupThatHasCountedFurther() {
+        Settings laterBackup = ruled(backedUp, 1, Priority.PREMIUM);
+        Settings lost = ruled(withSiteOf(backedUp, 0, restored), 2, PriorityOverrides.REVOKED);
+
+        Settings taken = withSiteOf(lost, 0, Generations.restored(laterBackup));
+        assertThat(SettingsEdits.overridesOf(taken, 0).get(2)).isEqualTo(PriorityOverrides.REVOKED);
+    }
+
+    @Test
+    void aRestoreTakesBackWhatAClusterThatWasMadeAnewHasSent() {
+        Settings anew = withCatalogOf(backedUp, SettingsEdits.first(network(3, 5_000), FIRST_KEY, ByteString.EMPTY));
+        Settings lost = ruled(SettingsEdits.withConfig(anew, network(4, 2_000)), 2, Priority.PREMIUM);
+
+        Settings taken = withSiteOf(lost, 0, withCatalogOf(lost, restoredAt(NOW_MS + 60_000)));
+        assertThat(contents(taken)).isEqualTo(contents(lost));
+        assertThat(SettingsEdits.overridesOf(taken, 0).get(2)).isEqualTo(Priority.PREMIUM);
+    }
+
+    @Test
+    void aRulingOfAClusterThatWasMadeAnewOutlastsALateSite() {
+        Settings lost = ruled(ruled(backedUp, 1, Priority.PREMIUM), 2, Priority.PREMIUM);
+        Settings anew = SettingsEdits.first(network(2, 5_000), FIRST_KEY, ByteString.EMPTY);
+
+        Settings taken = withSiteOf(lost, 0, ruled(anew, 3, PriorityOverrides.REVOKED));
+        OpenBug.breaks(
+                "The lost cluster's overrides replace the new one's.",
+                () -> assertThat(SettingsEdits.overridesOf(taken, 0).get(3)).isEqualTo(PriorityOverrides.REVOKED));
     }
 
     @Test

@@ -100,7 +100,7 @@ final class OwnershipClaimer {
     }
 
     /** Whether the site's real table is at another forwarder. Controllers that have lost history must then wait for that one. */
-    private boolean hasMovedAway() {
+    boolean hasMovedAway() {
         return !seizing && (leftForwarder.isLeftFor(lane.viewerAddress()) || knowsOwnerElsewhere());
     }
 

@@ -259,6 +259,7 @@ final class SiteRecords {
     /** Adds what controllers that have lost history may need back. */
     FromSite.Builder withKept(FromSite.Builder message) {
         return message.setKeptKeys(site.keyring.kept())
+                .setMovedAway(site.claimer.hasMovedAway())
                 .setTableTerms(steward.tableTerms())
                 .setPortsVersion(site.lane.forwarder().portsOf(site.id).getVersion())
                 .setKeepsCatalog(site.lane.controllers().keepsCatalog());
