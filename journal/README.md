@@ -220,6 +220,7 @@ Read these first. They shaped the product most.
 - [checking-the-chain](checking-the-chain.md): Each rule of the checker got a successor for sites that plan.
 - [checking-one-path](checking-one-path.md): Allowances that had outlived their reason were taken out.
 - [the-agents-tests-on-the-chain](the-agents-tests-on-the-chain.md): The agent's tests ran on both ways of planning until one was deleted.
+- [judging-the-checks](judging-the-checks.md): A second reader's verdict on each check that could not fail, or had been changed.
 - [the-labs-cost](the-labs-cost.md): What the lab's viewers cost, and when a run is no measurement.
 
 ## Bugs

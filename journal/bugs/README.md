@@ -82,6 +82,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [dead-forwarder-darkens-its-sites](dead-forwarder-darkens-its-sites.md): A dead forwarder darkens its sites.
 - [dead-lowest-tier-keeps-its-viewers](dead-lowest-tier-keeps-its-viewers.md): Viewers stayed on a dead or disabled lowest tier, and were put on one.
 - [dearer-ladder-drops-a-divided-line](dearer-ladder-drops-a-divided-line.md): A slightly dearer ladder dropped every screen of a divided line.
+- [delivered-request-is-refused-after-an-old-disk](delivered-request-is-refused-after-an-old-disk.md): A request that had been delivered was refused after an old disk.
 - [departed-viewers-fill-the-site](departed-viewers-fill-the-site.md): Viewers that had left filled the site.
 - [device-with-capitals-refuses-every-box](device-with-capitals-refuses-every-box.md): A capital in a device's name refused all its boxes.
 - [directories-queue-behind-a-slow-disk](directories-queue-behind-a-slow-disk.md): Directories queued without bound behind a slow disk.

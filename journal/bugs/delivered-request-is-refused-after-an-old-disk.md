@@ -1,0 +1,12 @@
+# A request that had been delivered was refused after an old disk
+
+This is open, and traced only in part.
+
+**Found by** the `reader`, a model, in one of 606 fresh seeds at `17e30797`: `tiercast simulate --mix lines --seed 640338`. Later code may play that seed differently.
+
+**How it showed.** A partition inside the site began at 2.85 s. A channel change was delivered at 3.19 s, but its viewer was not told. The forwarder died at 4.5 s, and returned on an old disk at 14 s.
+The opening put the viewer back on its former channel, and the request was then refused for budget. The checker reports that a refused request took effect, and that another viewer lost its group without leaving.
+
+**Likely cause.** The confirmation never reached the owner. An owner [plans again what it never answered](opening-carries-out-what-nobody-was-told.md), even if the forwarder had delivered it. `OpeningTest.aJoinThatAnOldDiskLostBeforeItWasConfirmedIsPlannedAgainOrRefusedForGood` accepts that, and the checker does not.
+
+**What is undecided.** The owner cannot tell a lost install from a lost confirmation. Carrying the request out can park someone for a join that was never delivered, and refusing it takes back a delivery that nobody had heard of. No fix was tried, and the checker was given no excuse.
