@@ -29,6 +29,7 @@ I ran no real processes, so verdicts on those tests rest on reading.
 | KC16 | Answered | The check no longer asks who plans. Its README now states the wider reckoning of a refusal, which `FreeChangeTest` holds the planner to. `390fb69d` narrowed that excuse, and did not widen it. |
 
 **Why the allowances of KC5 and KC15 stay.** I judged 606 fresh seeds of `default`, `fallback`, `lines`, `restore` and `tight` a second time with all of them off, and no seed needed any. That is too few to delete them.
+As a control, the stories of the unseen cut and the lease fail with those switches. That of the unseen raise does not, so the experiment says little about it.
 Each describes something that a right product does, and that of KC15 was added for one rare seed. Without them the checker would fail right runs now and then, real ones included. So each got a stated reason in place of removal.
 
 ## Tests that changed since 0.5.0
