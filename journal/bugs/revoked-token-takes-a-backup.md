@@ -8,6 +8,7 @@
 
 **Fix.** Three calls would outlast a revocation: a backup, a grant and a revocation. For those the key folder vouches for nothing. The token must be confirmed, or come with a `Permit`, which is the time of day signed with the authority's key or that controller's own. Whoever has either can do anything already.
 The command signs by itself when its profile lies beside such a key, so the manual's steps have not changed.
+My first version missed a recovery, whose third copy may lack a revocation too. Any token then needs the permit until the sites have reported.
 
 **Options that lost,** on reading.
 

@@ -110,6 +110,14 @@ public final class RestoredTokens {
         }
     }
 
+    /** Whether a site may yet say that this token was revoked. A recovery lets every token work meanwhile. */
+    static boolean isInDoubt(String name, Settings settings) {
+        return (settings.getRecovered() && !haveReported(settings))
+                || Backend.accessOf(settings).getTokensList().stream()
+                        .anyMatch(token ->
+                                token.getAwaitsSites() && token.getName().equals(name));
+    }
+
     /** Sites that an operator has given up count as having reported, if any other has. */
     static boolean haveReported(Settings settings) {
         return SiteOrigins.inDoubt(settings).size() == 0

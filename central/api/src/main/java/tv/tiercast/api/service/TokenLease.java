@@ -83,8 +83,7 @@ public final class TokenLease {
 
     /** Throws if a site that has not reported may know the token of this name as revoked, even if the key folder has it. */
     public void requireReported(String name) {
-        if (backend.access().getTokensList().stream()
-                .anyMatch(token -> token.getAwaitsSites() && token.getName().equals(name))) {
+        if (RestoredTokens.isInDoubt(name, backend.settings())) {
             throw unreported(NEEDS_KEY);
         }
     }
@@ -97,8 +96,8 @@ public final class TokenLease {
     private ApiException unreported(String remedy) {
         return new ApiException(
                 401,
-                "controller " + backend.id() + " was restored, and not every site has said which tokens were revoked"
-                        + remedy);
+                "controller " + backend.id()
+                        + " was restored or recovered, and not every site has said which tokens were revoked" + remedy);
     }
 
     private boolean isVouchedFor(TokenHash token) {

@@ -95,6 +95,17 @@ class RestoredTokensTest {
     }
 
     @Test
+    void afterARecoveryEveryTokenIsInDoubtUntilTheSitesHaveReported() {
+        Settings.Builder recovered = with(FIRST).toBuilder().setGeneration(9).setRecovered(true);
+        SiteOrigin.Builder site =
+                recovered.addSiteOriginsBuilder().setAwaitedIn(9).setUnheard(UnheardOverrides.getDefaultInstance());
+        assertThat(RestoredTokens.isInDoubt("first", recovered.build())).isTrue();
+
+        site.clearUnheard();
+        assertThat(RestoredTokens.isInDoubt("first", recovered.build())).isFalse();
+    }
+
+    @Test
     void restoredTokensWaitForEverySiteThatIsNotGivenUpAndForOneAtLeast() {
         SiteOrigin heard = SiteOrigin.newBuilder().setAwaitedIn(9).build();
         SiteOrigin awaited = heard.toBuilder()
