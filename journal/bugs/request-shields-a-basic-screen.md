@@ -12,4 +12,4 @@ The tester proposed to lower nobody while any screen of a line waits. On a port 
 
 **Test.** `CrowdedLineTest.aScreenThatWaitsForAnAnswerHasNoBetterMateLoweredInItsPlace`.
 
-That test also passed with the fix cut out, since a line that loses nothing waits for a screen that is between reports. `itsReportsStillShowWhatTheLineCarries` adds loss, and fails without the fix.
+That test also passed with the fix cut out, since a line that loses nothing waits for a screen that is between reports. A second try, with loss and weak Wi-Fi, passed without it too, since a line's rate for raises reads every screen's reports. `norHasItWhereBothReportOnlyWhatTheyReceive` uses paced screens, and fails without the fix.
