@@ -52,11 +52,12 @@ and they looked prompt. So after a sleep no report counts until its viewer has t
 
 - A client that is not told of a sleep, and meets a *new* agent within a second of waking, dates its last measurement anew.
   The agent cannot tell that from a join. `Viewer` and the examples notice sleeps; the client of 0.1.0 does not.
-- A clock that gains just as fast as its path slows shows no change of lateness, and can hide up to a second. Planning at the site was expected to absorb that, but the
-  installer still lets a record use the whole 5 s. Dating every report earlier by a twelfth of the time since its viewer was told the clock, up to
-  a second, would cover it. It takes a second of every viewer's window, and one whose reports stay late was no longer followed down, so it was left out.
-- Reports that take 3 s leave 0.9 s of the window, which the allowance for slew uses up between readings. A reading takes as long as a report, so more of them would not do.
-- A sleep that stops the wall clock too, as a paused virtual machine's may, is not noticed for records already in a socket.
+- A clock that gains just as fast as its path slows shows no change of lateness. We had thought that it hides a second at most, but both can grow for as long as the slew lasts.
+  We tried dating every report earlier by a twelfth of the time since its viewer was told the clock, up to a second. That passes the tests of clocks and slow paths, but takes a second of every viewer's window, and covers only the first 12 s.
+  A true bound needs a new reading every 12 s from every viewer, and each reading refuses the request that it overtakes. So it was left out.
+- Reports that take 3 s leave 0.9 s of the window, which the allowance for slew uses up between readings. We tried a new reading every 2 s for such viewers. They then stayed measured,
+  but that brings back the recalls of the wrong guess above, and fails `aViewerOnACongestedPathIsSeldomAskedForAHello`.
+- A sleep that stops the wall clock too [is now noticed](bugs/sleep-stops-the-wall-clock-too.md), but not for records already in a socket.
 - The checker dates deliveries by the forwarder's clock, so no seed slews or stops that one.
 
 ## Late raises after late reports

@@ -14,6 +14,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [appender-swallows-lost-rows](appender-swallows-lost-rows.md): Rows could vanish from a minute that counted as whole.
 - [arguments-garbled-without-locale](arguments-garbled-without-locale.md): Without a locale, a name with an accent was garbled.
 - [asking-again-lowers-the-asker](asking-again-lowers-the-asker.md): A viewer that asked for the channel that it had was lowered.
+- [asking-again-undoes-a-move-down](asking-again-undoes-a-move-down.md): A request for the same channel undid a move down that it crossed.
 - [audit-forgets-budgets-of-removed-site](audit-forgets-budgets-of-removed-site.md): Removing a site took its budgets out of the audit trail.
 - [backup-lacks-confirmed-budgets](backup-lacks-confirmed-budgets.md): A backup without a quorum lacked confirmed budgets.
 - [bad-last-batch-passes-for-torn](bad-last-batch-passes-for-torn.md): A bad byte in a log's last batch passed for a torn write.

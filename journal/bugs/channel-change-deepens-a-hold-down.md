@@ -6,6 +6,7 @@
 
 **Fix.** It now counts, for a viewer that reports its capacity.
 
-**Another is open.** Until the first survey after its request, a newcomer counts as unmeasured, so a regrouping cannot take it up. We cannot say which of the two those runs met.
+**Another is open.** Until the first survey after its request, a newcomer counts as unmeasured, so a regrouping cannot take it up. The next survey raises it. We cannot say which of the two those runs met.
+The planner could keep the request's link state until then. We did not build that: the state may rest on an undated report, which must raise nobody, and a request does not say so.
 
-**Tests.** `HoldDownTest.norFromOneThatItHeldBeforeAChannelChange`.
+**Tests.** `HoldDownTest.norFromOneThatItHeldBeforeAChannelChange`, and the expected failure `RegroupingTest.soItDoesBeforeItsFirstSurvey`.

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.testing.OpenBug;
 
 /** A channel has all the groups that max_groups allows. */
 class RegroupingTest {
@@ -32,6 +33,24 @@ class RegroupingTest {
         site.run(500);
 
         assertThat(List.of(site.kbps(2), site.kbps(3))).containsOnly(1_500);
+    }
+
+    @Test
+    void soItDoesBeforeItsFirstSurvey() {
+        TestSite site = new TestSite(SmallLineups.lineup(2, LADDER), 100_000);
+        site.join(1, 1, BASIC, 400);
+        site.join(2, 1, CRITICAL, 800);
+        long delivered = site.ledger.version();
+        site.settle(Work.of(List.of(site.request(3, 1, "tv", STANDARD, LinkState.of(1_500, 0)))));
+
+        site.report(2, LinkState.of(1_500, 0));
+        site.takeSurveyAsOf(delivered);
+        site.commit(Work.NONE);
+
+        assertThat(site.kbps(2)).isEqualTo(1_500);
+        OpenBug.breaks(
+                "A regrouping takes a newcomer for unmeasured until its first survey, and lowers it.",
+                () -> assertThat(site.kbps(3)).isEqualTo(1_500));
     }
 
     @ParameterizedTest

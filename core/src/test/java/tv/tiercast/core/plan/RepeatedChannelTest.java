@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.core.plan.SmallLineups.lineup;
 import static tv.tiercast.protocol.ledger.Priority.BASIC;
 import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
+import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,19 @@ class RepeatedChannelTest {
         assertThat(site.join(1, 1, CRITICAL, 1000).getChangesList())
                 .extracting(Change::getKbps)
                 .containsExactly(1000);
+    }
+
+    @Test
+    void aRequestThatCrossesAMoveDownDoesNotUndoIt() {
+        TestSite falling = new TestSite(SmallLineups.lineup(4, new int[] {1_000, 5_000}), 100_000);
+        falling.join(1, 1, STANDARD, 5_000);
+        falling.report(1, LinkState.of(1_000, 0));
+        falling.takeSurveyAsOf(falling.ledger.version());
+        falling.commit(Work.NONE);
+
+        falling.settle(Work.of(List.of(falling.request(1, 1, "tv", STANDARD, LinkState.of(5_000, 0)))));
+
+        assertThat(falling.kbps(1)).isEqualTo(1_000);
     }
 
     @Test

@@ -255,6 +255,13 @@ final class TestSite {
         }
     }
 
+    /** One that was made when no later record had been delivered. */
+    void takeSurveyAsOf(long version) {
+        measurements.accept(
+                ledger.owner().getClockId(),
+                nextSurvey().toBuilder().setSurveyedVersion(version).build());
+    }
+
     Survey nextSurvey() {
         Survey.Builder listing = Survey.newBuilder().setFull(surveys++ == 0).setOldestMeasurementMs(nowMs - 3000);
         timeSilences();

@@ -323,8 +323,8 @@ public final class Draft {
      */
     private int mostForAskerKbps(Seat asker) {
         boolean proven = asker.isMeasured() && !LinkState.has(asker.link, LinkState.UNPROVEN);
-        int slot = proven ? Ledger.NONE : slotOnChannel(asker);
-        if (slot != Ledger.NONE) {
+        int slot = slotOnChannel(asker);
+        if (slot != Ledger.NONE && (!proven || isMovingForLink(slot))) {
             return ledger.kbps(slot);
         }
         Ladder ladder = links.oldestMs() == Long.MAX_VALUE ? lineup.ladder(asker.channel) : null;
@@ -334,6 +334,12 @@ public final class Draft {
         }
         int options = open & ladder.options(asker.device, asker.ceilingKbps);
         return options == 0 ? LinkState.NO_CEILING : ladder.kbps(31 - Integer.numberOfLeadingZeros(options));
+    }
+
+    /** A request's state is made for the tier that was delivered, so it would undo such a move. */
+    private boolean isMovingForLink(int slot) {
+        Reason reason = ledger.reason(slot);
+        return ledger.number(slot) > links.surveyedVersion() && (reason == Reason.OWN_LINK || reason == Reason.LOSS);
     }
 
     /** Works out a seat's preference, and returns it. */

@@ -17,7 +17,7 @@ class ClockSyncTest {
     void soTheyAreIfTheDelayGrowsWithTheLead() {
         OpenBug.breaks(
                 "A clock that gains just as fast as its path slows shows no change of lateness.",
-                () -> assertDatedNoLater(measuredMs -> Math.min(900, measuredMs / 12)));
+                () -> assertDatedNoLater(measuredMs -> measuredMs / 12));
     }
 
     private static void assertDatedNoLater(LongUnaryOperator delayMsAt) {
