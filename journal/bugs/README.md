@@ -414,6 +414,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [sleeper-never-finds-moved-agent](sleeper-never-finds-moved-agent.md): A viewer that slept while its only agent moved never found it.
 - [slight-shared-loss-hides-a-narrow-line](slight-shared-loss-hides-a-narrow-line.md): Slight shared loss hid a narrow line.
 - [slow-answer-in-a-takeover](slow-answer-in-a-takeover.md): An answer came after 5 s in the independent check's takeovers.
+- [slow-disk-delivers-a-late-move](slow-disk-delivers-a-late-move.md): A slow disk delivers a move after its deadline.
 - [slow-disks-block-withdrawals](slow-disks-block-withdrawals.md): With slow disks, cuts worked but no withdrawal did.
 - [slow-follower-probed](slow-follower-probed.md): A follower with slow syncs was probed, and so missed a sync.
 - [slow-leader-shows-as-no-quorum](slow-leader-shows-as-no-quorum.md): A slow leader showed as a lost quorum.
