@@ -31,7 +31,7 @@ public final class Datagrams {
     public static final int LONGEST_TRAIN = 28;
 
     private static final int SITE_AT = 1;
-    private static final int VIEWER_AT = 5;
+    public static final int VIEWER_AT = 5;
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle TAG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);

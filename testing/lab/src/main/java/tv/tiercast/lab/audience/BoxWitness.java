@@ -36,7 +36,9 @@ import tv.tiercast.runtime.Network;
  */
 public final class BoxWitness {
     /** Where the relay is told that the agent is. A run with video has a network to itself. */
-    public static final Address ADDRESS = Address.loopback(7500);
+    public static final Address ADDRESS = new Address("127.0.0.2", 7500);
+
+    private static final Address ANY_PORT = new Address(ADDRESS.host(), 0);
 
     private static final long REPORTS_KEPT_US = 8_000_000;
 
@@ -93,8 +95,8 @@ public final class BoxWitness {
 
         Tap(int index, Network network, Loop loop) {
             this.index = index;
-            towardsAgent = network.bind(Address.loopback(0), loop, (from, data, length) -> fromAgent(data, length));
-            towardsRelay = network.bind(index == 0 ? ADDRESS : Address.loopback(0), loop, this::fromRelay);
+            towardsAgent = network.bind(ANY_PORT, loop, (from, data, length) -> fromAgent(data, length));
+            towardsRelay = network.bind(index == 0 ? ADDRESS : ANY_PORT, loop, this::fromRelay);
         }
 
         private void fromRelay(InetSocketAddress from, byte[] data, int length) {

@@ -15,6 +15,7 @@ import tv.tiercast.lab.population.ViewerProfile;
 import tv.tiercast.lab.scenario.Action;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.protocol.GroupAddress;
+import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
 
@@ -27,6 +28,7 @@ public final class VideoNetwork {
     static final String FEED = "feed";
     static final int HEAD_END = GroupAddress.parseSource("10.200.0.1");
 
+    private static final int UDP_HEADER_BYTES = 8;
     private static final int MOST_SITES = 8;
     private static final int MOST_VIEWERS = 1_000;
     private static final int MOST_SECONDS = 600;
@@ -117,7 +119,20 @@ public final class VideoNetwork {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        keepBoxesBehindTheWitness();
         new Clips(population.scenario(), folder).encode();
+    }
+
+    /** The forwarder tells the relay where the agents really are, so that way is closed to its datagrams. */
+    private void keepBoxesBehindTheWitness() {
+        String witness = BoxWitness.ADDRESS.host();
+        int viewerAtBit = (UDP_HEADER_BYTES + Datagrams.VIEWER_AT) * Byte.SIZE;
+        StringBuilder rules = new StringBuilder("table ip witness { chain input { type filter hook input priority 0;");
+        for (ViewerProfile box : population.boxes()) {
+            rules.append(" iif lo ip saddr != %s ip daddr != %s meta l4proto udp @th,%s,64 %s drop;"
+                    .formatted(witness, witness, viewerAtBit, box.id()));
+        }
+        Programs.run(List.of("nft", rules + " }; }"));
     }
 
     /** The viewers whose pictures are received and judged. */
