@@ -48,7 +48,8 @@ class PlannedWorkIT {
             eventually(() -> assertThat(listed(cluster)).hasSize(2).isEqualTo(before));
             tiercast.run("budgets", "--cancel", before.get(1).getSource());
             assertThat(listed(cluster)).containsExactly(before.get(0));
-            tiercast.start("budgets", "--cancel", before.get(1).getSource()).ends(1);
+            // No site has reported since the restore, so any of them may still hold that source.
+            tiercast.run("budgets", "--cancel", before.get(1).getSource()).says("site 3: pending");
         }
     }
 
@@ -92,6 +93,7 @@ class PlannedWorkIT {
                 .extracting(Alarm::getName)
                 .contains("viewers_parked")
                 .doesNotContain("maintenance"));
+        cluster.tiercast.start("budgets", "--cancel", source).ends(1).says("nothing stands or is due");
     }
 
     private static void restoreWithoutTheSites(LocalCluster cluster, Path backup) throws Exception {
