@@ -50,6 +50,28 @@ class ClocksTest {
         assertThat(viewer.sent).as("datagrams in 360 s").hasSizeLessThan(600);
     }
 
+    @Test
+    void aRequestJustAfterAStepOfTheForwardersClockStaysWithinItsLink() {
+        assertThat(tierOfASlowLinkJustAfterAStepOf(rig.forwarder)).isBetween(1, 1_500);
+    }
+
+    @Test
+    void soDoesOneJustAfterAStepOfTheAgents() {
+        int kbps = tierOfASlowLinkJustAfterAStepOf(rig.agent);
+        OpenBug.breaks(
+                "The step looks like a sleep, so the request's report is not believed.",
+                () -> assertThat(kbps).isBetween(1, 1_500));
+    }
+
+    private int tierOfASlowLinkJustAfterAStepOf(Machine machine) {
+        viewer.bandwidthKbps = 1_500;
+        rig.run(20_000);
+        machine.setWallOffset(Duration.ofSeconds(1));
+        rig.run(100);
+        assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
+        return viewer.assignment.getKbps();
+    }
+
     /** A client of 0.1.0 never sets its estimate back under one clock id. */
     @Test
     void aCrowdWhoseReportsAreNoLongerLateIsSoonMeasuredAgain() {

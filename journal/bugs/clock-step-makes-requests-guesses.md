@@ -1,0 +1,17 @@
+# After a clock's step, requests got tiers far above their links
+
+**Found by** the `audit` tester, a model (`clock-step-puts-viewers-above-their-links.py`). **The forwarder's half is fixed, and the agent's is open.**
+
+**How it showed.** The time of day was stepped forward by 1 s. Viewers that had always reported 1,500 kbit/s then changed channel, and were put on 5,000: 29 of 30 after the forwarder's step, and 12 of 30 after the agent's.
+
+**Cause at the forwarder.** A step looks like a sleep, after which the forwarder takes no deadline for 1.5 s. After two such refusals the owner planned its requests with no measurements. That rule was made for storing that takes seconds, but here both refusals came within milliseconds.
+
+**Fix.** The owner gives up on measurements only when such voids have gone on for 1.5 s. If the second comes sooner, it waits that time out, and tries once more.
+
+**Cost.** After a step of the forwarder's clock, requests wait 1.5 s. Cuts do not wait.
+
+**Cause at the agent.** It too takes the step for a sleep. Had it slept, every viewer's clock would be ahead of its own by that much, and could hide as much of a report's age. So it believes no report until the viewer has said Hello and measured again.
+
+**What we looked at there.** Asking for the Hello before taking the request does not help, since the report that comes with the repeated request was still measured before it. The request would have to wait for the viewer's next measurement, or be capped by a report of unknown age, which the promise `fresh` forbids. We built neither.
+
+**Tests.** `ClocksTest` has both, the agent's as an expected failure.
