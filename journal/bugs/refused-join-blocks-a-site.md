@@ -25,4 +25,7 @@ A driver that is simply down fails the undoing order too, so nothing is refused 
 
 **Cost.** A refusal takes four orders. A cut can wait for one more order than before, that of the joins ahead of it. Room in the switch goes to whoever came first, not by priority. An innocent group or viewer in a refused install is ruled out too.
 
-**What is left.** A forwarder that restarts between the write and the taking back finds the join in its table. An opening keeps it, since it [may have been answered](mend-guesses-after-a-lost-table.md), and a new forwarder knows of no table that the switch did take. The site then waits for room as before. `FullSwitchTest` expects that failure.
+**A hole in that fix.** A forwarder that restarted between the write and the taking back found the join in its table, and the site was blocked as before. Such an install is now marked in the log, and is read back only if a later entry says that the switch took it (`TableReplay`).
+Its confirmation waits for that entry, so a join at a driven site costs a second sync. `aRestartBeforeAJoinIsTakenBackBlocksNothing` was an expected failure until then.
+
+**What is left.** If the owner dies too, its successor takes the join from the controllers' log, since it [may have been answered](mend-guesses-after-a-lost-table.md). An opening is never taken back, so the site then waits for room. `FullSwitchTest.norDoesOneOfBoth` expects that failure.

@@ -21,6 +21,7 @@ import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.forwarder.plane.SwitchDriver;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.simulator.Machine;
 import tv.tiercast.testing.OpenBug;
 
 /** A driven switch has no room for all that viewers ask for. At first it has room for two groups, and carries two. */
@@ -105,17 +106,21 @@ class FullSwitchTest {
         rig.await("both pictures", 60_000, () -> entries.size() == 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestartBeforeAJoinIsTakenBackBlocksNothing(boolean ofAgent) {
+        Player third = restartAtARefusal(ofAgent ? rig.agent : rig.forwarder);
+
+        assertThat(first.assignment.getKbps()).isLessThan(JOIN_KBPS);
+        assertThat(third.settled.getReason()).isEqualTo(Reason.SITE_FULL);
+    }
+
     @Test
-    void aForwarderThatRestartsBeforeItHasTakenAJoinBackWaitsForRoom() {
-        Player third = rig.player(3);
-        third.ask(7);
-        rig.await("the first refusal", 1_000, () -> refusedOrders > 0);
-        rig.forwarder.restart();
-        rig.controllers.declare(2_400);
-        rig.run(10_000);
+    void norDoesOneOfBoth() {
+        restartAtARefusal(rig.agent, rig.forwarder);
 
         OpenBug.breaks(
-                "A join that is on the disk at a start is never taken back, so a full switch then blocks the site.",
+                "An opening carries out the stored join, and is never taken back, so a full switch blocks the site.",
                 () -> assertThat(first.assignment.getKbps()).isLessThan(JOIN_KBPS));
         fits = wanted -> true;
         rig.await("the cut", 3_000, () -> first.assignment.getKbps() < JOIN_KBPS);
@@ -152,6 +157,17 @@ class FullSwitchTest {
                                     ? List.of()
                                     : List.of((int) (player.assignment.getAddress() >>> 16)));
         }
+    }
+
+    /** A cut follows. Returns the viewer whose join it was. */
+    private Player restartAtARefusal(Machine... machines) {
+        Player third = rig.player(3);
+        third.ask(7);
+        rig.await("the first refusal", 1_000, () -> refusedOrders > 0);
+        List.of(machines).forEach(Machine::restart);
+        rig.controllers.declare(2_400);
+        rig.run(10_000);
+        return third;
     }
 
     private void drive(SwitchDriver.Order order, Consumer<SwitchDriver.Result> then) {

@@ -6,8 +6,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +77,13 @@ final class ForwardedSite {
     /** What every agent has been sent last; null if some have had another since. */
     private @Nullable PortList toldPorts;
 
-    ForwardedSite(SavedTable saved, DataPlane plane, ForwarderOutbox outbox, Pulses pulses, long nowUs) {
+    ForwardedSite(
+            SavedTable saved,
+            DataPlane plane,
+            ForwarderOutbox outbox,
+            Pulses pulses,
+            ObjLongConsumer<ForwardedSite> saveTaken,
+            long nowUs) {
         this.id = saved.ledger().site();
         this.validator = saved.validator();
         this.delivered = new DeliveredTable(saved, plane, nowUs);
@@ -92,10 +98,11 @@ final class ForwardedSite {
         this.tiers = plane.steersVideo()
                 ? TierFacts.tidied(saved.ledger().budget().getTiers())
                 : SiteTiers.getDefaultInstance();
-        this.trials = plane.confirmer() == null ? null : new SwitchTrials(this, outbox);
+        this.trials = plane.confirmer() == null
+                ? null
+                : new SwitchTrials(this, outbox, version -> saveTaken.accept(this, version));
         plane.reportTiers(this::onTiers);
         plane.readNote(validator::note);
-        Optional.ofNullable(plane.confirmer()).ifPresent(confirmer -> outbox.confirmThrough(id, confirmer));
     }
 
     int id() {
@@ -136,8 +143,8 @@ final class ForwardedSite {
         return () -> inTurn(Install.getDefaultInstance(), answer);
     }
 
-    boolean deliversNextInstall() {
-        return delivered.isReleased() && !validator.isNextTakenBack();
+    boolean awaitsSwitch(Install accepted) {
+        return trials != null && SwitchTrials.needsTrial(accepted);
     }
 
     /** The switch will not take the next install. */

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import tv.tiercast.core.ledger.InstallValidator;
@@ -88,7 +89,12 @@ final class ForwarderLane {
         this.wallMs = wallMs;
         this.sleepWatch = sleepWatch;
         this.outbox = new ForwarderOutbox(clockUs);
-        saved.forEach(table -> wholeInLog.add(add(table).id()));
+        for (SavedTable table : saved) {
+            // A driven site's log may end with installs that were left out, which only a snapshot may follow.
+            if (add(table).plane().confirmer() == null) {
+                wholeInLog.add(table.ledger().site());
+            }
+        }
         loop.every(TICK_MS, MILLISECONDS, this::onTick);
     }
 
@@ -103,7 +109,12 @@ final class ForwarderLane {
 
     private ForwardedSite add(SavedTable saved) {
         DataPlane plane = planes.open(saved.ledger().site(), loop, clockUs);
-        ForwardedSite site = new ForwardedSite(saved, plane, outbox, pulses, clockUs.getAsLong());
+        ForwardedSite site = new ForwardedSite(saved, plane, outbox, pulses, this::saveTaken, clockUs.getAsLong());
+        Executor confirmer = plane.confirmer();
+        if (confirmer != null) {
+            // What the switch has taken counts only once the disk says so.
+            outbox.confirmThrough(site.id(), send -> confirmer.execute(() -> afterSaving(List.of(), List.of(send))));
+        }
         site.releaseIfDue(clockUs.getAsLong() - listeningSinceUs, clockUs.getAsLong());
         byId.put(site.id(), site);
         sites.add(site);
@@ -256,6 +267,15 @@ final class ForwarderLane {
                 outbox.add(link, ForwarderEvent.newBuilder().setSite(site.id()).setRejected(rejected)));
     }
 
+    private void saveTaken(ForwardedSite site, long version) {
+        followLog();
+        Install taken = Install.newBuilder()
+                .setEpoch(site.validator().epoch())
+                .setTakenVersion(version)
+                .build();
+        afterSaving(List.of(entry(site, taken)), List.of());
+    }
+
     /** The log may have the installs that were taken back, even if it is a new one. */
     private void saveAgain(ForwardedSite site) {
         followLog();
@@ -290,8 +310,8 @@ final class ForwarderLane {
 
     /** A site's first entry is whole, so that reading the log can always start from a snapshot. New readings go with any. */
     private TableEntry entry(ForwardedSite site, Install install) {
-        Install.Builder logged = (wholeInLog.add(site.id()) ? site.validator().checkpoint() : install)
-                .toBuilder().clearSavedReadings();
+        Install whole = wholeInLog.add(site.id()) ? site.validator().checkpoint() : install;
+        Install.Builder logged = whole.toBuilder().clearSavedReadings().setAwaitsSwitch(site.awaitsSwitch(whole));
         if (SavedTable.needsReadings(logged.build()) || !site.readings().isSaved()) {
             logged.setSavedReadings(site.readings().save());
         }

@@ -1,7 +1,6 @@
 package tv.tiercast.forwarder;
 
 import com.google.protobuf.ByteString;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.ledger.InstallValidator;
@@ -23,15 +22,6 @@ record SavedTable(
                 || install.hasFallback()
                 || install.hasSavedFallback()
                 || install.getRecordsList().stream().anyMatch(SiteRecord::hasBudget);
-    }
-
-    /** Applies a logged entry. Records whose snapshot has been dropped are covered by a later snapshot. */
-    static void replay(TableEntry entry, Map<Integer, SavedTable> tables) {
-        Install install = entry.call().getInstall();
-        SavedTable table = tables.get(entry.site());
-        if (table != null || install.hasSnapshot()) {
-            tables.put(entry.site(), (table != null ? table : empty(entry.site())).after(install));
-        }
     }
 
     InstallValidator validator() {

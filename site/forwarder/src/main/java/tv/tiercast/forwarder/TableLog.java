@@ -45,16 +45,15 @@ final class TableLog {
      * could lack a cut. The agents refill them, as they do any empty table.
      */
     void open(AppendLog.Loops loops, Disk disk, Map<Integer, SavedTable> tables) throws IOException {
-        AppendLog.Reader reader = (position, entry) -> replay(TableEntry.parse(entry), tables);
         int reserveBytes = (int) (compactAfterBytes / 4);
         AppendLog log;
         try {
-            log = AppendLog.open(loops, disk, NAME, reserveBytes, reader, this::onFailure);
+            log = AppendLog.open(loops, disk, NAME, reserveBytes, readerInto(tables), this::onFailure);
         } catch (DamagedFileException e) {
             tables.clear();
             LOG.warn("Setting the log aside, and starting with empty tables: {}", e.getMessage());
             AppendLog.setAside(disk, NAME);
-            log = AppendLog.open(loops, disk, NAME, reserveBytes, reader, this::onFailure);
+            log = AppendLog.open(loops, disk, NAME, reserveBytes, readerInto(tables), this::onFailure);
         }
         compactAt = log.start() + compactAfterBytes;
         opened = log;
@@ -133,11 +132,14 @@ final class TableLog {
         lanes.forEach(lane -> lane.loop().execute(() -> lane.checkpoint(0, laneDone)));
     }
 
-    private static void replay(TableEntry entry, Map<Integer, SavedTable> tables) throws IOException {
-        try {
-            SavedTable.replay(entry, tables);
-        } catch (RejectedRecordException e) {
-            throw new DamagedFileException(NAME, String.valueOf(e.getMessage()));
-        }
+    private static AppendLog.Reader readerInto(Map<Integer, SavedTable> tables) {
+        TableReplay replay = new TableReplay(tables);
+        return (position, entry) -> {
+            try {
+                replay.take(TableEntry.parse(entry));
+            } catch (RejectedRecordException e) {
+                throw new DamagedFileException(NAME, String.valueOf(e.getMessage()));
+            }
+        };
     }
 }

@@ -27,6 +27,7 @@ import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.Open;
 import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.forwarder.Table;
 import tv.tiercast.protocol.forwarder.Watch;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
@@ -255,6 +256,51 @@ class DrivenPlaneTest {
         rig.restart();
         assertThat(rig.connect(Role.AGENT, "again", "0").open(0).getSnapshot().getViewerList())
                 .containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    void aPowerCutKeepsEveryJoinThatWasConfirmedAndNoneThatTheSwitchHadYetToTake() {
+        move(1);
+        for (int round = 0; round < 20; round++) {
+            rig.forwarder.disk().setSyncTime(ofMillis(50));
+            join(10 + round);
+            rig.world.runUntil("it is confirmed", ofSeconds(5), () -> heardBy(agent) == version);
+            int confirmed = version;
+            if (round % 2 == 0) {
+                error = "down";
+                join(2);
+                rig.world.runFor(ofMillis(100));
+            }
+            rig.forwarder.powerLoss();
+            rig.forwarder.disk().setSyncTime(ofMillis(1));
+            error = null;
+            rig.restart();
+            rig.world.runFor(ofSeconds(2));
+            agent = rig.connect(Role.AGENT, "agent" + round, "0");
+
+            assertThat(agent.open(0).getSnapshot().getVersion()).isEqualTo(confirmed);
+            version = confirmed;
+            agent.install(install(1)); // an owner's fence
+        }
+    }
+
+    @Test
+    void aReadingBehindSuchAJoinIsKept() {
+        move(1);
+        delayMs = 9_000;
+        join(2);
+        rig.connect(Role.MONITOR, "monitor", "0")
+                .call(
+                        0,
+                        ForwarderCall.newBuilder()
+                                .setSetCapacity(LinkCapacity.newBuilder().setKbps(4_000)));
+        rig.world.runFor(ofSeconds(2));
+        delayMs = 1;
+        rig.restart();
+
+        Table table = rig.connect(Role.AGENT, "again", "0").open(0);
+        assertThat(table.getSnapshot().getViewerList()).containsExactly(1L);
+        assertThat(table.getCapacity().getKbps()).isEqualTo(4_000);
     }
 
     @Test

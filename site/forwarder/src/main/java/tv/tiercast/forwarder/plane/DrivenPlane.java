@@ -140,6 +140,10 @@ public final class DrivenPlane implements DataPlane {
 
     @Override
     public void tryOut(List<Change> wanted, Consumer<Boolean> then) {
+        if (!hasTable) {
+            then.accept(true); // they go with the first whole order
+            return;
+        }
         nextTrial = new Trial(wanted, then);
         sendChanges();
     }
