@@ -296,12 +296,14 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [refused-join-blocks-a-site](refused-join-blocks-a-site.md): One join that a switch refused blocked its site.
 - [refused-withdrawal-takes-effect](refused-withdrawal-takes-effect.md): A refused withdrawal took effect.
 - [region-cut-misses-sites](region-cut-misses-sites.md): A region's cut missed sites whose region differed in punctuation.
+- [relay-before-agent-leaves-a-ghost](relay-before-agent-leaves-a-ghost.md): A relay that started long before its agent left a session that nobody used.
 - [relay-blames-the-line-for-its-own-faults](relay-blames-the-line-for-its-own-faults.md): The relay took its machine's faults for the line's loss, and missed the real loss.
 - [relay-does-not-follow-its-site](relay-does-not-follow-its-site.md): A relay lost its site after a takeover or a move.
 - [relay-ends-a-session-on-the-same-channel](relay-ends-a-session-on-the-same-channel.md): The relay ended a session that another player had joined on the same channel.
 - [relay-ends-another-players-session](relay-ends-another-players-session.md): The relay retuned and ended another player's session.
 - [relay-queries-without-a-sender](relay-queries-without-a-sender.md): A snooping switch learnt no router port from the relay's queries.
 - [relay-slews-its-clock-too-far](relay-slews-its-clock-too-far.md): A relayed stream's clock left MPEG-TS's tolerance.
+- [relayed-screens-count-once](relayed-screens-count-once.md): Boxes and phones on one channel counted once, and overfilled their line.
 - [remade-token-inherits-sequence](remade-token-inherits-sequence.md): A token that was made again inherited its name's sequence.
 - [removal-loses-the-last-minute](removal-loses-the-last-minute.md): Removing controllers lost the history's last minute.
 - [remove-leaves-two-controllers](remove-leaves-two-controllers.md): `cluster remove` could leave two controllers.
@@ -430,6 +432,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [socket-hears-of-expiry-that-never-was](socket-hears-of-expiry-that-never-was.md): A socket player that never watched heard that its session had expired.
 - [socket-misses-expiry](socket-misses-expiry.md): A socket was never told that its session had expired.
 - [sparse-reports-lose-room](sparse-reports-lose-room.md): A join took the room of a viewer whose reports were sparse.
+- [splice-misplaces-raw-blocks](splice-misplaces-raw-blocks.md): A move into an open group misplaced CAVLC's raw blocks.
 - [stale-reading-after-partition](stale-reading-after-partition.md): A link reading that was 13 s old parked viewers.
 - [stale-standby-overspends](stale-standby-overspends.md): A standby put a table from before a cut on an empty forwarder.
 - [stale-standby-revives-withdrawn-reading](stale-standby-revives-withdrawn-reading.md): A stale standby handed back a withdrawn reading.

@@ -15,6 +15,8 @@
 | A watchdog in the relay | It hangs with the rest. |
 | The forwarder kills | Its logic reaches the world only through `Platform`. |
 
+With the tester's script, ffmpeg now showed 1,075 of the 1,125.
+
 **Cost.** A relay with `--http` that is started by hand stays dead after such a pause. A forwarder that restarts within those 3 s forgets the hung one.
 
 **Test.** `SiteRelaysTest.aReplacedRelayThatStaysSilentIsNamedToItsSuccessorOnce` and `PhonePortTest.aHungRelayIsEndedButNoOtherProcessWithItsId`. The expected failure had both relays in one JVM, where no fix of this kind can show.

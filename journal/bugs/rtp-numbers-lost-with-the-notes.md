@@ -1,6 +1,6 @@
 # An RTP box froze when the relay's notes were lost
 
-**Found by** the model that fixed [the numbers at a takeover](rtp-numbers-start-again.md), and left as an expected failure.
+**Found by** the model that fixed [the numbers at a takeover](rtp-numbers-start-again.md), and left as an expected failure. The `homes` tester, a model, showed the same when a port left the bridge for a moment (`rtp-box-freezes-after-its-port-rejoins.py`).
 
 **How it showed.** If relay and forwarder failed together, as in any restart of the machine, the numbers began at 0. ffmpeg drops whatever is up to 32,768 behind its last datagram, so half of all boxes stood still, for up to a minute at 6 Mbit/s.
 
@@ -15,5 +15,7 @@
 | Leap at once, with empty datagrams | ffmpeg queues what follows a gap for a while, and judges the next leap by its old number. |
 
 **Cost.** Such a box may wait 1.6 s, and may lose a datagram at each leap. So may one that first joins within 1.5 s of a relay's start.
+
+With forwarder and relay killed together, packets paused for 3.5 s and ffmpeg stood still for 4.4 s, in one run.
 
 **Test.** `UnusualBoxesTest.withoutTheLastRelaysNotesRtpNumbersFindABoxWhereverItStands`. The expected failure had demanded numbers that never go back, which no relay without a memory can give. The new test demands that a box at any number is reached within 3 s.

@@ -29,8 +29,8 @@ final class H264Restart {
     private static final int FREE_ALL = 5;
     private static final int KEEP_AS_LONG_TERM = 6;
 
-    /** It must differ from that of an IDR picture just before, and encoders count from 0. */
-    private static final int IDR_ID = 0xFFFF;
+    /** It must differ from that of an IDR picture just before, and encoders count from 0. With its flag it adds whole bytes, so raw blocks stay aligned. */
+    private static final int IDR_ID = 0xFFFE;
 
     private final Map<Integer, Sequence> sequences = new HashMap<>();
     private final Map<Integer, Picture> pictures = new HashMap<>();

@@ -111,6 +111,12 @@ class DecodedSpliceIT {
                 .allMatch(picture -> from.pictures.contains(picture) || to.pictures.contains(picture));
     }
 
+    @ParameterizedTest
+    @CsvSource({"none", "normal"})
+    void rawBlocksInCavlcStayAlignedInAnOpenGroup(String pyramid) throws Exception {
+        assertThat(decode(splicedWithRawBlocks(pyramid), "v")).hasSizeBetween(PICTURES - 4, PICTURES);
+    }
+
     @Test
     void aMoveIntoAGradualRefreshMixesTheTiersForOneRefreshAtMost() throws Exception {
         String gradual = "-s 160x96 -c:v libx264 -x264-params scenecut=0:intra-refresh=1:bframes=0:ref=1";
@@ -122,6 +128,13 @@ class DecodedSpliceIT {
                 .endsWith(to.pictures.get(PICTURES - 1))
                 .filteredOn(picture -> !from.pictures.contains(picture) && !to.pictures.contains(picture))
                 .hasSizeLessThanOrEqualTo(25);
+    }
+
+    /** Noise at the finest quantizer is cheapest as it is. */
+    private static byte[] splicedWithRawBlocks(String pyramid) throws Exception {
+        Tier tier = encode("-s 64x48 -vf noise=alls=100:allf=t -c:v libx264 -x264-params"
+                + " scenecut=0:open-gop=1:b-adapt=0:bframes=4:cabac=0:qp=1:psy=0:b-pyramid=" + pyramid);
+        return tier.sent.splicedTo(tier.sent, 2500);
     }
 
     private static Tier encode(String options) throws Exception {

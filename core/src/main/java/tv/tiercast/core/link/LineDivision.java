@@ -28,7 +28,7 @@ final class LineDivision {
             .thenComparing(Step::raise);
 
     private final Long2IntOpenHashMap membersByGroup = new Long2IntOpenHashMap();
-    private final Int2ObjectOpenHashMap<List<LineScreen>> byChannel = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<List<LineScreen>> byFeed = new Int2ObjectOpenHashMap<>();
     private final List<Step> steps = new ArrayList<>();
     private final List<LineScreen> screens;
     private long loadKbps;
@@ -45,9 +45,7 @@ final class LineDivision {
                 screen.baseKbps = screen.kbpsUpTo(Math.min(screen.heldKbps, ceilingKbps));
                 screen.wantedKbps = Math.max(screen.baseKbps, screen.goalKbps(ceilingKbps));
             }
-            byChannel
-                    .computeIfAbsent(screen.ladder.number(), unused -> new ArrayList<>(1))
-                    .add(screen);
+            byFeed.computeIfAbsent(screen.feed, unused -> new ArrayList<>(1)).add(screen);
             parties.computeIfAbsent(group(screen, screen.baseKbps), unused -> new ArrayList<>(1))
                     .add(screen);
         }
@@ -111,7 +109,7 @@ final class LineDivision {
         if (fits(limitKbps, step.party, () -> take(step))) {
             return true;
         }
-        List<LineScreen> mates = byChannel.get(step.party.get(0).ladder.number());
+        List<LineScreen> mates = byFeed.get(step.party.get(0).feed);
         if (step.pastGoal || mates.size() == 1) {
             return false;
         }
@@ -200,6 +198,6 @@ final class LineDivision {
     }
 
     private static long group(LineScreen screen, int kbps) {
-        return (long) screen.ladder.number() << 32 | kbps;
+        return (long) screen.feed << 32 | kbps;
     }
 }

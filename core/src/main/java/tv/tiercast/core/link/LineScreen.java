@@ -14,6 +14,8 @@ public final class LineScreen {
     final double minScore;
     int state;
     boolean showsRoom = true;
+    /** Screens with the same one share a group when they have the same tier. It is the channel's number, or else negative. */
+    int feed;
 
     /** It gives way although it has no fresh report. */
     boolean yieldsUnmeasured;
@@ -53,6 +55,7 @@ public final class LineScreen {
         this.viewer = viewer;
         this.filter = filter;
         this.ladder = ladder;
+        this.feed = ladder.number();
         this.device = device;
         this.rank = rank;
         this.heldKbps = heldKbps;
@@ -63,6 +66,11 @@ public final class LineScreen {
     /** Its reports may be of any age, so they show no room for another screen's raise. */
     public void doubtReports() {
         showsRoom = false;
+    }
+
+    /** A relay sends it a copy of its own. No two screens of a line may have the same index. */
+    public void sendOwnCopy(int index) {
+        feed = -1 - index;
     }
 
     /** Once the line is divided, the state for the survey. */

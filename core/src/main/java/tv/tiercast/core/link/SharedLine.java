@@ -161,6 +161,9 @@ public final class SharedLine {
                 .setMostKbps(Ints.saturatedCast(room.keepKbps()));
         for (LineScreen screen : screens) {
             limit.addViewer(screen.viewer).addDueKbps(screen.isMovable() ? screen.dueKbps : screen.heldKbps);
+            if (screen.feed < 0) {
+                limit.addRelayed(screen.viewer);
+            }
         }
         return limit.build();
     }

@@ -64,6 +64,20 @@ class DeadTiersTest {
     }
 
     @Test
+    void aSenderThatHasLatelyStalledIsGivenThreeTimesAsLong() {
+        watch(10_000);
+        device.mutedFromMs = rig.world.nowMs();
+        device.mutedUntilMs = device.mutedFromMs + 370;
+        run(5_000);
+        device.deadKbps = 4_500;
+        run(1_050);
+        assertThat(dead()).isEmpty();
+
+        run(200);
+        assertThat(dead()).containsExactly(HD);
+    }
+
+    @Test
     void aTierReturnsAfterASteadySpellThatDoubles() {
         for (long holdMs : List.of(5_000L, 10_000L, 20_000L)) {
             killAndLeave(10_000);

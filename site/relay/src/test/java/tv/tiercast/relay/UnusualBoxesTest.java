@@ -139,6 +139,22 @@ class UnusualBoxesTest {
     }
 
     @Test
+    void aRelayThatStartsLongBeforeItsAgentStillEndsTheSessionsThatNobodyWants() {
+        rig.join(LINE, BOX, 1);
+        rig.startRelay("second");
+        first.pause();
+        rig.forgetNotes();
+        rig.joined.clear();
+        rig.agent.machine.pause();
+        takeOver();
+        rig.run(10_000);
+        rig.agent.machine.resume();
+        rig.run(10_000);
+
+        assertThat(rig.agent.channelOf(1)).isZero();
+    }
+
+    @Test
     void aChannelChangeTakesAFreeRowThatComesFirst() {
         rig.join(LINE, BOX, 1);
         rig.join(LINE, OTHER_BOX, 2);

@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.draft;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -18,11 +19,16 @@ final class DraftedLine {
     final List<Seat> seats;
 
     private final Draft draft;
+    /** From 1, for each viewer that is sent a copy of its own. */
+    private final Long2IntOpenHashMap copyNumbers = new Long2IntOpenHashMap(0);
 
     DraftedLine(Draft draft, LineLimit limit) {
         this.draft = draft;
         this.limit = limit;
         this.seats = limit.getViewerList().stream().map(draft::seatOf).toList();
+        for (int i = 0; i < limit.getRelayedCount(); i++) {
+            copyNumbers.put(limit.getRelayed(i), i + 1);
+        }
     }
 
     /** What a move that cannot wait may bring it to. */
@@ -33,7 +39,7 @@ final class DraftedLine {
 
     /** Whether the draft adds to its load, and leaves that above a rate. */
     boolean growsPast(int kbps) {
-        long loadKbps = loadKbps(DraftedLine::groupOf);
+        long loadKbps = loadKbps(this::groupOf);
         return loadKbps > kbps && loadKbps > loadKbps(this::formerGroupOf);
     }
 
@@ -49,7 +55,7 @@ final class DraftedLine {
     /** Those that the draft has in the group which a seat leaves. */
     List<Seat> leftBehindBy(Seat seat) {
         return seats.stream()
-                .filter(mate -> groupOf(mate) == group(seat.channel, seat.heldKbps))
+                .filter(mate -> groupOf(mate) == group(seat, seat.channel, seat.heldKbps))
                 .toList();
     }
 
@@ -59,7 +65,7 @@ final class DraftedLine {
         long roomKbps = mostKbps() - loadKbps(seat -> seat.viewer == asker.viewer ? 0 : groupOf(seat));
         int tiers = ladder.upTo(ladder.ceilingWithinKbps(roomKbps));
         for (Seat seat : seats) {
-            tiers |= seat.channel == asker.channel ? ladder.bitOf(seat.kbps) : 0;
+            tiers |= groupOf(seat) == group(asker, asker.channel, seat.kbps) ? ladder.bitOf(seat.kbps) : 0;
         }
         return tiers;
     }
@@ -82,7 +88,7 @@ final class DraftedLine {
         for (Seat seat : seats) {
             long group = groupOf.applyAsLong(seat);
             loadKbps += groups.add(group)
-                    ? draft.lineup.charges().wholeKbps((int) (group >> Integer.SIZE), (int) group)
+                    ? draft.lineup.charges().wholeKbps((char) (group >> Integer.SIZE), (int) group)
                     : 0;
         }
         return loadKbps;
@@ -90,14 +96,15 @@ final class DraftedLine {
 
     private long formerGroupOf(Seat seat) {
         int slot = seat.slot != Ledger.NONE ? seat.slot : draft.ledger.slotOf(seat.viewer);
-        return slot == Ledger.NONE ? 0 : group(draft.ledger.channel(slot), draft.ledger.kbps(slot));
+        return slot == Ledger.NONE ? 0 : group(seat, draft.ledger.channel(slot), draft.ledger.kbps(slot));
     }
 
-    private static long groupOf(Seat seat) {
-        return group(seat.channel, seat.kbps);
+    private long groupOf(Seat seat) {
+        return group(seat, seat.channel, seat.kbps);
     }
 
-    private static long group(int channel, int kbps) {
-        return (long) channel << Integer.SIZE | kbps;
+    /** As the line carries it to this seat: 16 bits for the copy, 16 for the channel, and the rate. */
+    private long group(Seat seat, int channel, int kbps) {
+        return ((long) copyNumbers.get(seat.viewer) << Character.SIZE | channel) << Integer.SIZE | kbps;
     }
 }

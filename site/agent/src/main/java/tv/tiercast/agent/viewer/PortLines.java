@@ -52,7 +52,12 @@ final class PortLines {
         }
 
         LineLimit describe(LineLimit.Builder limit) {
-            members.forEach(member -> limit.addViewer(member.session.viewer));
+            for (Member member : members) {
+                limit.addViewer(member.session.viewer);
+                if (member.session.relayed) {
+                    limit.addRelayed(member.session.viewer);
+                }
+            }
             return limit.setPort(port).build();
         }
 
@@ -181,6 +186,9 @@ final class PortLines {
             if (screen != null) {
                 if (session.mayHoldUndated()) {
                     screen.doubtReports();
+                }
+                if (session.relayed) {
+                    screen.sendOwnCopy(screens.size());
                 }
                 screens.put(member, screen);
             }

@@ -75,6 +75,9 @@ public final class ProxyViewer implements ViewerListener {
     /** It has a phone's place from notes of any age, and has yet to hear what has become of it. */
     private boolean resuming;
 
+    /** No agent has yet said whether an earlier relay has left it a place. */
+    private boolean recalling;
+
     private boolean shutOut;
     private long unrecognisedAtMs = NEVER;
 
@@ -166,6 +169,7 @@ public final class ProxyViewer implements ViewerListener {
     /** Finds out whether an earlier relay has left it a place. That is given up unless it is soon wanted. */
     public void recall() {
         owner = true;
+        recalling = true;
         greet();
     }
 
@@ -237,6 +241,7 @@ public final class ProxyViewer implements ViewerListener {
     public void close() {
         wanted = 0;
         owner = false;
+        recalling = false;
         held = Assignment.getDefaultInstance();
         fallSilent();
     }
@@ -252,7 +257,7 @@ public final class ProxyViewer implements ViewerListener {
 
     /** Call it ten times a second. */
     public void tend() {
-        if (asking || (resuming && wanted != 0) || isIdle() || loop.nowMs() < askAtMs || !mayAsk.getAsBoolean()) {
+        if (asking || awaitsWelcome() || isIdle() || loop.nowMs() < askAtMs || !mayAsk.getAsBoolean()) {
             return;
         }
         if (wanted == 0 && (held.getChannel() == 0 || !owner)) {
@@ -281,6 +286,10 @@ public final class ProxyViewer implements ViewerListener {
     @Override
     public void onWelcome(boolean ticketLapsed) {
         unrecognisedAtMs = NEVER;
+        if (recalling && wanted == 0 && held.getChannel() == 0) {
+            askAtMs = loop.nowMs() + ROLL_CALL_MS; // an agent that has just started may not have read its table
+        }
+        recalling = false;
         resuming = false;
     }
 
@@ -301,6 +310,10 @@ public final class ProxyViewer implements ViewerListener {
     public Measurement measure() {
         reportedNothing = wanted == 0;
         return link.get();
+    }
+
+    private boolean awaitsWelcome() {
+        return wanted == 0 ? recalling && !isUnrecognised() : resuming;
     }
 
     private boolean hasWhatItWants() {
