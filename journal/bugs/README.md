@@ -473,6 +473,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [two-late-raises](two-late-raises.md): Two late raises whose fixes had lacked tests.
 - [two-old-disks-lose-a-budget](two-old-disks-lose-a-budget.md): Two old disks lost decisions silently.
 - [two-tickets-flap-a-neighbour](two-tickets-flap-a-neighbour.md): Two tickets made a neighbour's picture come and go.
+- [two-untraced-runs-on-crowded-cores](two-untraced-runs-on-crowded-cores.md): Two runs on crowded cores left a dead tier late, or had the wrong groups.
 - [unchanged-budget-shown-as-pending](unchanged-budget-shown-as-pending.md): A call that changed no budget raised `budget_pending`.
 - [uncommitted-cut-parks-viewers](uncommitted-cut-parks-viewers.md): With one link between controllers down, a cut moved viewers and was never committed.
 - [unconfirmed-handoff-stops-the-picture](unconfirmed-handoff-stops-the-picture.md): A forwarder that stopped before confirming a handoff stopped the picture.

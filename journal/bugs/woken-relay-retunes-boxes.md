@@ -8,6 +8,8 @@
 
 **Fix.** After 400 ms without a beat, `StallGuard` lets no new request out until the forwarder has answered a later beat. Beats are numbered for that, since an order from before the stall may wait in the socket too. A fixed wait would be too short on a busy machine, or delay every channel change after a long collection.
 
+The first script now finds nothing in four wakings. Its relays had to run without `--http`, since one that hangs with phones is now killed.
+
 **Cost.** Where the forwarder is away or is of 0.6.0, requests wait 3 s after a stall.
 
 **Test.** `UnusualBoxesTest.aReplacedRelayThatWakesAsksForNothing`.

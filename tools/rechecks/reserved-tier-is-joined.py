@@ -5,7 +5,7 @@ With --old-forwarder LAUNCHER, the forwarder is that of 0.5.0. It joins nothing 
 import sys
 
 from rig.cluster import group
-from rig.multicast import bridged
+from rig.multicast import bridged, padding, play
 from rig.script import LAUNCHER, main, now, sh, tiercast, within
 
 OLD = sys.argv[sys.argv.index("--old-forwarder") + 1] if "--old-forwarder" in sys.argv else ""
@@ -22,6 +22,8 @@ def case() -> tuple[bool, str]:
     cluster = bridged(lines=3, channels=3)
     cluster.launchers["f0"] = [OLD or LAUNCHER]
     cluster.up().budget(2200)
+    # A site joins the other tiers of a silent channel too, to hear whether they are alive.
+    play(padding(LOW, 500), padding(HIGH, 1100), padding(OTHER, 500))
     faults = []
 
     def expect(when: str, watched: set[str], reserved: set[str], seconds: float = 10) -> None:
