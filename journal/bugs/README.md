@@ -336,6 +336,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [restore-after-agents-restart](restore-after-agents-restart.md): A restore lost newer channels and sites.
 - [restore-after-init-ignores-the-sites](restore-after-init-ignores-the-sites.md): A restore after an `init` ignored what the sites held.
 - [restore-after-key-rotation-parks-viewers](restore-after-key-rotation-parks-viewers.md): A restore refused the catalog after a rotation of ticket keys.
+- [restore-drops-an-old-cut](restore-drops-an-old-cut.md): A restore dropped a cut that was over a day old.
 - [restore-drops-repeated-revocation](restore-drops-repeated-revocation.md): A revocation after a restore was dropped when the site returned.
 - [restore-gives-a-moved-site-back](restore-gives-a-moved-site-back.md): A restore gave a moved site back to its old forwarder.
 - [restore-loses-confirmed-withdrawal](restore-loses-confirmed-withdrawal.md): A restored cluster dropped a withdrawal that it had confirmed.
@@ -400,6 +401,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [seldom-old-ticket-demotes-a-viewer](seldom-old-ticket-demotes-a-viewer.md): A second player that seldom shows an old ticket demotes the viewer.
 - [seldom-reporter-makes-a-mate-flap](seldom-reporter-makes-a-mate-flap.md): A mate that reported every 6 s made a critical screen flap.
 - [shaka-that-catches-up-is-lowered](shaka-that-catches-up-is-lowered.md): A healthy player that caught up with the live edge was lowered.
+- [share-of-the-backups-uplink](share-of-the-backups-uplink.md): A cut to a share went by the backup's uplink.
 - [shared-loss-blamed-on-viewers](shared-loss-blamed-on-viewers.md): Loss that every viewer shared was blamed on each one's line.
 - [shared-loss-lowers-a-stream-below-its-peak](shared-loss-lowers-a-stream-below-its-peak.md): Shared loss drove a stream below its peak to the lowest tier.
 - [shared-loss-lowers-seldom-reporters](shared-loss-lowers-seldom-reporters.md): Shared loss lowered viewers that seldom report.
@@ -446,6 +448,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [starved-controllers](starved-controllers.md): Starved controllers are slow, and agents made that worse.
 - [step-to-an-unplayable-tier](step-to-an-unplayable-tier.md): A viewer with sparse reports stayed below a tier that it cannot play.
 - [stop-after-restore-misses-a-machine](stop-after-restore-misses-a-machine.md): `enrolment stop` after a restore misses a machine.
+- [stopped-directory-raises-no-alarm](stopped-directory-raises-no-alarm.md): A stopped directory raised no alarm.
 - [stopped-viewers-join-is-refused-afterwards](stopped-viewers-join-is-refused-afterwards.md): A new agent refused a join that a stopped viewer had been admitted by.
 - [stranded-viewer-expires](stranded-viewer-expires.md): Stranded viewers expired once the new owner had restarted.
 - [stray-marks-between-a-rows-numbers](stray-marks-between-a-rows-numbers.md): Stray quotation marks between a row's numbers still swallowed it.

@@ -10,4 +10,6 @@
 
 **Options that lost,** on paper. Awaiting every site after every `init` would refuse a new user's first changes of the network until all sites are built. A founding that becomes unique at the first change would part a recovered copy from its own sites.
 
-**Test.** `OffersTest.aRulingOfAClusterThatWasMadeAnewOutlastsALateSite` is an expected failure.
+**Test.** `OffersTest.aRulingOfAClusterThatWasMadeAnewOutlastsALateSite` and `StoredPortsTest.aClusterThatIsMadeAnewAsksAnOpenSiteForItsTable` are expected failures.
+
+**What to try next.** No fix has been built. Let the API stamp the settings with the time of their first change, and seal that into what sites keep. A copy with an earlier stamp is then a lost cluster's, and everything ruled here goes on top of it. An override at a site that this cluster has never heard must also be answered `pending`.

@@ -10,4 +10,8 @@
 
 **Test.** `RestoredClusterTest.nothingPassesForKnownThatAnUnreportedSiteMayContradict`.
 
-**Open.** The overrides' half.
+**Fix, for overrides.** A site keeps the numbers of its last eight numbered calls with its sealed settings, and hands them back. Until it has, a numbered call gets 503. One with a turn or with neither still works. The tests are `OverrideOrderTest` and `OffersTest.theNumbersOfTheNewestRulingsComeBackWithThem`.
+
+**An option that lost.** One highest number for each token and site would refuse a program that counts for each viewer.
+
+**Cost.** Up to 200 bytes of the settings for each site. A copy that comes after a restore *and* after eight further calls at its site still counts as new, as one does after 10,000 without a restore. The manual states that bound.

@@ -18,6 +18,7 @@ import tv.tiercast.protocol.site.SiteHello;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.OpenBug;
 
 class StoredPortsTest {
     private final TestCluster cluster = new TestCluster();
@@ -80,6 +81,23 @@ class StoredPortsTest {
         handBack(agent, table(7));
         handBack(agent, table(uploaded.getVersion() + 1));
         assertThat(stored(0)).isEqualTo(uploaded);
+    }
+
+    @Test
+    void aClusterThatIsMadeAnewAsksAnOpenSiteForItsTable() throws Exception {
+        TestAgent agent = cluster.agent(0);
+        agent.keepsKeys = true;
+        cluster.await("the opening", agent::owns);
+        store(0, table(5), 0);
+
+        cluster.found(TestCluster.firstSettings());
+        cluster.await(
+                "the next opening",
+                () -> cluster.read(0, 0, SiteView::lastOpener).getEpoch() > 1);
+        agent.send(agent.header().setHello(SiteHello.getDefaultInstance()).setPortsVersion(5));
+        cluster.run(2_000);
+
+        OpenBug.breaks("Nobody asks for it.", () -> assertThat(agent.received).anyMatch(ToSite::getWantPorts));
     }
 
     private static SitePorts table(long version) {

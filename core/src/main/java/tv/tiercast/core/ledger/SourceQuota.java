@@ -58,11 +58,16 @@ public final class SourceQuota {
         return null;
     }
 
-    /** Whether the budget lacks its source because that has ended, and later ones have taken its place. */
-    public static boolean hasForgotten(Budget budget, Declaration added) {
+    /**
+     * Whether the budget lacks its source because that has ended, and later ones have taken its place.
+     *
+     * @param informed which of its calls were taken with all earlier ones known
+     */
+    public static boolean hasForgotten(Budget budget, Declaration added, Predicate<Declaration> informed) {
         return Budgets.find(budget, added.getSource()) == null
                 && over(added).stream().anyMatch(quota -> quota.count(budget.getDeclarationsList()) >= quota.mostLive)
                 && budget.getDeclarationsList().stream()
+                        .filter(informed)
                         .anyMatch(other -> other.getMadeWallMs() - added.getMadeWallMs() >= REMEMBERED_MS);
     }
 

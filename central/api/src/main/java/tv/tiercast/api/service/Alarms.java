@@ -225,6 +225,16 @@ final class Alarms {
                         + " can reach. Their sites keep their assignments, even if a link shrinks, and take no joins or budgets. They wait for "
                         + waitingFor,
                 ""));
+        if (stopped.isEmpty()
+                && status.getChecksList().stream()
+                        .anyMatch(check -> check.getName().equals("directory") && !check.getPassing())) {
+            add(
+                    "no_directory",
+                    true,
+                    "the directory has no quorum that controller " + status.getController()
+                            + " can reach, so no ticket can be issued and no setting changed",
+                    "");
+        }
     }
 
     private void controller(ControllerStatus controller, NodeVitals vitals) {

@@ -23,10 +23,12 @@ import tv.tiercast.api.model.Reading;
 import tv.tiercast.api.model.ReadingsRequest;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.SiteDeclaration;
+import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.SiteSet;
 
 /** Declared budgets and pushed link readings. A cut's path: a cut waits for nothing but its shards. */
 public final class BudgetCalls {
@@ -61,8 +63,13 @@ public final class BudgetCalls {
         given.values().forEach(turn -> checkSequence(turn.sequence()));
         Supplier<IntFunction<@Nullable Turn>> next =
                 Suppliers.memoize(() -> Turn.next(backend, common.getSource(), figures.keySet()));
+        SiteSet inDoubt = SiteOrigins.inDoubt(backend.settings());
+        Set<Integer> relative =
+                inDoubt.size() == 0 ? Set.of() : BudgetTargets.relative(request.getBudgetsList(), index);
         figures.forEach((site, kbps) -> {
-            String objection = BudgetTargets.objection(index.site(site), kbps);
+            String objection = inDoubt.contains(site) && relative.contains(site)
+                    ? "it has yet to report its uplink after a restore or a recovery, so give a rate for it"
+                    : BudgetTargets.objection(index.site(site), kbps);
             if (objection != null) {
                 outcomes.put(site, refused(site, objection));
                 return;

@@ -4,7 +4,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.BudgetEntry;
 import tv.tiercast.api.wire.Units;
@@ -50,6 +53,16 @@ final class BudgetTargets {
             }
         }
         return figures;
+    }
+
+    /** The sites whose figures are reckoned from their normal budgets. */
+    static Set<Integer> relative(List<BudgetEntry> entries, SiteIndex index) {
+        return IntStream.range(0, entries.size())
+                .filter(i -> entries.get(i).hasShare() || entries.get(i).hasTotalKbps())
+                .mapToObj(i -> sites(entries.get(i), i, index))
+                .flatMap(List::stream)
+                .map(SiteConfig::getId)
+                .collect(Collectors.toSet());
     }
 
     private static List<SiteConfig> sites(BudgetEntry entry, int position, SiteIndex index) {

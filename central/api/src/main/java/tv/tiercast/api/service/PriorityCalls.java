@@ -128,6 +128,11 @@ public final class PriorityCalls {
             if (hasPassed(turn, settings, site) || (numbered && OverrideOrder.compare(settings, call) <= 0)) {
                 throw new NotNewer();
             }
+            if (numbered && SiteOrigins.inDoubt(settings).contains(site)) {
+                throw ApiException.unanswerable(
+                        "nothing was changed: site " + site + " has yet to report after a restore or"
+                                + " a recovery, and may know of a later 'sequence'. Repeat the call, or make it without one");
+            }
             PriorityOverrides overrides = SettingsEdits.overridesOf(settings, site);
             if (overrides.get(viewer) == null) {
                 if (ruling != null) {

@@ -61,6 +61,12 @@ class RestoredClusterTest {
             String rules = "/v1/channel-rules/" + channel.getNumber();
 
             assertSoftly(softly -> {
+                softly.assertThat(cluster.call("PUT", OVERRIDE, "{'revoked': true, 'sequence': 1}")
+                                .body())
+                        .contains("has yet to report");
+                softly.assertThat(cluster.call("POST", "/v1/budgets", "{'budgets': [{'site': 0, 'share': 0.5}]}")
+                                .body())
+                        .contains("give a rate");
                 softly.assertThat(cluster.get("/v1/budgets")
                                 .json()
                                 .path("unknown_sites")

@@ -102,6 +102,17 @@ class AlarmsTest {
     }
 
     @Test
+    void aStoppedDirectoryIsCriticalThoughEveryShardServes() {
+        Status.Builder status = Status.newBuilder();
+        status.addChecksBuilder().setName("directory").setPassing(false);
+        status.addShardsBuilder().setServed(true);
+
+        assertThat(Alarms.of(status.build(), new FleetQueries.View(List.of(), Map.of(), List.of(), 0), Map.of()))
+                .extracting(alarm -> alarm.getName() + " " + Metrics.severity(alarm))
+                .containsExactly("no_directory critical");
+    }
+
+    @Test
     void adviceIsNotExportedAsAWarning() {
         assertThat(Metrics.severity(Alarm.newBuilder().setAdvice(true).build())).isEqualTo("advice");
         assertThat(Metrics.severity(Alarm.getDefaultInstance())).isEqualTo("warning");

@@ -159,6 +159,7 @@ public final class ClusterView {
                 .setConfigVersion(originOf(site).getConfigVersion())
                 .setOverridesVersion(overridesOf(site).getVersion())
                 .setTokenMarks(settings.getLostTokenMarks() + settings.getRevokedTokensCount())
+                .addAllNumbered(overridesOf(site).getNumberedList())
                 .setStopped(overridesOf(site).getOverrides().getStopped())
                 .addAllTicketKeys(SettingsEdits.ticketKeyIds(settings));
         settings.getRetiredTicketKeysList().forEach(key -> kept.addRetiredTicketKeys(key.getId()));

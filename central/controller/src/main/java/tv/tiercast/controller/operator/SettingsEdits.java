@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.site.NumberedRuling;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.ticket.RevokedTokens;
 
@@ -23,6 +24,9 @@ public final class SettingsEdits {
     private static final int KEPT_RETIRED_KEYS = 32;
     /** It leaves room under the directory's limit for the rest of the settings to grow. */
     private static final int TRIMMED_BYTES = 6 << 20;
+
+    /** For each site. They take some 200 bytes of the settings, and of its forwarder's note. */
+    private static final int KEPT_NUMBERED_RULINGS = 8;
 
     private SettingsEdits() {}
 
@@ -167,6 +171,27 @@ public final class SettingsEdits {
         own.setVersion(own.getVersion() + 1).setOverrides(overrides.columns());
         SiteOrigins.onOverride(next, site, viewer);
         return next.build();
+    }
+
+    public static List<NumberedRuling> numberedRulings(Settings settings, int site) {
+        int row = overridesRow(settings, site);
+        return row < 0 ? List.of() : settings.getOverrides(row).getNumberedList();
+    }
+
+    /** Follows {@link #withOverride}, and has the site keep that call's number. */
+    public static Settings withNumber(Settings settings, int site, NumberedRuling call) {
+        Settings.Builder next = settings.toBuilder();
+        next.getOverridesBuilder(overridesRow(settings, site))
+                .clearNumbered()
+                .addAllNumbered(newestOf(numberedRulings(settings, site), List.of(call)));
+        return next.build();
+    }
+
+    /** As many as a site keeps. */
+    public static List<NumberedRuling> newestOf(List<NumberedRuling> earlier, List<NumberedRuling> later) {
+        List<NumberedRuling> all =
+                Stream.concat(earlier.stream(), later.stream()).distinct().toList();
+        return all.subList(Math.max(0, all.size() - KEPT_NUMBERED_RULINGS), all.size());
     }
 
     public static Settings withTicketKeys(Settings settings, List<TicketKey> masterKeys) {

@@ -190,6 +190,7 @@ final class HandBack {
                         .setVersion(Math.max(keptVersion, ours.getVersion())
                                 + (edited.isEmpty() && keptVersion > ours.getVersion() ? 0 : 1))
                         .setOverrides(merged.columns())
+                        .addAllNumbered(SettingsEdits.newestOf(ours.getNumberedList(), copy.getNumberedList()))
                         .build());
     }
 

@@ -19,10 +19,10 @@ final class AdoptedBudget {
         Budget sites = Budget.newBuilder().addAllDeclarations(handedBack).build();
         List<Declaration> kept = ours.getDeclarationsList().stream()
                 .filter(one -> (unreportedIn != 0 && one.getUnreportedIn() == unreportedIn)
-                        || !SourceQuota.hasForgotten(sites, one))
+                        || !SourceQuota.hasForgotten(sites, one, call -> true))
                 .toList();
         List<Declaration> taken = handedBack.stream()
-                .filter(one -> !SourceQuota.hasForgotten(ours, one))
+                .filter(one -> !SourceQuota.hasForgotten(ours, one, call -> call.getUnreportedIn() == 0))
                 .toList();
         return ours.toBuilder()
                 .clearDeclarations()

@@ -23,6 +23,7 @@ import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.site.NumberedRuling;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SiteKeys;
 import tv.tiercast.protocol.ticket.MasterKeys;
@@ -345,6 +346,16 @@ class OffersTest {
         OpenBug.breaks(
                 "The lost cluster's overrides replace the new one's.",
                 () -> assertThat(SettingsEdits.overridesOf(taken, 0).get(3)).isEqualTo(PriorityOverrides.REVOKED));
+    }
+
+    @Test
+    void theNumbersOfTheNewestRulingsComeBackWithThem() {
+        NumberedRuling call =
+                NumberedRuling.newBuilder().setViewer(1).setSequence(2).build();
+        Settings lost = SettingsEdits.withNumber(ruled(backedUp, 1, PriorityOverrides.REVOKED), 0, call);
+
+        assertThat(SettingsEdits.numberedRulings(withSiteOf(lost, 0, restored), 0))
+                .containsExactly(call);
     }
 
     @Test

@@ -49,6 +49,24 @@ class AdoptedBudgetTest {
     }
 
     @Test
+    void aCallSinceTheLossIsNoSignThatTheSitesOlderCutHasEnded() {
+        Budget backedUp = Budgets.of(BASE_KBPS);
+        for (int source = 0; source < SourceQuota.MAX_SOURCES; source++) {
+            backedUp = take(
+                    backedUp, made("ended" + source, 1, 10).setWithdrawn(true).build());
+        }
+        Budget sites = take(backedUp, made("noc", 1, 20).build());
+        Declaration late =
+                made("poller", 1, TimeUnit.DAYS.toMillis(2)).setKbps(900).build();
+        List<Declaration> ours = CallClock.take(backedUp, late, 9).getDeclarationsList();
+
+        assertThat(Budgets.effectiveKbps(adopted(sites, ours, 9))).isEqualTo(3);
+        assertThat(Budgets.effectiveKbps(adopted(sites, ours)))
+                .as("once it is granted")
+                .isEqualTo(3);
+    }
+
+    @Test
     void aReadingStaysWithdrawnThoughItsSourceHasDeclaredSince() {
         Declaration.Builder reading = made(Budgets.readingOf("noc"), 5, 10).setLinkReading(true);
         Budget sites = take(Budgets.of(BASE_KBPS), reading.build());
