@@ -6,7 +6,9 @@
 
 **Cause.** [The earlier fix](restore-gives-a-moved-site-back.md) stopped only the old agent's claim. Any hello with sealed keys still counted.
 
-**Fix.** The same two witnesses now bar the hello: the agent says that the site has moved away, or the backup's opener is later than its table. What it has kept is still taken if it is newer than ours.
+**Fix.** The same two witnesses now bar the hello: the agent says that the site has moved away, or the backup's opener is later than its table.
+
+**A fix that failed.** At first its keys were still offered, in case they were newer, and any offer ends the wait. My test passed, since its agent keeps no keys. The tester's script showed it, and only that script covers it.
 
 **Test.** `OldForwardersTableTest.anOldAgentThatHasRestartedLeavesTheSiteToItsOwner` has the second witness. The first has only the tester's script.
 

@@ -16,6 +16,7 @@ import java.util.function.BooleanSupplier;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.restore.LostSettings;
 import tv.tiercast.controller.site.OutdatedTables;
 import tv.tiercast.protocol.SiteProtocol;
@@ -241,11 +242,15 @@ final class LinkLane implements LinkHandler {
     private void takeKept(AgentLink agent, FromSite message, ClusterView fleet) {
         int site = message.getSite();
         SiteKeys kept = message.getKeptKeys();
+        SiteOrigin origin = fleet.originOf(site);
+        // Whatever is offered counts as the site's report.
+        if (origin.hasUnheard()
+                && (message.getMovedAway()
+                        || OutdatedTables.isBehind(message, origin.getUnheard().getOpener()))) {
+            return;
+        }
         // The table that an agent has not read comes with the keys that an earlier one kept.
-        boolean unheard = fleet.originOf(site).hasUnheard()
-                && !message.getMovedAway()
-                && !OutdatedTables.isBehind(
-                        message, fleet.originOf(site).getUnheard().getOpener())
+        boolean unheard = origin.hasUnheard()
                 && (kept.hasSealed()
                         || (message.hasAttach() && !message.getAttach().getTableUnread()));
         if (unheard
