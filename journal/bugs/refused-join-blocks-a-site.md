@@ -29,3 +29,8 @@ A driver that is simply down fails the undoing order too, so nothing is refused 
 Its confirmation waits for that entry, so a join at a driven site costs a second sync. `aRestartBeforeAJoinIsTakenBackBlocksNothing` was an expected failure until then.
 
 **What is left.** If the owner dies too, its successor takes the join from the controllers' log, since it [may have been answered](mend-guesses-after-a-lost-table.md). An opening is never taken back, so the site then waits for room. `FullSwitchTest.norDoesOneOfBoth` expects that failure.
+
+The `edge` tester, a model, found two more gaps. Both are expected failures in `FullSwitchTest`, and there was no time to try a fix.
+
+- **edge-4.** A possible move that shares a record with an impossible one is ruled out for the same 10 s, so they are refused together for ever. They should be tried apart, moves down first and then by priority.
+- **edge-5.** An opening resumes a parked viewer for whom the switch has no room, so a plain takeover blocks the site. Openings could leave resumptions to the next record, which is tried out.

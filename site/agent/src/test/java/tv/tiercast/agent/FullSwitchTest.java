@@ -83,6 +83,19 @@ class FullSwitchTest {
     }
 
     @Test
+    void aRaiseThatWaitsHoldsUpNoSwapOfAnotherViewer() {
+        first.bandwidthKbps = 1_000;
+        rig.await("the move down", 8_000, () -> first.assignment.getKbps() == 800);
+        rig.watching(3, 5);
+        second.bandwidthKbps = 1_000;
+        rig.run(40_000);
+
+        OpenBug.breaks(
+                "A move that needs no room is refused together with one that does.",
+                () -> assertThat(second.assignment.getKbps()).isEqualTo(800));
+    }
+
+    @Test
     void aPortThatTheSwitchRefusesKeepsNobodyElseOut() {
         fits = wanted -> wanted.stream().noneMatch(entry -> entry.port().equals("p3"));
 
@@ -113,6 +126,23 @@ class FullSwitchTest {
 
         assertThat(first.assignment.getKbps()).isLessThan(JOIN_KBPS);
         assertThat(third.settled.getReason()).isEqualTo(Reason.SITE_FULL);
+    }
+
+    @Test
+    void norDoesANewOwnerWhileAResumptionWaits() {
+        rig.controllers.declare(400);
+        rig.run(1_000);
+        fits = wanted -> groupsOf(wanted) <= 1;
+        rig.controllers.declare(BUDGET_KBPS);
+        rig.run(5_000);
+        rig.agent.restart();
+        rig.run(10_000);
+        rig.controllers.declare(0);
+        rig.run(10_000);
+
+        OpenBug.breaks(
+                "An opening resumes a viewer for whom the switch has no room, and so blocks the site.",
+                () -> assertThat(entries).isEmpty());
     }
 
     @Test

@@ -225,6 +225,24 @@ class DrivenPlaneTest {
     }
 
     @Test
+    void itLeavesALargeCatalogsGroupsAFewAtATime() {
+        NetworkConfig.Builder network = NetworkConfig.newBuilder();
+        for (int channel = 1; channel <= 400; channel++) {
+            network.addChannelsBuilder()
+                    .setNumber(channel)
+                    .addTiersBuilder()
+                    .setKbps(400)
+                    .setAddress((long) channel << 16);
+        }
+        agent.giveCatalog(network.build());
+        move(1);
+        rig.world.runFor(ofSeconds(30));
+
+        assertThat(orders).allMatch(order -> order.leave().size() <= 16);
+        assertThat(orders).flatMap(Order::leave).hasSize(399).doesNotContain(new Flow(1, 0));
+    }
+
+    @Test
     void aJoinThatTheSwitchRefusesHoldsUpNoOtherMove() {
         mostGroups = 1;
         agent.open(0);

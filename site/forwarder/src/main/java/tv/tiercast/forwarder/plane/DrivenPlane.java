@@ -9,8 +9,11 @@ import com.google.common.collect.Sets;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +45,9 @@ public final class DrivenPlane implements DataPlane {
 
     /** This mends a switch that has restarted, or that somebody has changed. */
     private static final long WHOLE_EVERY_US = 30_000_000;
+
+    /** A driver may need some time for each leave, and has 10 s for an order. */
+    private static final int MOST_SUSPECTS_PER_ORDER = 16;
 
     private static final long SLOW_US = 2_000_000;
     private static final long LOG_EVERY_US = 30_000_000;
@@ -67,6 +74,12 @@ public final class DrivenPlane implements DataPlane {
     private final Set<Flow> mayBeJoined = new HashSet<>();
 
     private final Set<Flow> catalogued = new HashSet<>();
+
+    /** Groups that an earlier forwarder may have left joined, the likeliest first. */
+    private final Set<Flow> suspects = new LinkedHashSet<>();
+
+    private Set<Integer> recalledChannels = Set.of();
+    private int suspectsPerOrder = MOST_SUSPECTS_PER_ORDER;
     private Supplier<Collection<Feed>> allTiers = List::of;
     private Map<Long, String> listed = Map.of();
     private @Nullable Set<String> present;
@@ -113,7 +126,6 @@ public final class DrivenPlane implements DataPlane {
         if (!hasTable) {
             changes++;
             readPorts(); // an agent may just have brought them
-            suspectNewTiers();
         }
         hasTable = true;
         loadKbps = holdings.loadKbps();
@@ -130,7 +142,9 @@ public final class DrivenPlane implements DataPlane {
     @Override
     public void recall(Supplier<Map<Long, Feed>> reloaded) {
         awaitsTable = true;
-        reloaded.get().values().stream().filter(feed -> feed.kbps() > 0).forEach(feed -> mayBeJoined.add(feed.flow()));
+        Collection<Feed> feeds = reloaded.get().values();
+        recalledChannels = feeds.stream().map(Feed::channel).collect(Collectors.toSet());
+        feeds.stream().filter(feed -> feed.kbps() > 0).forEach(feed -> mayBeJoined.add(feed.flow()));
     }
 
     @Override
@@ -247,11 +261,12 @@ public final class DrivenPlane implements DataPlane {
 
     /** No disk shows what the last forwarder had yet to leave, so each group of the catalog is left once unless it is wanted. */
     private void suspectNewTiers() {
-        for (Feed tier : allTiers.get()) {
-            if (catalogued.add(tier.flow()) && mayBeJoined.add(tier.flow())) {
-                wholeDueUs = Long.MIN_VALUE;
-            }
-        }
+        allTiers.get().stream()
+                .filter(tier -> !catalogued.contains(tier.flow()))
+                .sorted(Comparator.comparing((Feed tier) -> !recalledChannels.contains(tier.channel())))
+                .forEachOrdered(tier -> suspects.add(tier.flow()));
+        catalogued.addAll(suspects);
+        suspects.removeAll(mayBeJoined);
     }
 
     /** Even an empty order shows that the driver lives. */
@@ -278,7 +293,11 @@ public final class DrivenPlane implements DataPlane {
         State next = trial == null ? state() : stateWith(trial.changes);
         boolean whole = hasTable && sentUs >= wholeDueUs;
         wholeDueUs = whole ? sentUs + WHOLE_EVERY_US : wholeDueUs;
-        Set<Flow> leave = Set.copyOf(Sets.difference(whole ? mayBeJoined : done.flows, next.flows));
+        Set<Flow> leave = new HashSet<>(whole ? mayBeJoined : done.flows);
+        if (hasTable && trial == null && changes == done.changes) {
+            suspects.stream().limit(suspectsPerOrder).forEach(leave::add);
+        }
+        leave.removeAll(next.flows);
         mayBeJoined.addAll(next.flows);
         Order order = whole
                 ? new Order(true, leave, next.entries, Set.of(), next.flows)
@@ -314,7 +333,11 @@ public final class DrivenPlane implements DataPlane {
             onDone(ordered);
             awaitsTable &= !order.whole();
             mayBeJoined.removeAll(order.leave());
+            suspects.removeAll(order.leave());
         } else {
+            suspectsPerOrder = Collections.disjoint(suspects, order.leave())
+                    ? suspectsPerOrder
+                    : Math.max(1, suspectsPerOrder / 2);
             wholeDueUs = Long.MIN_VALUE;
             changes++;
         }
