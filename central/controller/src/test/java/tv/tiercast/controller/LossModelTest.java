@@ -39,6 +39,8 @@ class LossModelTest {
     private Settings backup = backUp();
     private SimDisk.Copy[] oldDisks = disks();
     private long counter = 10_000;
+    private int sources = 2;
+    private int numberingSources = 1;
 
     static IntStream seeds() {
         return IntStream.range(0, Integer.getInteger("seeds", 4));
@@ -74,6 +76,14 @@ class LossModelTest {
         }
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soItDoesIfEverySourceNumbersSomeOfItsCalls(int seed) {
+        sources = 3;
+        numberingSources = 3;
+        whatASiteHasConfirmedOutlastsEveryLoss(seed);
+    }
+
     private void makeCalls(SplittableRandom dice, State expected) {
         for (int left = dice.nextInt(48); left > 0; left--) {
             Site site = sites.get(dice.nextInt(sites.size()));
@@ -96,8 +106,9 @@ class LossModelTest {
 
     private Declaration.Builder draw(SplittableRandom dice) {
         counter += 10;
-        String source = "source" + dice.nextInt(2);
-        boolean numbered = source.endsWith("0") && dice.nextBoolean();
+        int drawn = dice.nextInt(sources);
+        String source = "source" + drawn;
+        boolean numbered = drawn < numberingSources && dice.nextBoolean();
         boolean reading = dice.nextBoolean();
         int token = dice.nextInt(1, 3);
         Declaration.Builder call = Declaration.newBuilder()

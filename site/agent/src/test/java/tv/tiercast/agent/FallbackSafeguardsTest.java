@@ -88,6 +88,23 @@ class FallbackSafeguardsTest {
     }
 
     @Test
+    void aStandbyMakesOneOverATableThatTheOwnerHasSinceVouchedFor() {
+        rig.startStandby("standby", Address.loopback(7501));
+        rig.run(5_000);
+        rig.world.network().setRoundTrip(rig.agent, rig.forwarder, Duration.ofMillis(150));
+        rig.forwarder.kill();
+        rig.forwarder.restart();
+        rig.run(3_000);
+        controllers.withholding = true;
+        rig.agent.pause();
+
+        rig.setCapacity(1_000);
+        rig.run(500);
+
+        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(800);
+    }
+
+    @Test
     void theStandbysCopyLeavesTheForwarderBeforeTheOwnerMayTellAnyone() {
         Machine standby = rig.startStandby("standby", Address.loopback(7501));
         rig.run(5_000);

@@ -67,6 +67,19 @@ class LapsedClaimsTest {
         assertThat(link()).isEqualTo(LinkState.NONE);
     }
 
+    /** A report may have been lost with the agent. */
+    @Test
+    void aLoneAgentsRestartBeginsTheCountAnewAndAddsNothingToIt() {
+        fallSilent();
+        rig.run(14_500);
+        rig.agent.restart();
+
+        rig.run(14_000);
+        assertThat(link()).isEqualTo(LinkState.NONE);
+        rig.run(3_000);
+        assertThat(link()).isEqualTo(LinkState.LAPSED);
+    }
+
     @Test
     void aClaimLapsesAsSoonWithATakeoverAsWithout() {
         rig.startStandby("standby", Address.loopback(7501));

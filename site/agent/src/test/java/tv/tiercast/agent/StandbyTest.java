@@ -51,6 +51,20 @@ class StandbyTest {
         rig.await("the move", 200 + longerMs, () -> viewer.assignment.getKbps() == 800);
     }
 
+    @ParameterizedTest
+    @MethodSource("failures")
+    void aPredecessorsRaiseOfAViewerThatHasFallenSilentIsNotDelivered(Consumer<AgentRig> failure) {
+        rig.run(5_000);
+        viewer.reporting = false;
+        rig.controllers.raiseGoals();
+        rig.await("the raise to be stored", 100, () -> rig.controllers.kbpsOf(1) > ScriptedControllers.JOIN_KBPS);
+        failure.accept(rig);
+        rig.run(10_000);
+
+        assertThat(epoch()).isEqualTo(2);
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(ScriptedControllers.JOIN_KBPS);
+    }
+
     @Test
     void aMovedViewerIsToldAtOnceButCalledOverInItsTurn() {
         rig.run(5_000);

@@ -279,7 +279,7 @@ class BoxesTest {
         rig.run(5_000);
 
         assertThat(rig.seenOn("two")).containsExactly(3);
-        assertThat(agent.requests).containsOnly("1:1", "21:2", "22:3", "21:0");
+        assertThat(agent.requests).containsOnly("1:1", "21:2", "22:3", "21:0").containsOnlyOnce("21:2", "21:0");
     }
 
     private void change(int from, int to) {

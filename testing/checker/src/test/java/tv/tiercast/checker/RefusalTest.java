@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /** When a request may be refused for budget, and what follows. In each test the last story is not allowed. */
@@ -121,6 +122,19 @@ class RefusalTest {
             story.header.getNetworkBuilder().getPolicyBuilder().setMaxGroups(1);
             assertThat(story.refuses(4, 1).broken()).isEqualTo(budgetKbps == 5_000 ? List.of() : List.of("priority"));
         }
+    }
+
+    @Test
+    void oneForMaxGroupsNeedsAFullChannelWithAHigherPriorityOnIt() {
+        assertThat(refusedForGroups(1, 1)).isEmpty();
+        assertThat(refusedForGroups(2, 1)).containsExactly("priority");
+        assertThat(refusedForGroups(1, 2)).containsExactly("priority");
+    }
+
+    private static List<String> refusedForGroups(int maxGroups, int channel) {
+        Story story = Story.twoViewers();
+        story.header.getNetworkBuilder().getPolicyBuilder().setMaxGroups(maxGroups);
+        return story.refuses(3, channel, Reason.CONSOLIDATION).broken();
     }
 
     @Test

@@ -171,12 +171,16 @@ final class Story {
 
     /** The viewer asks, and a record refuses it for budget. */
     Story refuses(long viewer, int channel) {
+        return refuses(viewer, channel, Reason.BUDGET);
+    }
+
+    Story refuses(long viewer, int channel, Reason reason) {
         SiteRecord.Builder record = SiteRecord.newBuilder()
                 .addRefusals(Refusal.newBuilder()
                         .setViewer(viewer)
                         .setChannel(channel)
-                        .setReason(Reason.BUDGET));
-        return asks(viewer, channel).commits(record).install().hears(viewer, Answer.Outcome.REFUSED, Reason.BUDGET);
+                        .setReason(reason));
+        return asks(viewer, channel).commits(record).install().hears(viewer, Answer.Outcome.REFUSED, reason);
     }
 
     static void addReport(RecentReports.Builder reports, double ageS, int delayMs, int bandwidthKbps) {

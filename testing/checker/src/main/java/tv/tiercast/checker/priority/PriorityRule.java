@@ -307,7 +307,6 @@ public final class PriorityRule implements PromiseRule {
         return after;
     }
 
-    /** In the net effect of several records, a fall may be a cut whose recovery is not due yet. A parking may not. */
     private void checkLowerings(Commit commit, PassedOver after) {
         long forgottenUs =
                 commit.kind() == Commit.Kind.OPENING ? site.forgottenSinceUs(commit.acceptedUs()) : History.NEVER_US;
@@ -316,8 +315,7 @@ public final class PriorityRule implements PromiseRule {
             if (!move.isMove()
                     || !after.occupancy()
                             .menu(move.viewer(), move.to().channel())
-                            .lowers(presentKbps, move.to().kbps())
-                    || !(commit.kind().isOneRecord() || move.to().isParked())) {
+                            .lowers(presentKbps, move.to().kbps())) {
                 continue;
             }
             ReplayedViewer viewer = move.viewer();

@@ -78,7 +78,7 @@ final class ChainFeed {
                 lowered.add(CommitFeed.place(viewer, to, viewer.place(), false));
             }
         });
-        commits.commit(Kind.FALLBACK, lowered, List.of());
+        commits.commit(Kind.FALLBACK, lowered);
     }
 
     /** The forwarder may have saved a cut in its last moment, which neither a watcher nor the controllers got. */
@@ -114,7 +114,7 @@ final class ChainFeed {
                 fallen.add(CommitFeed.place(viewer, place, place, false));
             }
         }
-        commits.commit(Kind.FALLBACK, fallen, List.of());
+        commits.commit(Kind.FALLBACK, fallen);
     }
 
     private void open(Decision opening) {
@@ -128,6 +128,6 @@ final class ChainFeed {
                 viewer.commit(new Place(to.number(), to.channel(), to.kbps(), from.reason(), from.sinceUs()), false);
             }
         });
-        commits.commit(Kind.OPENING, placements, List.of());
+        commits.commit(Kind.OPENING, placements);
     }
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param catalog the one that it was planned with; null if the history does not say
  * @param decidedAfterUs it was planned between this time and {@code acceptedUs}, when the forwarder took it
  * @param carried it was stored, and takes effect only through an opening
+ * @param refusals those for want of budget
  */
 public record Commit(
         Kind kind,
@@ -19,7 +20,8 @@ public record Commit(
         long acceptedUs,
         boolean carried,
         List<Placement> placements,
-        List<Refused> refusals) {
+        List<Refused> refusals,
+        List<Refused> refusalsForGroups) {
     public enum Kind {
         RECORD,
 
@@ -83,7 +85,6 @@ public record Commit(
         }
     }
 
-    /** A request that was refused for budget. */
     public record Refused(ReplayedViewer viewer, int channel, int priority) {
         public Refused(ReplayedViewer viewer, int channel, @Nullable Catalog catalog) {
             this(viewer, channel, catalog == null ? viewer.priority() : catalog.priority(viewer, channel));

@@ -99,7 +99,7 @@ final class CommitFeed {
         configVersion = delivery.getConfigVersion();
         tiers = delivery.getTiers();
         budgetKbps = delivery.getBudgetKbps();
-        commit(Kind.JUMP, placements, List.of());
+        commit(Kind.JUMP, placements);
     }
 
     void onRecord(Kind kind, Decision decision, Function<ReplayedViewer, Place> held) {
@@ -118,14 +118,17 @@ final class CommitFeed {
             placements.add(place(viewer, to, held.apply(viewer), requested));
         }
         List<Refused> refusals = new ArrayList<>(0);
+        List<Refused> forGroups = new ArrayList<>(0);
         for (Refusal refusal : record.getRefusalsList()) {
             ReplayedViewer viewer = site.table().viewer(refusal.getViewer());
             noteRequest(viewer, refusal.getChannel());
             if (refusal.getReason() == Reason.BUDGET || refusal.getReason() == Reason.PRIORITY) {
                 refusals.add(new Refused(viewer, refusal.getChannel(), catalog()));
+            } else if (refusal.getReason() == Reason.CONSOLIDATION) {
+                forGroups.add(new Refused(viewer, refusal.getChannel(), catalog()));
             }
         }
-        commit(kind, placements, refusals);
+        commit(kind, placements, refusals, forGroups);
     }
 
     /** Takes a snapshot as the net effect of records that are not known. */
@@ -137,7 +140,7 @@ final class CommitFeed {
                         viewer,
                         new Place(to.number(), to.channel(), to.kbps(), Reason.REASON_UNSPECIFIED, to.sinceUs()),
                         placements));
-        commit(Kind.JUMP, placements, List.of());
+        commit(Kind.JUMP, placements);
     }
 
     /** Moves on to a snapshot's version, and hands over the place that it has for each viewer, member or not. */
@@ -216,7 +219,11 @@ final class CommitFeed {
         return own;
     }
 
-    void commit(Kind kind, List<Placement> placements, List<Refused> refusals) {
+    void commit(Kind kind, List<Placement> placements) {
+        commit(kind, placements, List.of(), List.of());
+    }
+
+    private void commit(Kind kind, List<Placement> placements, List<Refused> refusals, List<Refused> forGroups) {
         Commit commit = new Commit(
                 kind,
                 version,
@@ -226,7 +233,8 @@ final class CommitFeed {
                 acceptedUs,
                 version < openingVersion,
                 placements,
-                refusals);
+                refusals,
+                forGroups);
         rules.forEach(rule -> rule.onCommit(commit));
     }
 }

@@ -18,6 +18,7 @@ public final class Rules {
                 new NeverDroppedRule(site),
                 new EntitlementRule(site),
                 new PriorityRule(site),
+                new GroupsRule(site),
                 new FreshRule(site),
                 new TierRule(site),
                 new FavourRule(site),

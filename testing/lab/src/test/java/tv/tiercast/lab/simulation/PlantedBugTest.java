@@ -4,6 +4,8 @@ import static tv.tiercast.lab.simulation.PlantedBug.assertCaught;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.ToForwarder;
@@ -52,15 +54,22 @@ class PlantedBugTest {
                 }));
     }
 
-    @Test
-    void anAgentThatLeavesDeclarationsOutOfItsInstallsBreaksBudget() {
+    /** The forwarder refuses a cut that lacks its declaration, and the opening that follows must lack it too. */
+    @ParameterizedTest
+    @ValueSource(strings = {DIP, "events: [{at_s: 2, do: budget, to_share_of_need: 1.1}]\n"})
+    void anAgentThatLeavesDeclarationsOutOfItsInstallsBreaksBudget(String events) {
         assertCaught(
                 Promise.BUDGET,
                 "answered in_force",
-                "events: [{at_s: 2, do: budget, to_share_of_need: 1.1}]\n",
-                bug -> bug.installs(install -> install.getRecordsBuilderList().stream()
-                        .filter(record -> record.hasBudget())
-                        .forEach(record -> record.getBudgetBuilder().clearDeclarations())));
+                events,
+                bug -> bug.installs(install -> {
+                    install.getRecordsBuilderList().stream()
+                            .filter(record -> record.hasBudget())
+                            .forEach(record -> record.getBudgetBuilder().clearDeclarations());
+                    if (install.hasSnapshot()) {
+                        install.getSnapshotBuilder().getBudgetBuilder().clearDeclarations();
+                    }
+                }));
     }
 
     @Test

@@ -12,8 +12,7 @@ import tv.tiercast.checker.history.HistoryStore;
  * the timing, so several are played.
  */
 class ReturnAfterRestoreTest {
-    private static final int TIMINGS = 12;
-    private static final String LOWERED = "priority .* it was lowered from .*, though it could have had .*";
+    private static final int TIMINGS = 13;
     private static final String SCENARIO = """
             name: seed-77310077
             seed: 77310077
@@ -47,11 +46,11 @@ class ReturnAfterRestoreTest {
     void queuedRequestsLowerNobodyWhoCouldShareABetterGroup() {
         List<Twist> twists = List.of(
                 new Twist(Twist.Kind.EARLY_BACKUP, 0, 0, 824), new Twist(Twist.Kind.RECOVERY, 4.025, 0.226, 421));
-        for (int timing = 1; timing <= TIMINGS; timing++) {
+        for (int timing = 0; timing < TIMINGS; timing++) {
             Plot plot = new Plot(77310077 + timing, SCENARIO, 1, new LadderShape(0, 3, 0), twists);
 
             assertThat(new Simulation(plot, HistoryStore.inMemory()).run().problems())
-                    .noneMatch(problem -> problem.matches(LOWERED));
+                    .isEmpty();
         }
     }
 }

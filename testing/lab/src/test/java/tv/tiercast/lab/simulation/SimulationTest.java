@@ -28,6 +28,8 @@ class SimulationTest {
 
     @ParameterizedTest
     @CsvSource({
+        "TIGHT, 10",
+        "LONG, 2",
         "FALLBACK, 20",
         "UNHEARD, 10",
         "STALLS, 4",
