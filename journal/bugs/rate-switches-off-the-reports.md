@@ -6,7 +6,7 @@
 
 **No fix can avoid the first overflow.** The manual of 0.6.0 lets whole homes name their PON port. Two such homes on lines of 14, and one home with two TVs, send the same tickets and reports until the load passes 14. The right loads are 20 and 14. So the tester's script, which allows no overflow at all, still fails.
 
-**Fix.** After that moment they differ, and `JointOverflow` notices. Every screen loses packets of its own, and what arrives is about their best report. The screens are marked, and share that rate by priority from then on, requests too. One report each is enough, so the critical TV is not lowered for loss first.
+**A fix that was undone** (`1f2aa2fc` has it). After that moment they differ, and `JointOverflow` notices. Every screen loses packets of its own, and what arrives is about their best report. The screens are marked, and share that rate by priority from then on, requests too. One report each is enough, so the critical TV is not lowered for loss first.
 
 | Other option | Why not |
 |---|---|
@@ -14,6 +14,6 @@
 | Remember nothing, and let hold-downs space the tries | Each try costs the higher priority its picture. |
 | Keep the mark while any screen has it | One coincidence between two homes would bind a whole port. So a new screen ends it, at the price of another short overflow. A new agent learns it again too. |
 
-**What stays.** Screens that report no loss, or no capacity, teach it nothing. Their home needs a name inside the port.
+**Why it went.** It [tied separate homes together for good](one-lossy-second-ties-two-homes.md), which is worse: the manual tells operators to rate a PON, and gives a home's own port a way round. **So this bug is open.**
 
-**Tests.** `LinePriorityTest.aRateOnAHomesOwnPortLeavesItsReportsInForce` and the one after it, and `tools/rechecks/priority-on-ports-and-groups.py`.
+**Test.** `LinePriorityTest.aRateOnAHomesOwnPortLeavesItsReportsInForce` is expected to fail.

@@ -92,8 +92,6 @@ public final class LinkFilter extends LossWindow {
     /** The newest report shows loss, even if that is put down to a narrow link and so not kept. */
     private static final Column LOSES_PACKETS = LAYOUT.add(1);
 
-    private static final Column OVERFLOWED_JOINTLY = LAYOUT.add(1);
-
     private static final Column TIER_KBPS = LAYOUT.add(Integer.SIZE);
 
     /** What all the screens of its {@link SharedLine} held at the last survey; 0 on a line of its own. */
@@ -145,15 +143,6 @@ public final class LinkFilter extends LossWindow {
             set(LINE_RISE_KBPS, presentKbps);
         }
         return get(LINE_RISE_KBPS);
-    }
-
-    void noteJointOverflow() {
-        set(OVERFLOWED_JOINTLY, true);
-    }
-
-    /** Whether it has been seen to share a line with the other screens of a port that has a rate. */
-    public boolean hasOverflowedJointly() {
-        return is(OVERFLOWED_JOINTLY);
     }
 
     boolean losesPackets() {
@@ -226,7 +215,8 @@ public final class LinkFilter extends LossWindow {
             if (reason == Reason.SHARED_PORT) {
                 setCell(GAVE_WAY_MS, nowMs);
             }
-            if (forLink) {
+            // A screen that seldom reports would otherwise rise at each report, and give way in each silence.
+            if (forLink || (reason == Reason.SHARED_PORT && get(LINE_LOAD_KBPS) > 0 && count(nowMs) == 0)) {
                 dropped(fromKbps, reason == Reason.LOSS, nowMs);
             } else if (reason == Reason.CONSOLIDATION && get(LOSS_LEVEL) < get(RAISED_FOR_LOSS_LEVEL)) {
                 // Slight loss can make a higher tier the cheapest at goal, and comes and goes. No tier has failed.

@@ -51,9 +51,6 @@ public final class SharedLine {
      * @param ratedKbps 0 if only reports say what the line carries
      */
     public static void divide(List<LineScreen> screens, int ratedKbps, long nowMs, Consumer<LineLimit> limits) {
-        if (ratedKbps > 0 && JointOverflow.showsOneLine(screens)) {
-            new SharedLine(screens, 0, nowMs).divide(limits);
-        }
         new SharedLine(screens, ratedKbps, nowMs).divide(limits);
     }
 

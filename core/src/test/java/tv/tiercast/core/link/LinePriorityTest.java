@@ -18,6 +18,7 @@ import tv.tiercast.core.link.ScriptedSite.Tv;
 import tv.tiercast.core.plan.SmallLineups;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.testing.OpenBug;
 
 /** The ways in which one TV of a home could harm a better one. A TV's goal is its channel's top tier. */
 class LinePriorityTest {
@@ -177,16 +178,32 @@ class LinePriorityTest {
         site.ratedKbps = 20_000;
         Tv critical = site.join(1, CRITICAL, steady(14_000));
         site.runUntil(5);
-        Tv basic = site.join(2, BASIC, steady(14_000));
-        site.runUntil(7);
-        site.peakKbps = site.loadKbps();
-
+        site.join(2, BASIC, steady(14_000));
         site.runUntil(60);
-        site.tune(basic, 3);
-        site.runUntil(120);
 
-        assertThat(site.peakKbps).isLessThanOrEqualTo(14_000);
-        assertThat(critical.moves).isEmpty();
+        OpenBug.breaks(
+                "Screens that name a port with a rate are taken for different homes, whatever they report.",
+                () -> assertThat(critical.moves).isEmpty());
+    }
+
+    @Test
+    void aSecondOfLossThatTwoHomesShareLowersNeither() {
+        site.ratedKbps = 2_300_000;
+        Line ownLine = (second, tier) -> Reading.of(18_000, second == 10 ? 3 : 0);
+        site.join(1, CRITICAL, ownLine);
+        site.join(2, BASIC, ownLine);
+        site.runUntil(60);
+
+        assertThat(site.loadKbps()).isEqualTo(20_000);
+    }
+
+    @Test
+    void aScreenThatSeldomReportsWaitsEverLongerBesideAMatesWeakWifi() {
+        site.join(1, CRITICAL, (second, tier) -> Reading.of(4_000, 0.05));
+        Tv seldom = site.join(2, BASIC, (second, tier) -> second % 6 == 0 ? Reading.of(100_000, 0) : Reading.NONE);
+        site.runUntil(600);
+
+        assertThat(seldom.moves).hasSizeLessThan(14);
     }
 
     @Test

@@ -135,9 +135,7 @@ final class ScriptedSite {
                 .setPriority(tv.priority)
                 .setDevice(tv.device)
                 .setOldestMeasurementMs(nowMs);
-        if (oneLine
-                && tvs.size() > 1
-                && (ratedKbps == 0 || tvs.stream().allMatch(each -> each.filter.hasOverflowedJointly()))) {
+        if (oneLine && tvs.size() > 1 && ratedKbps == 0) {
             request.addLines(withAllTvs(SharedLine.limitByReports(screens(), tv.filter, nowMs)));
         }
         if (ratedKbps > 0) {

@@ -45,10 +45,7 @@ final class PortLines {
         }
 
         boolean isLimitedByReports() {
-            return members.size() > 1
-                    && (ratedKbps == 0
-                            || members.stream()
-                                    .allMatch(member -> member.session.filter().hasOverflowedJointly()));
+            return members.size() > 1 && ratedKbps == 0;
         }
 
         LineLimit describe(LineLimit.Builder limit) {
