@@ -5,7 +5,7 @@ A model that listed the known bugs of 0.6.0 named 37 checks that could not fail,
 **Method.** I compared each test with its text in 0.5.0, and not with the last release, since a loosening can take two steps. I listed the names of test methods that no longer exist anywhere, which tells a moved test from a lost one. Where a workload had changed, I put the old one back and ran it.
 I ran no real processes, so verdicts on those tests rest on reading.
 
-**Held back.** Work that is marked so is on the branch `reader`, since time ran out before it had been linted and run on the newest code.
+**Held back.** Work that is marked so had not been linted or run on the newest code when its reader wrote this. It has since been merged.
 
 ## Gaps and allowances
 

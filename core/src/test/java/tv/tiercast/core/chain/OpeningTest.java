@@ -450,6 +450,25 @@ class OpeningTest extends ScriptedChain {
     @CsvSource({"false", "true"})
     void aJoinThatAnOldDiskLostBeforeItWasConfirmedIsPlannedAgainOrRefusedForGood(boolean refused) {
         site.refusesEarlierRequests = refused;
+        Request join = joinThatAnOldDiskLosesUnconfirmed();
+
+        assertThat(refused ? newcomer.refused : newcomer.admitted).isSameAs(join);
+        assertThat(holds(forwarder.table, join)).isEqualTo(!refused);
+        await(startAllAgain(0)::owns);
+        assertThat(holds(forwarder.table, join)).as("from the log alone").isEqualTo(!refused);
+    }
+
+    @Test
+    void aJoinThatWasDeliveredIsNotRefusedAfterwards() {
+        site.refusesEarlierRequests = true;
+        Request join = joinThatAnOldDiskLosesUnconfirmed();
+
+        OpenBug.breaks(
+                "The opening cannot know of the delivery, so the refusal comes after an effect.",
+                () -> assertThat(newcomer.refused).isNotSameAs(join));
+    }
+
+    private Request joinThatAnOldDiskLosesUnconfirmed() {
         int oldDisk = forwarder.ownDisk();
         owner.forwarderEvents.hold(true);
         Request join = site.ask(newcomer, 2);
@@ -459,11 +478,7 @@ class OpeningTest extends ScriptedChain {
         owner.forwarderEvents.hold(false);
 
         await(() -> newcomer.pending == null);
-
-        assertThat(refused ? newcomer.refused : newcomer.admitted).isSameAs(join);
-        assertThat(holds(forwarder.table, join)).isEqualTo(!refused);
-        await(startAllAgain(0)::owns);
-        assertThat(holds(forwarder.table, join)).as("from the log alone").isEqualTo(!refused);
+        return join;
     }
 
     @Test
