@@ -10,4 +10,4 @@
 
 **Test.** `OffersTest.aRestoreTakesBackWhatAClusterThatWasMadeAnewHasSent`.
 
-**Cost.** A site that has been away since before the `init`, and alone has the last catalog of those days, can now hand that to a restore of the newer cluster.
+**A regression.** I had noted as a cost that a site from before the `init` could hand back its catalog. The `centre` tester, a model, showed it with a trial's site (centre-3). Another founding's catalog now counts only if a generation has numbered it by the clock (`OffersTest.aRestoreTakesNoCatalogFromAnEarlierTrial`). That still lets one through from an earlier cluster which had itself been restored.

@@ -28,3 +28,5 @@ Its former expected failure restored settings that named no site's owner, and us
 **The limit.** The old pair was down from the move until the restore, and the backup is from before the move. Compare the history in which the pair was merely down, and no move was made. Controllers, agent and forwarder have the same files and messages in both until the new agent reports, and in the second they must open the site. So the manual asks for a backup after a move. Without one, the site has two tables that have both confirmed requests, and one side's are lost. I did not try to merge them.
 
 **Cost.** About 25 bytes of backup for each site. A standby that has only an old disk's table waits for the owner, or for `--role take_over`.
+
+**Open.** The `centre` tester, a model, showed that an empty replacement counts its epochs from 1 after a restore, so a second restore of that backup calls its table outdated (centre-6). Granting it a higher epoch would let an empty machine fence the true owner.

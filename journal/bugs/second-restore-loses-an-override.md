@@ -12,4 +12,6 @@
 
 **Test.** `OffersTest.anOverrideOutlastsTheRestoreOfABackupThatHasCountedFurther`.
 
-**Cost.** Tuesday's own pending override, which no site had heard of, is lost.
+**A regression.** At first the site's table replaced the backup's. The `centre` tester, a model, showed that an `init` in between then wiped the backup's revocations (centre-1). The two are now joined, with the site's on top (`OffersTest.aBackupsOverrideOutlastsAClusterThatWasMadeAnewWithoutIt`).
+
+**Cost.** An override that only the other history has cleared comes back, as it did before.

@@ -40,6 +40,11 @@ public final class Generations {
         return ours != 0 && kept.getKeysVersion() - kept.getOverridesVersion() > Math.max(ours, FIRST_MS * 1_000);
     }
 
+    /** Whether a generation has numbered it by the clock. Only such versions can be compared across foundings. */
+    static boolean followsALoss(long configVersion) {
+        return configVersion > RECENT_MS;
+    }
+
     /** About when the present generation began; 0 if there is none. */
     public static long beganWallMs(Settings settings) {
         return settings.getGeneration() == 0 ? 0 : FIRST_MS + settings.getGeneration();

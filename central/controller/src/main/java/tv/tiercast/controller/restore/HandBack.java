@@ -171,6 +171,10 @@ final class HandBack {
             edited.addAll(origin.getUnheard().getEarlierViewersList());
         }
         PriorityOverrides ruled = new PriorityOverrides(ours.getOverrides());
+        if (forked && (!counted || copy.getFounding() != before.getFounding())) {
+            // That history may never have had ours, so its silence clears none.
+            ruled.viewers().stream().filter(viewer -> kept.get(viewer) == null).forEach(edited::add);
+        }
         PriorityOverrides merged = kept;
         for (long viewer : edited) {
             merged = merged.with(viewer, ruled.get(viewer));

@@ -31,7 +31,8 @@ record Offers(boolean recovery, List<SealedCatalog> catalogs, Map<Integer, SiteK
         boolean restored = begun.getGeneration() != 0 && !begun.getRecovered();
         Map<Integer, SiteOrigin> origins = SiteOrigins.of(begun);
         for (SealedCatalog catalog : catalogs) {
-            if (catalog.getFounding() == settings.getFounding() || restored) {
+            if (catalog.getFounding() == settings.getFounding()
+                    || (restored && Generations.followsALoss(catalog.getConfig().getVersion()))) {
                 handBack.takeCatalog(catalog.getConfig(), Seals.allowsParking(catalog, settings, wallMs));
             } else {
                 handBack.takeOrders(catalog.getConfig());

@@ -359,6 +359,22 @@ class OffersTest {
     }
 
     @Test
+    void aBackupsOverrideOutlastsAClusterThatWasMadeAnewWithoutIt() {
+        Settings anew = withCatalogOf(backedUp, SettingsEdits.first(network(3, 5_000), FIRST_KEY, ByteString.EMPTY));
+
+        Settings taken = withSiteOf(anew, 0, Generations.restored(ruled(backedUp, 1, PriorityOverrides.REVOKED)));
+        assertThat(SettingsEdits.overridesOf(taken, 0).get(1)).isEqualTo(PriorityOverrides.REVOKED);
+    }
+
+    @Test
+    void aRestoreTakesNoCatalogFromAnEarlierTrial() {
+        Settings trial = SettingsEdits.withConfig(
+                SettingsEdits.first(network(3, 5_000), FIRST_KEY, ByteString.EMPTY), network(4, 5_000));
+
+        assertThat(contents(withCatalogOf(trial, restored))).isEqualTo(contents(backedUp));
+    }
+
+    @Test
     void aNameThatTwoSitesClaimGoesToTheLaterOne() {
         Settings lost = SettingsEdits.withConfig(backedUp, named("", "north"));
         Settings taken = withSiteOf(lost, 1, SettingsEdits.withConfig(restored, named("north")));
