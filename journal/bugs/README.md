@@ -513,6 +513,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [viewers-cannot-reach-their-agent](viewers-cannot-reach-their-agent.md): Viewers that could not reach their agent expired, or heard of no move.
 - [vlan-tags-are-not-seen](vlan-tags-are-not-seen.md): A tagged join was charged, and served untagged.
 - [waiting-joins-pass-a-lines-limit](waiting-joins-pass-a-lines-limit.md): Joins that waited passed a line's limit of 64 screens.
+- [waiting-raise-overruns-a-shrunken-link](waiting-raise-overruns-a-shrunken-link.md): A raise that waited for a driver overruns a link that has shrunk (open).
 - [watching-phone-counts-as-dark](watching-phone-counts-as-dark.md): A watching phone whose ticket named a port was called dark.
 - [way-back-breaks-the-overrides](way-back-breaks-the-overrides.md): After the way back, a stopped viewer broke the list of overrides.
 - [way-back-hides-the-history](way-back-hides-the-history.md): Going back to 0.6.0 hid the history.

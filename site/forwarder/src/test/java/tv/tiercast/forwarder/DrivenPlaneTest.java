@@ -33,6 +33,7 @@ import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Identity.Role;
+import tv.tiercast.testing.OpenBug;
 
 /** Record N moves a viewer to group N, so the switch shows how far it has been brought. */
 class DrivenPlaneTest {
@@ -332,6 +333,32 @@ class DrivenPlaneTest {
         assertThat(orders).map(order -> order.join().size()).containsExactly(1, 3);
     }
 
+    @Test
+    void whatWaitedThroughAnOutageDoesNotOverrunALinkThatShrankMeanwhile() {
+        move(1);
+        error = "down";
+        move(1);
+        rig.world.runFor(ofSeconds(2));
+        send(1, Reason.REQUESTED, 15_000);
+        Flow tooWide = new Flow(version, 0);
+        rig.world.runFor(ofSeconds(2));
+        rig.connect(Role.MONITOR, "monitor", "0")
+                .call(
+                        0,
+                        ForwarderCall.newBuilder()
+                                .setSetCapacity(LinkCapacity.newBuilder().setKbps(3_500)));
+        move(1);
+        rig.world.runFor(ofSeconds(2));
+        error = null;
+        orders.clear();
+        rig.world.runFor(ofSeconds(3));
+
+        assertThat(joined).hasSize(1).doesNotContain(tooWide);
+        OpenBug.breaks(
+                "An install that waited for the driver is tried out ahead of the cut, though it no longer fits the link.",
+                () -> assertThat(orders).flatMap(Order::join).doesNotContain(tooWide));
+    }
+
     /** An order that fails is done in part. An empty one never fails. */
     private void drive(Order order, Consumer<Result> then) {
         orders.add(order);
@@ -368,8 +395,12 @@ class DrivenPlaneTest {
     }
 
     private void send(long viewer, Reason reason) {
+        send(viewer, reason, 1_001 + version);
+    }
+
+    private void send(long viewer, Reason reason, int kbps) {
         version++;
-        Change change = place(viewer, 1, 1_000 + version, reason).toBuilder()
+        Change change = place(viewer, 1, kbps, reason).toBuilder()
                 .setAddress((long) version << 16)
                 .build();
         agent.call(
