@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.testing.OpenBug;
 
 class ClusterClockTest {
     private long nowMs = 100_000;
@@ -86,6 +87,17 @@ class ClusterClockTest {
         }
         assertThat(clock.commonMs()).isEqualTo(nowMs);
         assertThat(clock.latestMs()).isEqualTo(nowMs + 7_200_000);
+    }
+
+    @Test
+    void aControllerThatStartsSlowBesideOnePeerDatesNothingByItsOwnClock() {
+        for (int second = 0; second < 3; second++) {
+            nowMs += 1_000;
+            clock.heard(2, nowMs + 120_000);
+        }
+        OpenBug.breaks(
+                "A peer does not pass on the time that was last agreed.",
+                () -> assertThat(clock.commonMs()).isEqualTo(nowMs + 120_000));
     }
 
     private void hearBothForSeconds(int seconds, long offsetMs) {
