@@ -87,6 +87,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [departed-viewers-fill-the-site](departed-viewers-fill-the-site.md): Viewers that had left filled the site.
 - [device-with-capitals-refuses-every-box](device-with-capitals-refuses-every-box.md): A capital in a device's name refused all its boxes.
 - [directories-queue-behind-a-slow-disk](directories-queue-behind-a-slow-disk.md): Directories queued without bound behind a slow disk.
+- [disabled-lowest-tier-leaves-its-mark](disabled-lowest-tier-leaves-its-mark.md): Disabling a lowest tier parks unasked, and leaves a silent viewer above its link.
 - [disk-of-earlier-restore](disk-of-earlier-restore.md): A disk from an earlier restore of the same backup replaced the cluster's settings.
 - [distant-phone-is-lowered](distant-phone-is-lowered.md): A distant phone was put on the lowest tier.
 - [ditto-marks-as-names](ditto-marks-as-names.md): A ditto mark became a channel, or left a site out of its region.
@@ -264,6 +265,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [paused-owner-jumps-the-line](paused-owner-jumps-the-line.md): A replaced owner went to the head of the standbys' line.
 - [pending-budget-hides-budget-in-force](pending-budget-hides-budget-in-force.md): A pending budget hid the one in force from a stale standby.
 - [phone-opens-a-group-beside-its-mates](phone-opens-a-group-beside-its-mates.md): A basic phone on a critical TV's channel lowered that TV for good.
+- [phones-leave-is-refused](phones-leave-is-refused.md): After a relay's takeover, a phone's leave was refused.
 - [plan-switches-codecs](plan-switches-codecs.md): `tiercast plan` let every device switch codec.
 - [planner-not-fixed](planner-not-fixed.md): Known faults of the planner that were weighed and left.
 - [ports-ignore-a-streams-real-rate](ports-ignore-a-streams-real-rate.md): A stream above its rate counted at the declared rate on lines and ports.

@@ -9,9 +9,11 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.controller.query.Page;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.query.SiteState;
+import tv.tiercast.protocol.config.DisabledTier;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.testing.OpenBug;
 
 /** Viewers 1 to 3 watch channels 2 to 4, whose lowest tiers cost 400 kbit/s each. No preview stands before these changes. */
 class NoParkingTest {
@@ -77,6 +79,18 @@ class NoParkingTest {
         cluster.declare(0, 0, TestCluster.declaration(1, 800));
 
         cluster.await("a viewer to be parked", () -> agent.ledger.parked() == 1);
+    }
+
+    @Test
+    void disablingALowestTierAtAFullSiteParksNobody() {
+        cluster.declare(0, 0, TestCluster.declaration(1, 1_200));
+        cluster.await("the lowest tiers", () -> agent.ledger.budgetKbps() == 1_200);
+        assertNobodyWasParked();
+        cluster.configureWithoutParking(network ->
+                network.addDisabledTiers(DisabledTier.newBuilder().setChannel(2).setKbps(400)));
+        cluster.run(3_000);
+
+        OpenBug.breaks("A disabled tier parks a viewer though nobody allowed that.", this::assertNobodyWasParked);
     }
 
     private List<Reason> refusalsOf(long viewer, int channel) {

@@ -13,6 +13,7 @@ import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.DeadTier;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteTiers;
+import tv.tiercast.testing.OpenBug;
 
 class UnavailableTiersTest {
     private static final int[] LADDER = {400, 1_000, 2_000, 5_000};
@@ -64,6 +65,21 @@ class UnavailableTiersTest {
         kill(TierFacts.dead(1, 400));
 
         assertThat(site.kbps(1)).isEqualTo(1_000);
+    }
+
+    @Test
+    void aSilentViewerOnAWeakLinkReturnsToALowestTierThatIsBack() {
+        site.join(1, 1, BASIC, 400);
+        stopReports();
+        assertThat(site.kbps(1)).isEqualTo(400);
+        kill(TierFacts.dead(1, 400));
+        assertThat(site.kbps(1)).isEqualTo(1_000);
+        kill();
+        site.run(30_000);
+
+        OpenBug.breaks(
+                "A viewer that sends no reports stays above its link.",
+                () -> assertThat(site.kbps(1)).isEqualTo(400));
     }
 
     @Test

@@ -29,6 +29,7 @@ import tv.tiercast.relay.phone.PhoneCall;
 import tv.tiercast.relay.phone.PhoneConnection;
 import tv.tiercast.relay.phone.TcpGauge;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.OpenBug;
 
 class PhonesTest {
     private static final Ticket TICKET = ticket(7);
@@ -336,6 +337,39 @@ class PhonesTest {
         rig.run(5_000);
 
         assertThat(stream.status).isEqualTo(403);
+    }
+
+    @Test
+    void aPhoneThatGoesOnAtTheNextRelayLeavesThoughTheLastMissedItsAdmission() {
+        loseTheRelayDuringAChange();
+        call(TS, 3, TICKET).open = false;
+        rig.run(30_000);
+
+        assertThat(rig.agent.channelOf(7)).isZero();
+    }
+
+    @Test
+    void soDoesOneThatNeverCallsTheNextRelay() {
+        loseTheRelayDuringAChange();
+        rig.run(30_000);
+
+        OpenBug.breaks(
+                "The leave names the admission before the change, and is refused.",
+                () -> assertThat(rig.agent.channelOf(7)).isZero());
+    }
+
+    private void loseTheRelayDuringAChange() {
+        call(TS, 2, TICKET);
+        rig.startRelay("second");
+        rig.agent.machine.pause();
+        call(TS, 3, TICKET);
+        rig.run(1_000);
+        first.kill();
+        rig.agent.machine.resume();
+        rig.run(100);
+        assertThat(rig.agent.channelOf(7)).isEqualTo(3);
+        rig.serving = "second";
+        rig.run(3_000);
     }
 
     private static Ticket ticket(long viewer) {

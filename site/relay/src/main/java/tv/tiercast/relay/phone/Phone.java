@@ -49,6 +49,9 @@ final class Phone {
     private @Nullable Playing playing;
     private long heardMs;
 
+    /** The last relay was waiting for an admission, so a leave may have to name a later one than its note does. */
+    private boolean admissionInDoubt;
+
     private final class Playing implements StreamSink {
         final int channel;
         final PhoneOutlet outlet;
@@ -118,6 +121,10 @@ final class Phone {
             call.refuse(PhoneConnection.TOO_MANY_REQUESTS, "a viewer may make " + CALLS_PER_S + " requests a second");
             return false;
         }
+        if (admissionInDoubt) {
+            admissionInDoubt = false;
+            viewer.askAgain(); // no sooner, since a phone that has gone must not take another player's session
+        }
         return true;
     }
 
@@ -147,6 +154,7 @@ final class Phone {
         viewer.recall();
         viewer.inherit(note.getAssignment());
         viewer.inheritRequest(note.getRequestKey());
+        admissionInDoubt = note.getAssignment().getChannel() != note.getChannel();
         if (note.hasPosition()) {
             showing.resume(note.getPosition());
         }

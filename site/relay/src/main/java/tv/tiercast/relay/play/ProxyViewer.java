@@ -166,6 +166,11 @@ public final class ProxyViewer implements ViewerListener {
         resuming = true;
     }
 
+    /** Asks for the wanted channel even if it has that, and so learns its {@link #requestKey}. */
+    public void askAgain() {
+        termsChanged = true;
+    }
+
     /** Finds out whether an earlier relay has left it a place. That is given up unless it is soon wanted. */
     public void recall() {
         owner = true;
