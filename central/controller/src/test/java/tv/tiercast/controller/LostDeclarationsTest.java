@@ -26,6 +26,7 @@ import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.simulator.SimDisk;
+import tv.tiercast.testing.OpenBug;
 
 /** The controllers lose a site's declarations and readings, and take them back from its table. */
 class LostDeclarationsTest {
@@ -199,17 +200,30 @@ class LostDeclarationsTest {
 
     @Test
     void anUnsealedCutOutlastsTheRestoreOfAnEarlierReleasesBackup() {
+        assertThat(budgetAfterAnUnsealedCutAndARestoreOf(TestCluster.firstSettings()))
+                .isEqualTo(500_000);
+    }
+
+    @Test
+    void aCutMadeAfterGoingBackOutlastsTheRestoreOfThisReleasesBackup() {
+        long kbps = budgetAfterAnUnsealedCutAndARestoreOf(Generations.backedUp(TestCluster.firstSettings()));
+
+        OpenBug.breaks(
+                "A backup of this release drops a cut that an earlier release made after it.",
+                () -> assertThat(kbps).isEqualTo(500_000));
+    }
+
+    private long budgetAfterAnUnsealedCutAndARestoreOf(Settings backup) {
         agent.machine.kill();
         SiteSnapshot.Builder table = agent.ledger.snapshot().toBuilder();
         table.getBudgetBuilder().addDeclarations(declaration(1, 500_000));
-        cluster.found(Generations.restored(TestCluster.firstSettings()));
+        cluster.found(Generations.restored(backup));
 
         TestAgent upgraded = cluster.agent(0);
         upgraded.ledger = Ledger.fromSnapshot(table.build());
         cluster.await("the opening", upgraded::owns);
 
-        assertThat(Budgets.effectiveKbps(cluster.read(0, 0, SiteView::dueBudget)))
-                .isEqualTo(500_000);
+        return Budgets.effectiveKbps(cluster.read(0, 0, SiteView::dueBudget));
     }
 
     private void replaceTheKey() {

@@ -8,11 +8,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.testing.OpenBug;
 
 /** A site has moved to another agent and forwarder, where viewer 2 has joined. The old pair is first back after a restore. */
 class OldForwardersTableTest {
@@ -64,16 +66,42 @@ class OldForwardersTableTest {
         assertThat(restarted.owns()).isTrue();
     }
 
+    @Test
+    void aMachineThatReplacedADeadOneAfterARestoreKeepsTheSiteThroughTheNext() throws IOException {
+        Settings backup = backUp();
+        old.machine.kill();
+        owner.machine.kill();
+        cluster.found(Generations.restored(backup));
+        TestAgent replacement = cluster.agent(0);
+        replacement.address = "replacement:1";
+        replacement.standby = true;
+        cluster.await("the opening", replacement::owns);
+        cluster.await("the report", () -> !cluster.read(0, 0, SiteView::isUnreported));
+
+        cluster.found(Generations.restored(backup));
+        TestAgent restarted = replacement.restarted();
+        restarted.standby = true;
+        cluster.run(25_000);
+
+        OpenBug.breaks(
+                "A table that was begun after a restore is taken for older than the backup.",
+                () -> assertThat(restarted.owns()).isTrue());
+    }
+
+    private Settings backUp() throws IOException {
+        Query.Builder query = Query.newBuilder();
+        query.getDeclarationsBuilder();
+        return cluster.operator(0).settings().toBuilder()
+                .addAllRestoredOpeners(cluster.reply(0, 0, query).getOpenersList())
+                .build();
+    }
+
     /** Each restore is of a new backup. Returns the old agent, started anew. */
     private TestAgent restoreWithoutTheOwner(int restores) throws IOException {
         old.machine.kill();
         cluster.world.network().partition(List.of(owner.machine), cluster.controllers);
         for (int done = 0; done < restores; done++) {
-            Query.Builder query = Query.newBuilder();
-            query.getDeclarationsBuilder();
-            cluster.found(Generations.restored(cluster.operator(0).settings().toBuilder()
-                    .addAllRestoredOpeners(cluster.reply(0, 0, query).getOpenersList())
-                    .build()));
+            cluster.found(Generations.restored(backUp()));
         }
         return old.restarted();
     }

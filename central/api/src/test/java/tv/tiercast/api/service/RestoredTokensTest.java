@@ -16,6 +16,7 @@ import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.UnheardOverrides;
 import tv.tiercast.protocol.ticket.RevokedTokens;
+import tv.tiercast.testing.OpenBug;
 
 class RestoredTokensTest {
     private static final TokenHash FIRST = BearerTokens.record("first", Role.OPERATOR, "one");
@@ -120,6 +121,23 @@ class RestoredTokensTest {
                         .addAllSiteOrigins(origins)
                         .build()))
                 .containsExactly(false, false, true);
+    }
+
+    @Test
+    void aTokenCannotEndTheDoubtAboutItselfByGivingASiteUp() {
+        Settings.Builder recovered = with(FIRST).toBuilder().setGeneration(9).setRecovered(true);
+        recovered.getConfigBuilder().setVersion(9).addSitesBuilder().setId(0);
+        recovered.getConfigBuilder().addSitesBuilder().setId(1);
+        recovered.addSiteOriginsBuilder().setAwaitedIn(9);
+        recovered.addSiteOriginsBuilder().setSite(1).setAwaitedIn(9).setUnheard(UnheardOverrides.getDefaultInstance());
+        assertThat(RestoredTokens.isInDoubt("first", recovered.build())).isTrue();
+
+        // What 'config apply --give-up-unreported' stores. It asks for no key.
+        Settings givenUp = SettingsEdits.withConfig(recovered.build(), recovered.getConfig());
+
+        OpenBug.breaks(
+                "A token that may be revoked needs no key once it has given up the site that knows.",
+                () -> assertThat(RestoredTokens.isInDoubt("first", givenUp)).isTrue());
     }
 
     private static Settings restore(Settings backedUp, Set<Long> revokedAtSites, String... kept) {

@@ -1,0 +1,11 @@
+# A site with a replaced machine stays shut after a second restore (open)
+
+**Found by** the `centre` tester, a model, with `replaced-site-never-opens.py`.
+
+**How it showed.** After a restore, a site's dead machine was replaced by an empty one at a new address, which served. The same backup was restored again. After 25 s the site was still `no_agent`, changes were refused, and a cut was pending. The controller's log called the table outdated, and named `--role take_over`.
+
+**Cause.** The first grant after a restore does not go past the epoch of `restored_opener`. The new table had epoch 1 against the backup's 3, so `OutdatedTables.isBehind` held. That came with `66034efd`.
+
+**A fix that was tried and left out.** In `SiteLog.claim`, raising the claim's known epoch to the restored opener's makes the test pass. By the code, though, an empty spare that is granted the site while its owner is only away would then outrank that owner's true table. That would trade a shut site for lost viewers, and there was no time to test it or to run the simulations. `WriteIntake` would be the better place, since the epoch is then in the logged claim.
+
+**Test.** `OldForwardersTableTest.aMachineThatReplacedADeadOneAfterARestoreKeepsTheSiteThroughTheNext` is expected to fail.
