@@ -6,6 +6,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [a-request-unshares-a-loss](a-request-unshares-a-loss.md): A neighbour's slow request made a shared loss count as the others' own.
 - [add-takes-anothers-port](add-takes-anothers-port.md): `cluster add` took a port of another controller.
 - [address-text-ignored](address-text-ignored.md): A changed `address_text` was ignored with 200.
+- [agent-crashes-as-it-binds](agent-crashes-as-it-binds.md): An agent that restarted under load could crash as it bound its port.
 - [agent-restart-clears-alarms](agent-restart-clears-alarms.md): An agent's restart cleared `agent_takeover`, and turned `no_standby` into advice.
 - [alarms-missing-from-history](alarms-missing-from-history.md): Most of the controllers' own alarms were missing from the history.
 - [alerts-name-the-wrong-things](alerts-name-the-wrong-things.md): Alerts named the wrong regions, causes and controllers.
@@ -58,6 +59,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [clock-decides-cut-after-restore](clock-decides-cut-after-restore.md): After a restore, a clock decided whether a cut counted.
 - [clock-jump-deletes-history](clock-jump-deletes-history.md): A jump of a controller's clock deleted its history.
 - [clock-set-back-stays-pending](clock-set-back-stays-pending.md): A request from a clock that was set back stayed pending.
+- [clock-step-makes-requests-guesses](clock-step-makes-requests-guesses.md): After a clock's step, requests got tiers far above their links.
 - [cmcd-player-on-a-lower-track-is-not-lowered](cmcd-player-on-a-lower-track-is-not-lowered.md): A CMCD player on a lower track keeps its tier where the rungs are close.
 - [cmcd-player-on-its-own-track-is-lowered](cmcd-player-on-its-own-track-is-lowered.md): A CMCD player on its own track was lowered.
 - [cmcd-raises-viewer-past-its-link](cmcd-raises-viewer-past-its-link.md): A CMCD player was raised far past its link.
@@ -107,6 +109,8 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [failed-trials-never-back-off](failed-trials-never-back-off.md): A seldom reporter's failed trials never back off.
 - [fallback-lost](fallback-lost.md): A fallback that viewers have heard can be lost.
 - [fallback-reuses-a-lost-number](fallback-reuses-a-lost-number.md): A fallback reused the number of a lost one.
+- [fast-clock-dates-a-ticket](fast-clock-dates-a-ticket.md): A ticket dated by a fast clock outranked later ones.
+- [fast-clock-deletes-rules](fast-clock-deletes-rules.md): One fast clock deleted running rules and disabled tiers.
 - [fenced-standbys-ledger-adopted](fenced-standbys-ledger-adopted.md): After a restore, an older ledger could be adopted for good.
 - [findings-of-fresh-seeds](findings-of-fresh-seeds.md): Rare findings of the simulation that were traced and left.
 - [firewall-reload-parks-viewers](firewall-reload-parks-viewers.md): Reloading a saved firewall parked viewers.
@@ -135,6 +139,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [granted-token-needs-the-directory](granted-token-needs-the-directory.md): A granted token cannot cut while the directory has no quorum.
 - [grouped-number-read-as-fraction](grouped-number-read-as-fraction.md): `25.000` in a viewer table was read as 25 kbit/s.
 - [half-emoji-kills-every-controller](half-emoji-kills-every-controller.md): Half an emoji stopped every controller for good.
+- [handoff-keeps-an-old-priority](handoff-keeps-an-old-priority.md): A handoff kept its viewer's old priority.
 - [handoffs-overfill-a-port](handoffs-overfill-a-port.md): Handoffs ignored a port's rate.
 - [history-keeps-a-full-disk](history-keeps-a-full-disk.md): On a full disk, the history never gave way to the log.
 - [history-misses-a-file-without-a-gap](history-misses-a-file-without-a-gap.md): The history misses a file, and shows no gap.
@@ -238,11 +243,13 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [one-datagram-expires-an-audience](one-datagram-expires-an-audience.md): One datagram in an outage made a whole audience expire.
 - [one-fast-controller-expires-tickets](one-fast-controller-expires-tickets.md): One fast controller had valid tickets refused everywhere.
 - [one-list-numbers-channels-two-ways](one-list-numbers-channels-two-ways.md): Boxes got the wrong programme, as one list was numbered in two ways.
+- [one-lossy-second-ties-two-homes](one-lossy-second-ties-two-homes.md): One lossy second tied two homes together for good.
 - [one-lost-report-behind-a-slow-path](one-lost-report-behind-a-slow-path.md): Behind a slow path, one lost report got a viewer lowered.
 - [one-upgraded-controller-stops-the-others](one-upgraded-controller-stops-the-others.md): One upgraded controller stopped the other two.
 - [open-gop-h264-splice](open-gop-h264-splice.md): A move between open-GOP H.264 tiers showed wrong pictures.
 - [open-quote-drops-table-rows](open-quote-drops-table-rows.md): An open quotation mark dropped the rest of a table.
 - [opening-carries-out-what-nobody-was-told](opening-carries-out-what-nobody-was-told.md): An opening carried out what nobody had been told.
+- [operators-cut-is-slow](operators-cut-is-slow.md): An operator's cut takes over a second while a controller fails.
 - [overload-refuses-critical-for-basic](overload-refuses-critical-for-basic.md): Under overload, critical joins were refused while basic viewers were served.
 - [override-asked-for-ever](override-asked-for-ever.md): An override on a removed channel was asked for every 2 s.
 - [overtaken-rtp-counts-as-lost](overtaken-rtp-counts-as-lost.md): An RTP datagram that was overtaken counted as lost.
@@ -303,11 +310,13 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [relay-does-not-follow-its-site](relay-does-not-follow-its-site.md): A relay lost its site after a takeover or a move.
 - [relay-ends-a-session-on-the-same-channel](relay-ends-a-session-on-the-same-channel.md): The relay ended a session that another player had joined on the same channel.
 - [relay-ends-another-players-session](relay-ends-another-players-session.md): The relay retuned and ended another player's session.
+- [relay-goes-round-the-witness](relay-goes-round-the-witness.md): The lab lost sight of its box.
 - [relay-queries-without-a-sender](relay-queries-without-a-sender.md): A snooping switch learnt no router port from the relay's queries.
 - [relay-slews-its-clock-too-far](relay-slews-its-clock-too-far.md): A relayed stream's clock left MPEG-TS's tolerance.
 - [relayed-screens-count-once](relayed-screens-count-once.md): Boxes and phones on one channel counted once, and overfilled their line.
 - [remade-token-inherits-sequence](remade-token-inherits-sequence.md): A token that was made again inherited its name's sequence.
 - [removal-loses-the-last-minute](removal-loses-the-last-minute.md): Removing controllers lost the history's last minute.
+- [removal-waits-for-an-unwritten-minute](removal-waits-for-an-unwritten-minute.md): `cluster remove` waited for a minute that was never written.
 - [remove-leaves-two-controllers](remove-leaves-two-controllers.md): `cluster remove` could leave two controllers.
 - [removed-controllers-number-given-again](removed-controllers-number-given-again.md): A removed controller's number was given again.
 - [removed-device-wedges-fallen-site](removed-device-wedges-fallen-site.md): Removing a device wedged a site that had fallen back.
@@ -316,6 +325,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [renewal-by-pass-is-ignored](renewal-by-pass-is-ignored.md): A renewal that only its pass showed left the old ticket in charge.
 - [renewal-fails-over-to-the-standby](renewal-fails-over-to-the-standby.md): Every renewal of a certificate made the standby take over.
 - [renewal-opens-every-site-again](renewal-opens-every-site-again.md): Renewing an owner's certificate opened all its sites again.
+- [renewal-raises-a-false-alarm](renewal-raises-a-false-alarm.md): A timely renewal raised the critical alarm `certificate`.
 - [renewed-phone-loses-its-picture](renewed-phone-loses-its-picture.md): A phone that renewed its ticket lost its picture at its next move.
 - [repeat-keeps-old-expiry](repeat-keeps-old-expiry.md): A cut with no end was confirmed, and expired all the same.
 - [repeated-hour-is-read-as-the-first](repeated-hour-is-read-as-the-first.md): In the repeated hour, `why --at` looked an hour too early.
@@ -328,6 +338,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [replacing-controllers-loses-history](replacing-controllers-loses-history.md): Replacing controllers in turn lost the history.
 - [report-blames-a-sound-link](report-blames-a-sound-link.md): The report blamed a cut of a link that had never changed.
 - [report-pass-reads-the-channel](report-pass-reads-the-channel.md): A pass from a log reads the channel and lowers the picture.
+- [request-hears-nothing-in-a-burst](request-hears-nothing-in-a-burst.md): In a burst, requests heard nothing for seconds.
 - [request-shields-a-basic-screen](request-shields-a-basic-screen.md): A basic screen that waited for an answer had its critical mate lowered.
 - [request-that-fits-expires-an-audience](request-that-fits-expires-an-audience.md): A request that fitted ended an absent audience's sessions.
 - [restart-ends-a-slow-viewers-claim](restart-ends-a-slow-viewers-claim.md): A restart of the agent ends the claim of a viewer that reports seldom.
@@ -371,6 +382,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [retired-ticket-gets-endless-slate](retired-ticket-gets-endless-slate.md): A ticket under a retired key got an endless slate.
 - [retired-ticket-kept-its-priority](retired-ticket-kept-its-priority.md): A ticket under a retired key kept its priority.
 - [retry-changes-reason](retry-changes-reason.md): A retry got another reason from the next agent.
+- [returning-agent-plans-unmeasured](returning-agent-plans-unmeasured.md): An agent that regained its site planned before it had measured it.
 - [returning-relay-ends-a-session](returning-relay-ends-a-session.md): A relay that came back retuned and then ended another player's session.
 - [reused-config-version-kills-both-agents](reused-config-version-kills-both-agents.md): One site's bad state stopped both agents.
 - [revoked-controller-collects-tokens](revoked-controller-collects-tokens.md): Commands sent their token to a revoked controller.
@@ -405,6 +417,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [second-upgrade-undoes-an-apply](second-upgrade-undoes-an-apply.md): A second upgrade takes a stale `catalog` file for lost history (open).
 - [seldom-old-ticket-demotes-a-viewer](seldom-old-ticket-demotes-a-viewer.md): A second player that seldom shows an old ticket demotes the viewer.
 - [seldom-reporter-makes-a-mate-flap](seldom-reporter-makes-a-mate-flap.md): A mate that reported every 6 s made a critical screen flap.
+- [seldom-screen-flaps](seldom-screen-flaps.md): A screen that seldom reports flapped without end.
 - [shaka-that-catches-up-is-lowered](shaka-that-catches-up-is-lowered.md): A healthy player that caught up with the live edge was lowered.
 - [share-of-the-backups-uplink](share-of-the-backups-uplink.md): A cut to a share went by the backup's uplink.
 - [shared-loss-blamed-on-viewers](shared-loss-blamed-on-viewers.md): Loss that every viewer shared was blamed on each one's line.
@@ -423,9 +436,11 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [sleeper-never-finds-moved-agent](sleeper-never-finds-moved-agent.md): A viewer that slept while its only agent moved never found it.
 - [slight-shared-loss-hides-a-narrow-line](slight-shared-loss-hides-a-narrow-line.md): Slight shared loss hid a narrow line.
 - [slow-answer-in-a-takeover](slow-answer-in-a-takeover.md): An answer came after 5 s in the independent check's takeovers.
+- [slow-clock-dates-a-ticket](slow-clock-dates-a-ticket.md): A controller that starts slow dates tickets too early.
 - [slow-disk-delivers-a-late-move](slow-disk-delivers-a-late-move.md): A slow disk delivers a move after its deadline.
 - [slow-disks-block-withdrawals](slow-disks-block-withdrawals.md): With slow disks, cuts worked but no withdrawal did.
 - [slow-follower-probed](slow-follower-probed.md): A follower with slow syncs was probed, and so missed a sync.
+- [slow-leader-fails-a-preview](slow-leader-fails-a-preview.md): A preview said that a healthy shard had no leader.
 - [slow-leader-shows-as-no-quorum](slow-leader-shows-as-no-quorum.md): A slow leader showed as a lost quorum.
 - [slow-round-trip-raises-nobody](slow-round-trip-raises-nobody.md): Behind a round trip of 1.2 s nobody was ever raised.
 - [slow-uploads-hang-the-agent](slow-uploads-hang-the-agent.md): Unfinished uploads hung the agent.
@@ -482,6 +497,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [two-old-disks-lose-a-budget](two-old-disks-lose-a-budget.md): Two old disks lost decisions silently.
 - [two-tickets-flap-a-neighbour](two-tickets-flap-a-neighbour.md): Two tickets made a neighbour's picture come and go.
 - [two-untraced-runs-on-crowded-cores](two-untraced-runs-on-crowded-cores.md): Two runs on crowded cores left a dead tier late, or had the wrong groups.
+- [unbuilt-site-stops-backups](unbuilt-site-stops-backups.md): After `init`, a site without an agent stopped programs' backups.
 - [unchanged-budget-shown-as-pending](unchanged-budget-shown-as-pending.md): A call that changed no budget raised `budget_pending`.
 - [uncommitted-cut-parks-viewers](uncommitted-cut-parks-viewers.md): With one link between controllers down, a cut moved viewers and was never committed.
 - [unconfirmed-handoff-stops-the-picture](unconfirmed-handoff-stops-the-picture.md): A forwarder that stopped before confirming a handoff stopped the picture.

@@ -53,6 +53,19 @@ def silent_screen_gives_way(cluster: Cluster) -> tuple[bool, list[Screen]]:
     return (critical.held[-1], basic.held[-1]) == (10000, 3000), [critical, basic]
 
 
+def home_is_narrower_than_its_port(cluster: Cluster) -> tuple[bool, list[Screen]]:
+    home: list[Screen] = []
+
+    def report() -> Report:
+        return {"bandwidth_kbps": 14000, "loss_percent": 100 - 100 * 14000 / max(14000, sum(screen.held[-1] for screen in home))}
+
+    home.append(Screen(cluster, 21, "critical", "dsl1", report).tune(3))
+    time.sleep(5)
+    home.append(Screen(cluster, 22, "basic", "dsl1", report).tune(4))
+    time.sleep(30)
+    return home[0].held == [0, 10000] and max(home[1].held[2:], default=10000) <= 3000, home
+
+
 def giving_way_starts_no_hold_down(cluster: Cluster) -> tuple[bool, list[Screen]]:
     def report() -> Report:
         return {"bandwidth_kbps": 14000 + 500 * (int(time.time()) % 2)}
@@ -82,8 +95,8 @@ def disabled_lowest_tier_is_left(cluster: Cluster) -> tuple[bool, list[Screen]]:
 
 
 def case() -> tuple[bool, str]:
-    cluster = Cluster({**network(8, LADDER, mbps=1000), "max_groups": 2, "port_mbps": {"pon*": 14}}).up()
-    trials = (silent_screen_gives_way, giving_way_starts_no_hold_down, join_takes_no_group,
+    cluster = Cluster({**network(8, LADDER, mbps=1000), "max_groups": 2, "port_mbps": {"pon*": 14, "dsl*": 20}}).up()
+    trials = (silent_screen_gives_way, home_is_narrower_than_its_port, giving_way_starts_no_hold_down, join_takes_no_group,
               disabled_lowest_tier_is_left)
     with ThreadPoolExecutor(len(trials)) as pool:
         results = list(pool.map(lambda trial: trial(cluster), trials))

@@ -128,9 +128,10 @@ public final class ControllerHistory implements AutoCloseable {
                 directory.shardCount());
     }
 
-    /** How many minutes of this period the others have yet to copy from a controller. */
-    public int minutesOnlyAt(int controller, long startMs, long toMs) {
-        long fromMs = Math.max(startMs, housekeeper.keepsFromMs(wallMs.getAsLong()));
+    /** How many minutes the others have yet to copy from a controller. */
+    public int minutesOnlyAt(int controller) {
+        long fromMs = housekeeper.keepsFromMs(wallMs.getAsLong());
+        long toMs = copiedUntilMs();
         return fromMs < toMs ? GapFiller.minutesOnlyAt(witnesses(), controller, fromMs, toMs) : 0;
     }
 

@@ -128,11 +128,8 @@ abstract class MembershipCommand extends ClientCommand {
     }
 
     void drain(OperatorClient client, int id) {
-        onceHistoryIsCopied(
-                client,
-                () -> client.call(
-                        Endpoints.CONTROLLER_DRAIN,
-                        DrainRequest.newBuilder().setId(id).build()));
+        client.call(
+                Endpoints.CONTROLLER_DRAIN, DrainRequest.newBuilder().setId(id).build());
         await(client, status -> {
             int held = controller(status, id).getShardsHeld();
             return held == 0 ? null : "Controller " + id + " still holds " + held + " shards";
@@ -143,18 +140,11 @@ abstract class MembershipCommand extends ClientCommand {
         if (controller(client.call(Endpoints.STATUS), id).getShardsHeld() > 0) {
             drain(client, id);
         }
-        onceHistoryIsCopied(
-                client,
-                () -> client.call(
-                        Endpoints.CONTROLLER_REMOVE,
-                        ControllerId.newBuilder().setId(id).build()));
-        progress("Controller " + id + " is removed. If it was running, it stops by itself.");
-    }
-
-    private void onceHistoryIsCopied(OperatorClient client, Runnable call) {
         await(client, status -> {
             try {
-                call.run();
+                client.call(
+                        Endpoints.CONTROLLER_REMOVE,
+                        ControllerId.newBuilder().setId(id).build());
                 return null;
             } catch (OperationFailedException e) {
                 if (!String.valueOf(e.getMessage()).contains(MembershipCalls.BEING_COPIED)) {
@@ -164,6 +154,7 @@ abstract class MembershipCommand extends ClientCommand {
                 return "Waiting, since " + e.getMessage();
             }
         });
+        progress("Controller " + id + " is removed. If it was running, it stops by itself.");
     }
 
     /** Polls until {@code outstanding}, which says what is still awaited, gives null. */

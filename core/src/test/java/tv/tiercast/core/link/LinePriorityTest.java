@@ -178,9 +178,17 @@ class LinePriorityTest {
         site.ratedKbps = 20_000;
         Tv critical = site.join(1, CRITICAL, steady(14_000));
         site.runUntil(5);
-        site.join(2, BASIC, steady(14_000));
-        site.runUntil(60);
+        Tv basic = site.join(2, BASIC, steady(14_000));
+        site.runUntil(7);
+        site.peakKbps = site.loadKbps();
 
+        site.runUntil(60);
+        site.tune(basic, 3);
+        site.runUntil(120);
+
+        OpenBug.breaks(
+                "The line overflows again and again.",
+                () -> assertThat(site.peakKbps).isLessThanOrEqualTo(14_000));
         OpenBug.breaks(
                 "Screens that name a port with a rate are taken for different homes, whatever they report.",
                 () -> assertThat(critical.moves).isEmpty());
@@ -204,6 +212,9 @@ class LinePriorityTest {
         site.runUntil(600);
 
         assertThat(seldom.moves).hasSizeLessThan(14);
+        OpenBug.breaks(
+                "Between its reports, the mate's Wi-Fi is taken for the line.",
+                () -> assertThat(seldom.kbps).isEqualTo(10_000));
     }
 
     @Test

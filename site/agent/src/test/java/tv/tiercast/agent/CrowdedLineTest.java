@@ -79,6 +79,24 @@ class CrowdedLineTest {
         assertThat(basic.assignment.getKbps()).isLessThanOrEqualTo(1_200);
     }
 
+    /** The critical screen's Wi-Fi has room for its own group alone, so only its mate's reports show the line. */
+    @Test
+    void itsReportsStillShowWhatTheLineCarries() {
+        Player critical = watching(1, Priority.CRITICAL, 50_000);
+        Player basic = watching(2, Priority.BASIC, 50_000);
+        critical.bandwidthKbps = JOIN_KBPS + 200;
+        critical.lossPpm = 10;
+        rig.run(5_000);
+
+        rig.controllers.commitMs = 700;
+        for (int i = 0; i < 5; i++) {
+            basic.tune(2);
+        }
+        rig.run(2_000);
+
+        assertThat(rig.ratesHeld.get(1L)).containsOnly(JOIN_KBPS);
+    }
+
     /** Only the two together show that the overflow is the line's. */
     @Test
     void norHasItWhereBothReportOnlyWhatTheyReceive() {

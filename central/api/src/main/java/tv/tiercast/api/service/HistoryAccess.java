@@ -114,17 +114,7 @@ public final class HistoryAccess {
 
     /** Refuses while a running controller has minutes that no other has. */
     void requireHandedOn(int controller) {
-        requireHandedOn(controller, 0);
-    }
-
-    /** A drain ends a controller's recording, so it must not take the last whole copy of the present minute. */
-    void requireOtherRecorder(int controller) {
-        requireHandedOn(controller, nowMs() - 1);
-    }
-
-    private void requireHandedOn(int controller, long fromMs) {
-        boolean runs = controller == backend.id() || backend.cluster().isInTouchWith(controller);
-        int minutes = runs ? history.minutesOnlyAt(controller, fromMs, nowMs()) : 0;
+        int minutes = backend.cluster().isInTouchWith(controller) ? history.minutesOnlyAt(controller) : 0;
         if (minutes > 0) {
             throw ApiException.conflict(MembershipCalls.BEING_COPIED + " from controller " + controller
                     + ", which alone has " + minutes + " min of it. To remove it without that, stop it first");

@@ -21,11 +21,10 @@ import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
-import tv.tiercast.replication.directory.Balancer;
 
 /** Adding, draining and removing controllers, recovery, and backups. */
 public final class MembershipCalls {
-    /** Begins the refusal to drain or remove a controller, which is worth repeating. */
+    /** Begins the refusal to remove a controller, which is worth repeating. */
     public static final String BEING_COPIED = "the history is still being copied";
 
     private final Backend backend;
@@ -48,9 +47,6 @@ public final class MembershipCalls {
     }
 
     public Empty drain(DrainRequest request, String who) {
-        if (!request.getUndo() && wouldMoveShardsOf(request.getId())) {
-            history.requireOtherRecorder(request.getId());
-        }
         String action = request.getUndo() ? "controller undrain" : "controller drain";
         return done(
                 () -> backend.cluster().drain(request.getId(), !request.getUndo()), who, action, "" + request.getId());
@@ -109,16 +105,6 @@ public final class MembershipCalls {
 
     public static String checksum(ByteString settings) {
         return Hashing.sha256().hashBytes(settings.toByteArray()).toString();
-    }
-
-    private boolean wouldMoveShardsOf(int controller) {
-        Directory directory = backend.directory();
-        long others = directory.members().stream()
-                .map(Member::id)
-                .filter(id -> id != controller && directory.isActive(id))
-                .filter(id -> id == backend.id() || backend.cluster().isInTouchWith(id))
-                .count();
-        return directory.isActive(controller) && others >= Balancer.REPLICAS;
     }
 
     /** A controller stops once it is out, and could not answer. */

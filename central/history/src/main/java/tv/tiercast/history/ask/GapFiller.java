@@ -46,11 +46,11 @@ public final class GapFiller {
         this.wanted = wanted;
     }
 
-    /** Of how many minutes, written or not, something would be lost with this controller. It is 0 if that cannot say what it has. */
+    /** Of how many minutes something would be lost with this controller. It is 0 if that cannot say what it has. */
     public static int minutesOnlyAt(Investigation.Witnesses witnesses, int controller, long fromMs, long toMs) {
         BitSet minutes = new BitSet();
         int first = (int) (fromMs / HistoryTable.MINUTE_MS);
-        new Investigation(witnesses, List.of(), fromMs, toMs, false)
+        survey(witnesses, List.of(), fromMs, toMs)
                 .lackedBy(other -> other != controller)
                 .getOrDefault(controller, List.of())
                 .forEach(span -> minutes.set(span.getFromMinute() - first, span.getToMinute() - first));
