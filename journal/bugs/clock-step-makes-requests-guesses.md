@@ -6,7 +6,9 @@
 
 **Cause at the forwarder.** A step looks like a sleep, after which the forwarder takes no deadline for 1.5 s. After two such refusals the owner planned its requests with no measurements. That rule was made for storing that takes seconds, but here both refusals came within milliseconds.
 
-**Fix.** The owner gives up on measurements only when such voids have gone on for 1.5 s. If the second comes sooner, it waits that time out, and tries once more.
+**Fix.** The owner knows whether a refused deadline had passed by its own clock. If it had not, the owner waits 1.5 s before its second try.
+
+**A fix that failed.** At first the owner waited after any two such voids, and then tried a third time. That also held up requests on a slow path, where no clock had stepped. `VoidingTest` counts those voids and caught it, but only in the full run, since I had run just the agent's tests.
 
 **Cost.** After a step of the forwarder's clock, requests wait 1.5 s. Cuts do not wait.
 

@@ -29,9 +29,6 @@ final class ChainWriter implements Tenure {
     /** After so many voids in a row for old measurements, the waiting requests are planned without any. */
     private static final int MAX_AGED_VOIDS = 2;
 
-    /** But not before the row has lasted so long. A forwarder whose clock has stepped takes no deadline for 1.5 s. */
-    private static final long LEAST_AGED_FOR_MS = 1_500;
-
     /** So many requests gain nothing by waiting for more. */
     private static final int FULL_BATCH = 64;
 
@@ -52,8 +49,6 @@ final class ChainWriter implements Tenure {
     private boolean plansBlind;
     private long plannedSeq;
     private long restsUntilMs;
-    private long firstAgedMs;
-    private long retriesAgedAtMs = Long.MIN_VALUE;
 
     ChainWriter(SiteParts parts, Appender appender, Ledger opened) {
         this.parts = parts;
@@ -122,8 +117,8 @@ final class ChainWriter implements Tenure {
         if (!appender.hasRoom(chain.end().size())) {
             return Long.MAX_VALUE;
         }
-        if (world.nowMs() < retriesAgedAtMs) {
-            return retriesAgedAtMs;
+        if (world.nowMs() < installer.takesDeadlinesAtMs()) {
+            return installer.takesDeadlinesAtMs();
         }
         if (requests >= FULL_BATCH) {
             return 0;
@@ -146,12 +141,7 @@ final class ChainWriter implements Tenure {
                 ? planner.cut(parent, early.catalog(), early.budget(), world.nowMs())
                         .setEarly(true)
                 : refit(parent);
-        if (installer.agedVoids() < MAX_AGED_VOIDS) {
-            firstAgedMs = world.nowMs();
-        } else {
-            retriesAgedAtMs = firstAgedMs + LEAST_AGED_FOR_MS;
-            plansBlind |= world.nowMs() >= retriesAgedAtMs;
-        }
+        plansBlind |= installer.agedVoids() >= MAX_AGED_VOIDS && world.nowMs() >= installer.takesDeadlinesAtMs();
         write(record, parent.version());
         installer.onVoided(uncutLoadKbps);
         if (early == null) {

@@ -19,6 +19,9 @@ final class TailInstaller {
     /** The rest of the promise's time is for the forwarder's write, and for drift between the clocks. */
     private static final long FRESH_FOR_MS = Measurements.MAX_AGE_MS - 50;
 
+    /** A forwarder whose clock has stepped refuses every deadline for so long. */
+    private static final long CLOCK_DOUBTED_MS = 1_500;
+
     private static final int VOIDS_BEFORE_DRAINING = 2;
 
     private static final Set<Rejected.Cause> MENDED_BY_A_VOID =
@@ -37,6 +40,7 @@ final class TailInstaller {
 
     private boolean aged;
     private int agedVoids;
+    private long takesDeadlinesAtMs = Long.MIN_VALUE;
     private int voidsInARow;
     private long limitAtVoidKbps;
 
@@ -78,6 +82,11 @@ final class TailInstaller {
     /** How many voids in a row, counting one that is due, are for measurements that grew too old. */
     int agedVoids() {
         return agedVoids + (aged ? 1 : 0);
+    }
+
+    /** The site time from which the forwarder is expected to take a record that rests on measurements. */
+    long takesDeadlinesAtMs() {
+        return takesDeadlinesAtMs;
     }
 
     /** A cut that has become too shallow goes first, or a sinking limit would overtake every one. */
@@ -275,9 +284,22 @@ final class TailInstaller {
         if (!MENDED_BY_A_VOID.contains(cause) && !consequent) {
             outcome = outcome == Outcome.REPLACED ? outcome : Outcome.after(answer);
         }
-        aged |= cause == Rejected.Cause.EXPIRED && !early;
+        if (cause == Rejected.Cause.EXPIRED && !early) {
+            onExpired(version);
+        }
         broken = true;
         sentVersion = chain.base().version();
+    }
+
+    private void onExpired(long version) {
+        aged = true;
+        long nowMs = parts.world().nowMs();
+        boolean wasInTime = chain.entries().stream()
+                .filter(entry -> entry.version() <= version)
+                .allMatch(entry -> expiryMs(entry.step().getRecord()) > nowMs);
+        if (wasInTime && agedVoids == 0) {
+            takesDeadlinesAtMs = nowMs + CLOCK_DOUBTED_MS;
+        }
     }
 
     private static long expiryMs(SiteRecord record) {
