@@ -118,6 +118,7 @@ Read these first. They shaped the product most.
 - [two-findings-that-were-the-labs](two-findings-that-were-the-labs.md): A dying process passed for a restarted one, and a simulated cut-off was wider than its record.
 - [forwarder](forwarder.md): The forwarder saves before it delivers, in one log for all sites.
 - [full-forwarder-disk](full-forwarder-disk.md): A forwarder with a full disk goes on from memory.
+- [full-switch](full-switch.md): A cut always gets through a driven switch.
 - [measured-upstream-loss](measured-upstream-loss.md): The forwarder counts each group's loss, in place of a vote among viewers.
 - [leave-time](leave-time.md): A left group costs its rate for a configured time, in place of three learners.
 - [bytes-on-the-wire](bytes-on-the-wire.md): A packet's overhead is counted as it is on the wire.

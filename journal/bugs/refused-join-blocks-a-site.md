@@ -28,9 +28,11 @@ A driver that is simply down fails the undoing order too, so nothing is refused 
 **A hole in that fix.** A forwarder that restarted between the write and the taking back found the join in its table, and the site was blocked as before. Such an install is now marked in the log, and is read back only if a later entry says that the switch took it (`TableReplay`).
 Its confirmation waits for that entry, so a join at a driven site costs a second sync. `aRestartBeforeAJoinIsTakenBackBlocksNothing` was an expected failure until then.
 
-**What is left.** If the owner dies too, its successor takes the join from the controllers' log, since it [may have been answered](mend-guesses-after-a-lost-table.md). An opening is never taken back, so the site then waits for room. `FullSwitchTest.norDoesOneOfBoth` expects that failure.
+**What that left.** If the owner died too, its successor took the join from the controllers' log, since it [may have been answered](mend-guesses-after-a-lost-table.md). An opening is never taken back, so the site then waited for room.
 
-The `edge` tester, a model, found two more gaps. Both are expected failures in `FullSwitchTest`, and there was no time to try a fix.
+The `edge` tester, a model, found two more gaps.
 
 - **edge-4.** A possible move that shares a record with an impossible one is ruled out for the same 10 s, so they are refused together for ever. They should be tried apart, moves down first and then by priority.
 - **edge-5.** An opening resumes a parked viewer for whom the switch has no room, so a plain takeover blocks the site. Openings could leave resumptions to the next record, which is tried out.
+
+**How it ended.** All three are fixed by [one design](../full-switch.md), and their tests in `FullSwitchTest` have lost their marks.

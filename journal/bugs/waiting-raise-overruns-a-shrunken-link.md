@@ -1,4 +1,4 @@
-# A raise that waited for a driver overruns a link that has shrunk (open)
+# A raise that waited for a driver overruns a link that has shrunk
 
 **Found by** the `edge` tester, a model (edge-6). It came with [the trying out of installs](refused-join-blocks-a-site.md) in `1ed22ae2`.
 
@@ -6,7 +6,10 @@
 
 **Cause.** `DrivenPlane.nextTrial` waits through the outage, and is then sent with no look at the link's capacity. The cut waits behind it in `SwitchTrials`. Before, the two were merged into one order.
 
-**Fix.** None was built, for lack of time. These were weighed by reading, and none was run.
+**Fix.** A trial is held against the link's reading at the moment when its order would go out. One that has ceased to fit takes along the saved installs behind it, and so the cut. If there are none, it is taken back as `LINK_SHRANK`, for which the owner blames no switch.
+Only a reading that has fallen since the install came counts. Otherwise an owner that goes by another reading would send the same install for ever. It is part of [the design for a full switch](../full-switch.md).
+
+An earlier model had weighed these by reading.
 
 | Idea | Why not |
 |---|---|
@@ -14,6 +17,6 @@
 | Count a trial that has waited as refused. | The owner would take an outage for a full switch, and refuse joins that fit. |
 | Try the cut out with the installs ahead of it. | This is the likeliest fix. But the batch must then be chosen when the order is sent, an early cut can be taken back by a failed write, and a batch that fails is tried one by one, which sends the raise alone after all. |
 
-**Test.** `DrivenPlaneTest.whatWaitedThroughAnOutageDoesNotOverrunALinkThatShrankMeanwhile` is an expected failure. It uses a requested move and a saved cut, which wait in the same line as the tester's raise and early cut.
+**Test.** `DrivenPlaneTest.whatWaitedThroughAnOutageDoesNotOverrunALinkThatShrankMeanwhile` was an expected failure, and the test after it has no cut. It uses a requested move and a saved cut, which wait in the same line as the tester's raise and early cut.
 
-**Cost.** None.
+**Cost.** If the switch refuses that joint order, the cut is taken back too, and the owner makes it again.

@@ -33,6 +33,7 @@ public final class Reasons {
             case UNPLAYABLE -> "its device is unknown, or can play no tier of the channel";
             case NO_ADDRESS -> "the configuration gives a tier of the channel no multicast address";
             case LINE_FULL -> "its port already has the most screens that a line may have";
+            case SITE_FULL -> "the site has the most sessions, or its switch has no room";
             case NO_PORT -> "it is not in the ports table of the site's forwarder";
             default -> reason.name().toLowerCase(Locale.ROOT).replace('_', ' ');
         };

@@ -2,6 +2,7 @@ package tv.tiercast.core.chain;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
@@ -15,6 +16,8 @@ import tv.tiercast.core.plan.Work;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.SiteRequest;
 
@@ -31,9 +34,6 @@ final class ChainWriter implements Tenure {
 
     /** So many requests gain nothing by waiting for more. */
     private static final int FULL_BATCH = 64;
-
-    /** The planner knows nothing of the switch, and would ask for the same moves again at once. */
-    private static final long REST_AFTER_CONFINING_MS = 500;
 
     private final SiteParts parts;
     private final SiteWorld world;
@@ -111,10 +111,10 @@ final class ChainWriter implements Tenure {
 
     private long hasWorkAtMs() {
         int requests = unplanned().size();
-        if (owesRecord || newBudget() != null) {
+        if (owesRecord || newBudget() != null || !parkings().isEmpty()) {
             return 0;
         }
-        if (!appender.hasRoom(chain.end().size())) {
+        if (!appender.hasRoom(chain.end().size()) || room.triesAMove()) {
             return Long.MAX_VALUE;
         }
         if (world.nowMs() < installer.takesDeadlinesAtMs()) {
@@ -162,7 +162,9 @@ final class ChainWriter implements Tenure {
         }
         Ledger start = Chain.copyBefore(delivered, appender.nextVersion());
         Work work = Work.of(parts.limits().wanted(start, settings()));
-        return requireNonNull(planner.plan(start, catalog, new Measurements(), work, world.nowMs()));
+        SiteRecord.Builder record =
+                requireNonNull(planner.plan(start, catalog, new Measurements(), work, world.nowMs()));
+        return room.isShort(world.nowMs()) ? forcedPartOf(record) : record;
     }
 
     private void planAhead() {
@@ -171,6 +173,14 @@ final class ChainWriter implements Tenure {
             if (!world.hasTimeToPlan()) {
                 interrupted = true;
                 return;
+            }
+            List<Change> parkings = parkings();
+            if (!parkings.isEmpty()) {
+                room.onShortage(world.nowMs());
+                write(
+                        SiteRecord.newBuilder().addAllChanges(parkings),
+                        chain.end().version());
+                continue;
             }
             Work work = new Work(unplanned(), newBudget());
             plansBlind &= !work.requests().isEmpty();
@@ -198,25 +208,62 @@ final class ChainWriter implements Tenure {
     }
 
     private SiteRecord.@Nullable Builder planWithinTheSwitch(Work work, Lineup catalog) {
-        boolean newTerms = work.budget() != null || chain.end().configVersion() != catalog.version();
-        SiteRecord.Builder planned =
-                newTerms ? planBlind(new Work(List.of(), work.budget()), catalog) : plan(work, catalog);
-        if (planned == null || !room.rulesOut(planned, chain.end())) {
-            return planned;
+        if (work.budget() != null || chain.end().configVersion() != catalog.version()) {
+            return forcedPartOf(requireNonNull(planBlind(new Work(List.of(), work.budget()), catalog)));
         }
-        planner.onRecordAltered();
-        restsUntilMs = world.nowMs() + REST_AFTER_CONFINING_MS;
-        SiteRecord.Builder record = room.confine(planned, chain.end(), catalog);
-        if (newTerms || record.getChangesCount() > 0 || record.getThroughSeq() > 0) {
+        List<SiteRequest> first = work.requests().stream().limit(1).toList();
+        SiteRecord.Builder planned = plan(Work.of(first), catalog);
+        if (planned == null) {
+            return null;
+        }
+        long version = appender.nextVersion();
+        SiteRecord.Builder record = room.confine(planned, version, chain.end(), catalog, true, world.nowMs());
+        if (record.build().equals(planned.build())) {
             return record;
         }
-        if (work.requests().isEmpty()) {
+        planner.onRecordAltered();
+        if (record.getChangesCount() > 0 || record.getThroughSeq() > 0) {
+            return record;
+        }
+        restsUntilMs = world.nowMs() + SwitchRoom.REST_MS;
+        if (first.isEmpty()) {
             return null;
         }
         // In a shortage the planner has requests wait for those moves.
-        planned =
-                SitePlanner.planUnrationed(chain.end(), catalog, work.requests().get(0), world.nowMs());
-        return room.confine(planned, chain.end(), catalog);
+        planned = SitePlanner.planUnrationed(chain.end(), catalog, first.get(0), world.nowMs());
+        return room.confine(planned, version, chain.end(), catalog, false, world.nowMs());
+    }
+
+    /** New terms without the raises that they allow, so that no switch can have them taken back. */
+    private SiteRecord.Builder forcedPartOf(SiteRecord.Builder unmeasured) {
+        planner.onRecordAltered();
+        List<Change> forced = unmeasured.getChangesList().stream()
+                .filter(change -> change.getReason() != Reason.RECOVERY)
+                .toList();
+        return unmeasured.clearChanges().clearLapsedClaims().clearNewClaims().addAllChanges(forced);
+    }
+
+    /** For the viewers that the switch has left out, unless the tail moves them anyway. */
+    private List<Change> parkings() {
+        List<Change> parkings = new ArrayList<>(0);
+        for (long viewer : parts.calls().leftOut()) {
+            Ledger base = chain.base();
+            Ledger end = chain.end();
+            int was = base.slotOf(viewer);
+            int slot = end.slotOf(viewer);
+            if (was != Ledger.NONE
+                    && slot != Ledger.NONE
+                    && end.number(slot) == base.number(was)
+                    && end.kbps(slot) > 0) {
+                parkings.add(Change.newBuilder()
+                        .setViewer(viewer)
+                        .setChannel(end.channel(slot))
+                        .setReason(Reason.SITE_FULL)
+                        .setRationed(true)
+                        .build());
+            }
+        }
+        return parkings;
     }
 
     private boolean mayPlan() {

@@ -2,6 +2,7 @@ package tv.tiercast.core.chain;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
@@ -24,6 +25,7 @@ final class ForwarderCalls {
     private boolean connected;
     private boolean saved = true;
     private boolean diskUnknown;
+    private List<Long> leftOut = List.of();
     private ByteString savedNote = ByteString.EMPTY;
 
     /** They are handed back with each read, in case the forwarder's disk has lost them. */
@@ -37,6 +39,12 @@ final class ForwarderCalls {
     void onLink(boolean open) {
         connected = open;
         waiting.clear();
+        leftOut = List.of();
+    }
+
+    /** The viewers that the table has a place for, and a driven switch has not. */
+    List<Long> leftOut() {
+        return leftOut;
     }
 
     boolean isConnected() {
@@ -83,6 +91,7 @@ final class ForwarderCalls {
     }
 
     void onEvent(ForwarderEvent event) {
+        leftOut = event.hasLeftOut() ? event.getLeftOut().getViewersList() : leftOut;
         if (event.hasTable() || event.hasInstalled() || event.hasCounters()) {
             saved = !event.hasSavedVersion();
             diskUnknown = false;

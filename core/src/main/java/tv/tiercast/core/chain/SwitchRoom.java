@@ -1,11 +1,22 @@
 package tv.tiercast.core.chain;
 
-import java.util.HashMap;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.core.chain.SwitchRefusals.Ask;
 import tv.tiercast.core.ledger.Groups;
-import tv.tiercast.core.ledger.InstallValidator;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
@@ -14,100 +25,172 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /**
- * What an owner has learnt from the installs that its switch has lately refused. A driver does not say what it lacks, so each
- * refusal rules more out: the groups that the install opened, or else its viewers, and the second time any further group.
+ * Finds out by trying what a driven switch has room for. After a refusal, each record asks the switch for one thing: a new
+ * group, or places in the open ones, first for all who want that and then line by line.
  */
 final class SwitchRoom {
-    private static final long REMEMBERED_MS = 10_000;
+    /** The planner knows nothing of the switch, and would ask for the same moves again at once. */
+    static final long REST_MS = 500;
+    /** It outlasts the bars, so that what waits is tried alone again. */
+    private static final long SHORT_FOR_MS = SwitchRefusals.BARRED_MS + 5_000;
 
-    private record Group(int channel, int kbps) {
-        static Group of(Change change) {
-            return new Group(change.getChannel(), change.getKbps());
+    private record Attempt(Ask ask, List<Change> changes) {
+        boolean isRequested() {
+            return changes.stream().anyMatch(SplitChanges::isAsked);
         }
     }
 
-    // With the site time until which each is ruled out.
-    private final Map<Group, Long> groups = new HashMap<>();
-    private final Map<Long, Long> viewers = new HashMap<>();
-    private int mostGroups = Integer.MAX_VALUE;
+    private final SwitchRefusals refusals = new SwitchRefusals();
+    /** By their records' versions. */
+    private final NavigableMap<Long, Attempt> underWay = new TreeMap<>();
 
-    void onRefused(List<SiteRecord> records, Ledger table, long nowMs) {
-        List<Change> suspects = records.stream()
-                .flatMap(record -> record.getChangesList().stream())
-                .filter(change -> change.getKbps() > 0)
-                .toList();
-        List<Change> openers =
-                suspects.stream().filter(change -> opens(change, table)).toList();
-        if (openers.isEmpty()) {
-            suspects.forEach(change -> viewers.put(change.getViewer(), nowMs + REMEMBERED_MS));
-        } else if (isShort(nowMs) && !groups.isEmpty()) {
-            mostGroups = table.groups().carried();
-        }
-        openers.forEach(change -> groups.put(Group.of(change), nowMs + REMEMBERED_MS));
+    private long refusedAtMs = Long.MIN_VALUE / 2;
+
+    /** The switch has had no room for something, which is not known. */
+    void onShortage(long nowMs) {
+        refusedAtMs = nowMs;
     }
 
-    /** Whether anything is still ruled out. */
+    void onRefused(List<SiteRecord> records, Ledger table, Lineup catalog, long nowMs) {
+        Attempt attempt = underWay.get(records.get(records.size() - 1).getVersion());
+        if (attempt == null) {
+            List<Change> changes = records.stream()
+                    .flatMap(record -> record.getChangesList().stream())
+                    .toList();
+            SplitChanges split = new SplitChanges(changes, table, catalog.portRates());
+            Ask ask = Ask.of(split.wanted, split);
+            attempt = ask == null ? null : new Attempt(ask, split.wanted);
+        }
+        if (attempt != null) {
+            refusals.add(attempt.ask, attempt.isRequested(), table.groups().carried(), nowMs);
+        }
+        onShortage(nowMs);
+    }
+
+    /** The records through this version are delivered or void. */
+    void onDelivered(long version) {
+        underWay.headMap(version, true).clear();
+    }
+
     boolean isShort(long nowMs) {
-        groups.values().removeIf(untilMs -> untilMs <= nowMs);
-        viewers.values().removeIf(untilMs -> untilMs <= nowMs);
-        mostGroups = groups.isEmpty() ? Integer.MAX_VALUE : mostGroups;
-        return !groups.isEmpty() || !viewers.isEmpty();
+        return nowMs - refusedAtMs < SHORT_FOR_MS;
     }
 
-    boolean rulesOut(SiteRecord.Builder record, Ledger before) {
-        List<Change> changes = record.getChangesList();
-        if (!InstallValidator.isDispensable(record)) {
-            return false;
-        }
-        return changes.stream().anyMatch(change -> isBarred(change) || groups.containsKey(Group.of(change)))
-                || (changes.stream().anyMatch(change -> opens(change, before))
-                        && before.amendedBy(changes).groups().carried() > mostGroups);
+    /** Whether a move is under way that is likely to be refused, and so to void all that is planned behind it. */
+    boolean triesAMove() {
+        return !underWay.isEmpty() && !underWay.lastEntry().getValue().isRequested();
     }
 
     /**
-     * The same record within the groups that are open already. It so needs no uplink, and lowers nobody to make room. A request
-     * that finds no such group is refused.
+     * The part of a record that asks the switch for one thing which it has not lately refused. A request for which there is no
+     * such thing is refused.
      *
-     * @param planned if it has a new budget or catalog, it must have been planned without requests or measurements
+     * @param planned with at most one request, and no terms that the site must take
+     * @param rationed false if it was planned without regard to the budget
      */
-    SiteRecord.Builder confine(SiteRecord.Builder planned, Ledger before, Lineup catalog) {
-        List<Change> changes = planned.getChangesList();
-        SiteRecord.Builder record =
-                planned.clone().clearChanges().clearLapsedClaims().clearNewClaims();
-        if (planned.hasBudget() || planned.getConfigVersion() != 0) {
-            // All is forced but the resumptions.
-            return record.addAllChanges(changes.stream()
-                    .filter(change -> heldKbps(change, before) > 0)
-                    .toList());
-        }
+    SiteRecord.Builder confine(
+            SiteRecord.Builder planned, long version, Ledger before, Lineup catalog, boolean rationed, long nowMs) {
         Lineup lineup = catalog.under(before.budget());
-        // A screen that cannot give way leaves no room on its line for what the others were to gain.
-        boolean crowded = changes.stream()
-                .anyMatch(change -> change.getReason() == Reason.SHARED_PORT && seated(change, before, lineup) == null);
-        for (Change change : changes) {
-            boolean asked = change.getReason() == Reason.REQUESTED;
-            boolean gains = asked || change.getKbps() > heldKbps(change, before);
-            Change seated = crowded && gains ? null : seated(change, before, lineup);
-            if (change.getGone() || (asked && keepsPlace(change, before))) {
-                record.addChanges(change);
-            } else if (seated == null && asked) {
-                record.addRefusalsBuilder()
-                        .setViewer(change.getViewer())
-                        .setRequestKey(change.getRequestKey())
-                        .setChannel(change.getChannel())
-                        .setReason(Reason.SITE_FULL);
-            } else if (seated != null
-                    && (asked || (InstallValidator.isDispensable(seated) && !keepsPlace(seated, before)))) {
-                record.addChanges(seated);
+        SplitChanges split = new SplitChanges(planned.getChangesList(), before, lineup.portRates());
+        if (split.wanted.isEmpty()) {
+            return planned;
+        }
+        List<Change> asked = split.wanted.stream().filter(SplitChanges::isAsked).toList();
+        SiteRecord.Builder record = planned.clone()
+                .clearBudget()
+                .clearLapsedClaims()
+                .clearNewClaims()
+                .clearChanges();
+        boolean rests = asked.isEmpty() && nowMs - refusedAtMs < REST_MS;
+        for (Attempt attempt : rests ? List.<Attempt>of() : attempts(split, before, lineup)) {
+            if (refusals.bars(attempt.ask, nowMs) || attempt.isRequested() == asked.isEmpty()) {
+                continue;
+            }
+            int mostGroups = refusals.mostGroups(attempt.isRequested(), nowMs);
+            if (rationed
+                    && attempt.changes.equals(split.wanted)
+                    && hasAtMost(mostGroups, before.amendedBy(planned.getChangesList()), before)) {
+                underWay.put(version, attempt);
+                return planned;
+            }
+            for (List<Change> yielding : List.of(split.yieldingTo(attempt.changes), split.yielding)) {
+                List<Change> changes = Stream.of(split.free, yielding, attempt.changes)
+                        .flatMap(List::stream)
+                        .toList();
+                if (fits(changes, before, lineup, mostGroups)) {
+                    underWay.put(version, attempt);
+                    return record.addAllChanges(changes);
+                }
             }
         }
-        return record;
+        asked.forEach(change -> record.addRefusalsBuilder()
+                .setViewer(change.getViewer())
+                .setRequestKey(change.getRequestKey())
+                .setChannel(change.getChannel())
+                .setReason(Reason.SITE_FULL));
+        return record.addAllChanges(split.free);
+    }
+
+    /** First the planned places, and then those in open groups that will do in place of a new one. */
+    private List<Attempt> attempts(SplitChanges split, Ledger before, Lineup lineup) {
+        List<Change> wanted = split.independent();
+        List<Change> lesser = wanted.stream()
+                .filter(split::opens)
+                .map(change -> seated(change, before, lineup))
+                .filter(Objects::nonNull)
+                .filter(change -> SplitChanges.isAsked(change) || !split.keepsPlace(change))
+                .toList();
+        Comparator<Attempt> order = Comparator.comparing(Attempt::ask, refusals.inTurn())
+                .thenComparing(attempt -> attempt.changes.stream().allMatch(split::gains))
+                .thenComparingInt(attempt -> topRank(attempt.changes, before));
+        return Stream.of(wanted, lesser)
+                .flatMap(changes -> attemptsAt(changes, split).stream().sorted(order))
+                .toList();
+    }
+
+    private static List<Attempt> attemptsAt(List<Change> changes, SplitChanges split) {
+        List<List<Change>> parts = new ArrayList<>();
+        for (List<Change> ofGroup : partsOf(changes, change -> Ask.ofGroup(change, split))) {
+            Collection<List<Change>> lines = partsOf(ofGroup, split::lineOf);
+            parts.add(ofGroup);
+            parts.addAll(lines.size() > 1 ? lines : List.of());
+        }
+        return parts.stream()
+                .map(part -> new Attempt(requireNonNull(Ask.of(part, split)), part))
+                .toList();
+    }
+
+    private static <K> Collection<List<Change>> partsOf(List<Change> changes, Function<Change, K> key) {
+        return changes.stream()
+                .collect(groupingBy(key, LinkedHashMap::new, toList()))
+                .values();
+    }
+
+    private static int topRank(List<Change> changes, Ledger before) {
+        return changes.stream()
+                .mapToInt(change -> before.slotOf(change.getViewer()))
+                .map(slot -> slot == Ledger.NONE ? 0 : before.plannedRank(slot))
+                .min()
+                .orElseThrow();
+    }
+
+    private static boolean fits(List<Change> changes, Ledger before, Lineup lineup, int mostGroups) {
+        Ledger after = before.amendedBy(changes);
+        return after.loadKbps() <= before.budgetKbps()
+                && hasAtMost(mostGroups, after, before)
+                && SplitChanges.channelsOf(changes).stream()
+                        .allMatch(channel -> after.groups().carried(channel)
+                                <= Math.max(lineup.maxGroups(), before.groups().carried(channel)));
+    }
+
+    private static boolean hasAtMost(int groups, Ledger after, Ledger before) {
+        return after.groups().carried() <= Math.max(groups, before.groups().carried());
     }
 
     /** The change, for the best open group that is no higher and that the viewer can play; null if there is none. */
-    private @Nullable Change seated(Change change, Ledger before, Lineup lineup) {
+    private static @Nullable Change seated(Change change, Ledger before, Lineup lineup) {
         Ladder ladder = lineup.ladder(change.getChannel());
-        if (ladder == null || isBarred(change)) {
+        if (ladder == null) {
             return null;
         }
         String device =
@@ -125,25 +208,5 @@ final class SwitchRoom {
             }
         }
         return best;
-    }
-
-    private boolean isBarred(Change change) {
-        return change.getKbps() > 0 && viewers.containsKey(change.getViewer());
-    }
-
-    private static boolean opens(Change change, Ledger before) {
-        return change.getKbps() > 0 && before.groups().find(change.getChannel(), change.getKbps()) == Ledger.NONE;
-    }
-
-    private static boolean keepsPlace(Change change, Ledger before) {
-        int slot = before.slotOf(change.getViewer());
-        return slot != Ledger.NONE
-                && before.channel(slot) == change.getChannel()
-                && before.kbps(slot) == change.getKbps();
-    }
-
-    private static int heldKbps(Change change, Ledger before) {
-        int slot = before.slotOf(change.getViewer());
-        return slot == Ledger.NONE ? 0 : before.kbps(slot);
     }
 }

@@ -24,8 +24,12 @@ final class TailInstaller {
 
     private static final int VOIDS_BEFORE_DRAINING = 2;
 
-    private static final Set<Rejected.Cause> MENDED_BY_A_VOID =
-            Set.of(Rejected.Cause.EXPIRED, Rejected.Cause.BUSY, Rejected.Cause.UNSAVED, Rejected.Cause.SWITCH_REFUSED);
+    private static final Set<Rejected.Cause> MENDED_BY_A_VOID = Set.of(
+            Rejected.Cause.EXPIRED,
+            Rejected.Cause.BUSY,
+            Rejected.Cause.UNSAVED,
+            Rejected.Cause.SWITCH_REFUSED,
+            Rejected.Cause.LINK_SHRANK);
 
     private final SiteParts parts;
     private final Appender appender;
@@ -178,7 +182,11 @@ final class TailInstaller {
                             .anyMatch(entry -> entry.step().getRecord().getThroughSeq() > 0)) {
                 voidsInARow = 0;
             }
-            send(stored);
+            if (room.isShort(parts.world().nowMs())) {
+                stored.forEach(entry -> send(List.of(entry))); // so that a refusal names one record
+            } else {
+                send(stored);
+            }
         }
     }
 
@@ -250,9 +258,12 @@ final class TailInstaller {
             install.putAllPortKbps(catalog.config().getPolicy().getPortKbpsMap());
         }
         parts.calls().install(install, answer -> {
-            if (answer.getRejected().getCause() == Rejected.Cause.SWITCH_REFUSED) {
+            if (answer.getRejected().getCause() == Rejected.Cause.SWITCH_REFUSED && catalog != null) {
                 room.onRefused(
-                        install.getRecordsList(), chain.base(), parts.world().nowMs());
+                        install.getRecordsList(),
+                        chain.base(),
+                        catalog,
+                        parts.world().nowMs());
             }
             onAnswer(answer, version, early);
         });
@@ -268,6 +279,7 @@ final class TailInstaller {
                 return; // only a voided version was skipped
             }
             agedVoids = records.stream().anyMatch(SiteRecord::hasOldestMeasurementMs) ? 0 : agedVoids;
+            room.onDelivered(version);
             appender.onDelivered(version);
             appender.date(records);
             if (early) {

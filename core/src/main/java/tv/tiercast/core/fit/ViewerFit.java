@@ -1,6 +1,5 @@
 package tv.tiercast.core.fit;
 
-import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
@@ -63,7 +62,7 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
         } else if (goalCostKbps > roomKbps(ledger)) {
             obstacle = Obstacle.BUDGET;
         } else {
-            boolean atLimit = carriedTiers(ledger.groups(), ladder.number()) >= lineup.maxGroups();
+            boolean atLimit = ledger.groups().carried(ladder.number()) >= lineup.maxGroups();
             obstacle = atLimit ? Obstacle.GROUP_LIMIT : Obstacle.DELAY;
         }
         return new ViewerFit(score, goal, obstacle, goalKbps);
@@ -87,13 +86,5 @@ public record ViewerFit(double score, double goal, Obstacle obstacle, int goalKb
     /** The free uplink, less the hundredth of the budget that a site may hold back. */
     public static long roomKbps(Ledger ledger) {
         return Math.max(0, ledger.budgetKbps() - ledger.budgetKbps() / 100 - ledger.loadKbps());
-    }
-
-    private static int carriedTiers(Groups groups, int channel) {
-        int count = 0;
-        for (int group = groups.first(channel); group != Ledger.NONE; group = groups.next(group)) {
-            count += groups.kbps(group) > 0 ? 1 : 0;
-        }
-        return count;
     }
 }

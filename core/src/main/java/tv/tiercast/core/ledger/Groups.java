@@ -62,6 +62,15 @@ public final class Groups {
         return carried;
     }
 
+    /** The same for one channel. */
+    public int carried(int channel) {
+        int count = 0;
+        for (int group = first(channel); group != Ledger.NONE; group = next(group)) {
+            count += kbps(group) > 0 ? 1 : 0;
+        }
+        return count;
+    }
+
     /** The watched channels, in rising order. */
     public int[] channels() {
         BitSet watched = new BitSet();

@@ -3,10 +3,12 @@ package tv.tiercast.core.ledger;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteRecordOrBuilder;
 
@@ -78,12 +80,17 @@ public final class InstallValidator {
 
     /** Whether the owner can plan this record otherwise, should a switch refuse it. */
     public static boolean isDispensable(SiteRecordOrBuilder record) {
-        return record.hasOldestMeasurementMs()
-                || record.getChangesList().stream().anyMatch(InstallValidator::isDispensable);
+        if (record.hasOldestMeasurementMs()) {
+            return true;
+        }
+        Stream<Change> changes = record.getChangesList().stream().filter(InstallValidator::isDispensable);
+        boolean setsTerms = record.hasBudget() || record.getConfigVersion() != 0;
+        return changes.anyMatch(change ->
+                !setsTerms || change.getReason() == Reason.REQUESTED || change.getReason() == Reason.RECOVERY);
     }
 
     /** Whether the owner can do without this change, which no budget or catalog forces. */
-    public static boolean isDispensable(Change change) {
+    private static boolean isDispensable(Change change) {
         return switch (change.getReason()) {
             case BUDGET, PRIORITY, CONSOLIDATION, CATALOG -> false;
             default -> change.getKbps() > 0;
@@ -152,8 +159,8 @@ public final class InstallValidator {
         }
         Rejected.Cause cause = withdrawnFor;
         // The switch has said nothing against the installs behind the first.
-        withdrawnFor = cause == Rejected.Cause.SWITCH_REFUSED ? Rejected.Cause.WRONG_VERSION : cause;
-        String detail = cause == Rejected.Cause.UNSAVED ? "the disk has failed" : "the switch has refused an install";
+        withdrawnFor = cause == Rejected.Cause.UNSAVED ? cause : Rejected.Cause.WRONG_VERSION;
+        String detail = cause == Rejected.Cause.UNSAVED ? "the disk has failed" : "the switch has not taken an install";
         return refused ? refuse(cause, detail).rejected() : null;
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.BUDGET_KBPS;
 import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 
+import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,16 +14,17 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.forwarder.plane.DrivenPlane;
+import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.forwarder.plane.SwitchDriver;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.simulator.Machine;
-import tv.tiercast.testing.OpenBug;
 
 /** A driven switch has no room for all that viewers ask for. At first it has room for two groups, and carries two. */
 class FullSwitchTest {
@@ -90,9 +92,7 @@ class FullSwitchTest {
         second.bandwidthKbps = 1_000;
         rig.run(40_000);
 
-        OpenBug.breaks(
-                "A move that needs no room is refused together with one that does.",
-                () -> assertThat(second.assignment.getKbps()).isEqualTo(800));
+        assertThat(second.assignment.getKbps()).isEqualTo(800);
     }
 
     @Test
@@ -140,20 +140,98 @@ class FullSwitchTest {
         rig.controllers.declare(0);
         rig.run(10_000);
 
-        OpenBug.breaks(
-                "An opening resumes a viewer for whom the switch has no room, and so blocks the site.",
-                () -> assertThat(entries).isEmpty());
+        assertThat(entries).isEmpty();
     }
 
     @Test
     void norDoesOneOfBoth() {
-        restartAtARefusal(rig.agent, rig.forwarder);
+        Player third = restartAtARefusal(rig.agent, rig.forwarder);
 
-        OpenBug.breaks(
-                "An opening carries out the stored join, and is never taken back, so a full switch blocks the site.",
-                () -> assertThat(first.assignment.getKbps()).isLessThan(JOIN_KBPS));
+        assertThat(first.assignment.getKbps()).isLessThan(JOIN_KBPS);
+        assertSwitchHasWhatWasTold(List.of(first, second, third));
+    }
+
+    @Test
+    void aViewerIsNotToldOfAResumptionThatAnOpeningHadNoRoomFor() {
+        rig.controllers.declare(400);
+        rig.run(1_000);
+        fits = wanted -> wanted.stream().noneMatch(entry -> entry.port().equals("p2"));
+        rig.controllers.declare(BUDGET_KBPS);
+        rig.await("the resumption that has room", 10_000, () -> first.assignment.getKbps() > 0);
+        rig.controllers.commitMs = 200;
+        rig.agent.restart();
+
+        for (int step = 0; step < 2_000; step++) {
+            rig.run(10);
+            assertThat(second.assignment.getKbps()).isZero();
+            assertThat(entries).hasSize(1);
+        }
+        assertThat(first.tune(7).getOutcome()).isEqualTo(Answer.Outcome.ADMITTED);
+    }
+
+    @Test
+    void aCutWhoseLowerGroupIsRefusedParksOnlyThatGroupsViewers() {
+        Set<Entry> before = entries;
+        fits = wanted -> wanted.stream().allMatch(entry -> entry.port().equals("p1") || before.contains(entry));
+        rig.controllers.declare(1_600);
+        rig.run(2_500);
+
+        assertThat(List.of(first, second))
+                .map(player -> player.assignment.getKbps())
+                .containsExactly(800, 0);
+        assertSwitchHasWhatWasTold(List.of(first, second));
         fits = wanted -> true;
-        rig.await("the cut", 3_000, () -> first.assignment.getKbps() < JOIN_KBPS);
+        rig.await("the resumption", 15_000, () -> second.assignment.getKbps() > 0);
+    }
+
+    @Test
+    void aCutAtASwitchThatAddsBeforeItRemovesParksNobody() {
+        fits = wanted -> groupsOf(Sets.union(wanted, entries)) <= 2;
+        rig.controllers.declare(1_600);
+        rig.run(2_500);
+
+        assertThat(rig.ratesHeld.values()).allMatch(rates -> !rates.contains(0) && rates.contains(800));
+        assertSwitchHasWhatWasTold(List.of(first, second));
+    }
+
+    @Test
+    void aSwitchThatHasLostRoomBlocksNeitherANewOwnerNorItsCut() {
+        fits = wanted -> groupsOf(wanted) <= 1;
+        rig.forwarder.restart();
+        rig.agent.restart();
+        rig.run(10_000);
+        rig.controllers.declare(1_600);
+        rig.run(3_000);
+
+        assertThat(first.assignment.getKbps() + second.assignment.getKbps()).isBetween(1, 1_600);
+        assertSwitchHasWhatWasTold(List.of(first, second));
+    }
+
+    @Test
+    void aSiteThatIsCutOffGetsWhatWasLeftOutOnceThereIsRoom() {
+        Set<Entry> before = entries;
+        fits = before::containsAll;
+        rig.setCapacity(1_700);
+        rig.run(20);
+        rig.cutOff();
+        rig.await("the cut", 2_500, () -> entries.isEmpty());
+
+        fits = wanted -> true;
+        rig.run(12_000);
+        assertThat(entries).hasSize(2);
+        assertSwitchHasWhatWasTold(List.of(first, second));
+    }
+
+    @Test
+    void asManyOfAChannelsViewersResumeAsThereAreEntriesFor() {
+        LongStream.rangeClosed(3, 8).forEach(id -> rig.watching(id, 5));
+        second.tune(0);
+        rig.controllers.declare(0);
+        rig.run(1_000);
+        fits = wanted -> wanted.size() <= 4;
+        rig.controllers.declare(BUDGET_KBPS);
+
+        rig.await("four pictures", 20_000, () -> entries.size() == 4);
     }
 
     @ParameterizedTest
@@ -178,6 +256,53 @@ class FullSwitchTest {
         rig.cutOff();
         rig.run(3_000);
 
+        assertSwitchHasWhatWasTold(players);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void amidRestartsAndChangesOfRoomEveryCutGetsThrough(int seed) {
+        Random random = new Random(seed);
+        List<Player> players =
+                LongStream.rangeClosed(3, 12).mapToObj(rig::player).toList();
+        for (int round = 0; round < 25; round++) {
+            int groups = 1 + random.nextInt(5);
+            int lines = 3 + random.nextInt(8);
+            fits = wanted -> groupsOf(wanted) <= groups && wanted.size() <= lines;
+            List<Player> asking =
+                    players.stream().filter(player -> random.nextInt(3) == 0).toList();
+            asking.forEach(player -> player.ask(random.nextInt(8)));
+            rig.run(random.nextInt(30));
+            Stream.of(rig.agent, rig.forwarder)
+                    .filter(machine -> random.nextInt(3) == 0)
+                    .forEach(Machine::restart);
+            long budgetKbps = 400L << random.nextInt(7);
+            rig.controllers.declare(budgetKbps);
+            asking.forEach(player -> player.outcome(15_000));
+            rig.run(15_000);
+
+            assertThat(entries.stream()
+                            .map(Entry::flow)
+                            .distinct()
+                            .mapToLong(this::kbpsOf)
+                            .sum())
+                    .isLessThanOrEqualTo(budgetKbps);
+        }
+        rig.cutOff();
+        rig.run(3_000);
+        assertSwitchHasWhatWasTold(players);
+    }
+
+    private long kbpsOf(Flow flow) {
+        return rig.controllers.network.getChannelsList().stream()
+                .flatMap(channel -> channel.getTiersList().stream())
+                .filter(tier -> (int) (tier.getAddress() >>> 16) == flow.group())
+                .findFirst()
+                .orElseThrow()
+                .getKbps();
+    }
+
+    private void assertSwitchHasWhatWasTold(List<Player> players) {
         for (Player player : players) {
             assertThat(entries)
                     .filteredOn(entry -> entry.port().equals(PORTS.get(player.id)))

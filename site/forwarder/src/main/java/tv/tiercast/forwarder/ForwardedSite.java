@@ -22,6 +22,7 @@ import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Installed;
+import tv.tiercast.protocol.forwarder.LeftOut;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.Open;
@@ -77,6 +78,8 @@ final class ForwardedSite {
     /** What every agent has been sent last; null if some have had another since. */
     private @Nullable PortList toldPorts;
 
+    private LeftOut toldLeftOut = LeftOut.getDefaultInstance();
+
     ForwardedSite(
             SavedTable saved,
             DataPlane plane,
@@ -129,27 +132,35 @@ final class ForwardedSite {
         return colleagues;
     }
 
-    /** Runs the answer to a saved install once the earlier answers have run, and the switch has had its say. */
-    void inTurn(Install accepted, Runnable answer) {
+    /**
+     * Runs the answer to a written install once the earlier answers have run, and the switch has had its say.
+     *
+     * @param saved null if the disk has failed to take it
+     */
+    void inTurn(Install accepted, InstallValidator.@Nullable Accepted saved, Runnable answer) {
         if (trials == null) {
             answer.run();
         } else {
-            trials.add(accepted, answer);
+            trials.add(accepted, saved, answer);
         }
     }
 
     /** Gives an answer that changes no table its place among those. */
     Runnable inTurn(Runnable answer) {
-        return () -> inTurn(Install.getDefaultInstance(), answer);
+        return () -> inTurn(Install.getDefaultInstance(), null, answer);
     }
 
     boolean awaitsSwitch(Install accepted) {
         return trials != null && SwitchTrials.needsTrial(accepted);
     }
 
-    /** The switch will not take the next install. */
-    void onSwitchRefusal() {
-        validator.takeBack(Rejected.Cause.SWITCH_REFUSED, delivered.committed(), delivered.fallback());
+    long linkKbps() {
+        return SiteReadings.kbpsOf(capacity).orElse(Long.MAX_VALUE);
+    }
+
+    /** The switch does not get the next install. */
+    void takeBack(Rejected.Cause cause) {
+        validator.takeBack(cause, delivered.committed(), delivered.fallback());
     }
 
     /** The disk holds the table through this version. */
@@ -413,7 +424,10 @@ final class ForwardedSite {
         Counters total = whole.toBuilder().clearGroups().build();
         Counters.Builder forAgents = total.toBuilder().setVitals(vitals).setTiers(tiers);
         PortList ports = plane().ports();
-        if (ports != null && !Objects.equals(ports, toldPorts)) {
+        // With the ports they wait for the switch, and say whom it has left out.
+        if (ports != null
+                && !(Objects.equals(ports, toldPorts) && plane().leftOut().equals(toldLeftOut))) {
+            toldLeftOut = plane().leftOut();
             toldPorts = ports;
             forAgents.setPorts(ports);
         }

@@ -113,7 +113,8 @@ final class ForwarderLane {
         Executor confirmer = plane.confirmer();
         if (confirmer != null) {
             // What the switch has taken counts only once the disk says so.
-            outbox.confirmThrough(site.id(), send -> confirmer.execute(() -> afterSaving(List.of(), List.of(send))));
+            outbox.confirmThrough(
+                    site.id(), send -> confirmer.execute(() -> afterSaving(List.of(), List.of(send))), plane::leftOut);
         }
         site.releaseIfDue(clockUs.getAsLong() - listeningSinceUs, clockUs.getAsLong());
         byId.put(site.id(), site);
@@ -248,7 +249,7 @@ final class ForwarderLane {
             TableLog writtenTo = log;
             return () -> {
                 boolean saved = writtenTo.failure() == null;
-                site.inTurn(install, () -> {
+                site.inTurn(install, saved ? accepted : null, () -> {
                     if (site.refusesAfterAll(link, install, saved)) {
                         saveAgain(site);
                         return;

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import tv.tiercast.protocol.forwarder.ForwarderEvent;
 import tv.tiercast.protocol.forwarder.ForwarderEvent.BodyCase;
 import tv.tiercast.protocol.forwarder.FromForwarder;
+import tv.tiercast.protocol.forwarder.LeftOut;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.runtime.Link;
 
@@ -22,7 +23,9 @@ final class ForwarderOutbox {
     private static final Set<BodyCase> CONFIRMING =
             Sets.immutableEnumSet(BodyCase.INSTALLED, BodyCase.REJECTED, BodyCase.APPLIED, BodyCase.DELIVERY);
 
-    private final Map<Integer, Executor> confirmers = new HashMap<>();
+    private record Confirmer(Executor whenDone, Supplier<LeftOut> leftOut) {}
+
+    private final Map<Integer, Confirmer> confirmers = new HashMap<>();
     private final LongSupplier clockUs;
     private final Map<Link, FromForwarder.Builder> frames = new LinkedHashMap<>();
     private final Map<Link, FromForwarder.Builder> unhurried = new LinkedHashMap<>();
@@ -33,8 +36,8 @@ final class ForwarderOutbox {
     }
 
     /** See {@link tv.tiercast.forwarder.plane.DataPlane#confirmer}. */
-    void confirmThrough(int site, Executor confirmer) {
-        confirmers.put(site, confirmer);
+    void confirmThrough(int site, Executor confirmer, Supplier<LeftOut> leftOut) {
+        confirmers.put(site, new Confirmer(confirmer, leftOut));
     }
 
     void add(Link link, ForwarderEvent.Builder builder) {
@@ -50,11 +53,12 @@ final class ForwarderOutbox {
             table.getTableBuilder().setCapacity(reading.get());
             gather(link, table.build());
         };
-        Executor confirmer = confirmers.get(table.getSite());
+        Confirmer confirmer = confirmers.get(table.getSite());
         if (confirmer == null) {
             leave.run();
         } else {
-            confirmer.execute(() -> {
+            confirmer.whenDone.execute(() -> {
+                table.setLeftOut(confirmer.leftOut.get());
                 leave.run();
                 sendNow(link);
             });
@@ -62,14 +66,14 @@ final class ForwarderOutbox {
     }
 
     private boolean goesThroughConfirmer(Link link, ForwarderEvent event) {
-        Executor confirmer = confirmers.isEmpty() ? null : confirmers.get(event.getSite());
+        Confirmer confirmer = confirmers.isEmpty() ? null : confirmers.get(event.getSite());
         if (confirmer == null
                 || !(CONFIRMING.contains(event.getBodyCase())
                         || event.getCounters().hasPorts())) {
             return false;
         }
-        confirmer.execute(() -> {
-            gather(link, event);
+        confirmer.whenDone.execute(() -> {
+            gather(link, event.toBuilder().setLeftOut(confirmer.leftOut.get()).build());
             sendNow(link);
         });
         return true;

@@ -33,7 +33,6 @@ import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Identity.Role;
-import tv.tiercast.testing.OpenBug;
 
 /** Record N moves a viewer to group N, so the switch shows how far it has been brought. */
 class DrivenPlaneTest {
@@ -354,9 +353,24 @@ class DrivenPlaneTest {
         rig.world.runFor(ofSeconds(3));
 
         assertThat(joined).hasSize(1).doesNotContain(tooWide);
-        OpenBug.breaks(
-                "An install that waited for the driver is tried out ahead of the cut, though it no longer fits the link.",
-                () -> assertThat(orders).flatMap(Order::join).doesNotContain(tooWide));
+        assertThat(orders).flatMap(Order::join).doesNotContain(tooWide);
+    }
+
+    @Test
+    void withNoCutBehindItItIsTakenBackAndTheSwitchIsNotBlamed() {
+        move(1);
+        delayMs = 2_000;
+        move(1);
+        send(1, Reason.REQUESTED, 15_000);
+        rig.connect(Role.MONITOR, "monitor", "0")
+                .call(
+                        0,
+                        ForwarderCall.newBuilder()
+                                .setSetCapacity(LinkCapacity.newBuilder().setKbps(3_500)));
+        rig.world.runFor(ofSeconds(6));
+
+        assertThat(rejections()).containsExactly(Rejected.Cause.LINK_SHRANK);
+        assertThat(orders).flatMap(Order::join).doesNotContain(new Flow(3, 0));
     }
 
     /** An order that fails is done in part. An empty one never fails. */
@@ -364,7 +378,9 @@ class DrivenPlaneTest {
         orders.add(order);
         int groups = order.join().size()
                 + (order.whole() ? 0 : joined.size() - order.leave().size());
-        Result result = new Result(order.join().isEmpty() ? null : groups > mostGroups ? "table full" : error, ports);
+        boolean empty =
+                !order.whole() && order.join().isEmpty() && order.remove().isEmpty();
+        Result result = new Result(empty ? null : groups > mostGroups ? "table full" : error, ports);
         rig.world.after(ofMillis(delayMs), () -> {
             if (order.whole()) {
                 entries.clear();

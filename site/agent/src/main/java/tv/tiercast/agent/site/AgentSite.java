@@ -164,6 +164,9 @@ public final class AgentSite implements Standing {
 
     public void onForwarderEvent(ForwarderEvent event) {
         long nowMs = lane.clock().nowMs();
+        if (event.hasLeftOut() || event.hasTable()) {
+            audience.onLeftOut(event.getLeftOut().getViewersList());
+        }
         switch (event.getBodyCase()) {
             case TABLE -> onTable(event.getTable());
             case REJECTED -> observeEpoch(event.getRejected().getEpoch());

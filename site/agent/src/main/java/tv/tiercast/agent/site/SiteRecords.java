@@ -1,6 +1,7 @@
 package tv.tiercast.agent.site;
 
 import java.util.List;
+import java.util.Set;
 import tv.tiercast.agent.link.ControllerLink;
 import tv.tiercast.agent.link.ForwarderFitness;
 import tv.tiercast.agent.link.ShardRoute;
@@ -37,6 +38,11 @@ final class SiteRecords {
 
     private static final long ASK_AGAIN_MS = 1_000;
     private static final long NEVER = Long.MAX_VALUE;
+    private static final Set<Rejected.Cause> NOT_THE_CUTS_FAULT = Set.of(
+            Rejected.Cause.WRONG_VERSION,
+            Rejected.Cause.FALLEN_BACK,
+            Rejected.Cause.SWITCH_REFUSED,
+            Rejected.Cause.LINK_SHRANK);
 
     final KnownSettings settings = new KnownSettings();
     final ForwarderFitness fitness = new ForwarderFitness();
@@ -353,7 +359,7 @@ final class SiteRecords {
 
     private void onRejected(Rejected rejected, long nowMs) {
         Rejected.Cause cause = rejected.getCause();
-        if (cuts.isUnderWay() && cause != Rejected.Cause.WRONG_VERSION && cause != Rejected.Cause.FALLEN_BACK) {
+        if (cuts.isUnderWay() && !NOT_THE_CUTS_FAULT.contains(cause)) {
             fitness.onRefused(nowMs);
         }
         cuts.onFailed();

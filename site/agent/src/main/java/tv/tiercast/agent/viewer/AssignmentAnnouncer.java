@@ -1,7 +1,9 @@
 package tv.tiercast.agent.viewer;
 
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Redirect;
@@ -51,6 +53,7 @@ final class AssignmentAnnouncer {
     private final PriorityQueue<Reminder> reminders = new PriorityQueue<>();
     private final Runnable wake;
     private final Allowance repeats;
+    private Set<Long> leftOut = Set.of();
     private long lastOrder;
     private @Nullable Redirect summons;
     private long behindMs = Long.MIN_VALUE;
@@ -98,13 +101,33 @@ final class AssignmentAnnouncer {
         behindMs = nowMs;
     }
 
+    void onLeftOut(List<Long> viewers) {
+        leftOut = Set.copyOf(viewers);
+    }
+
+    boolean leavesAnyoneOut() {
+        return !leftOut.isEmpty();
+    }
+
+    /** Whether its assignment names a group that the switch does not give it. */
+    boolean isLeftOut(Session session) {
+        return leavesAnyoneOut() && leftOut.contains(session.viewer);
+    }
+
     /** Sends a message with the present assignment on it. */
     void send(Session session, ViewerEndpoint to, ToViewer.Builder message, long nowMs) {
         send(session, to, message, true, nowMs);
     }
 
     private void send(Session session, ViewerEndpoint to, ToViewer.Builder message, boolean mayCall, long nowMs) {
-        if (session.number() != 0) {
+        if (isLeftOut(session) && !to.isLossless()) {
+            // As if it were lost: the viewer asks again, or is reminded, once it has been parked.
+            if (settles(message) || message.getAllFields().isEmpty()) {
+                session.toldMs = nowMs;
+                session.tellings++;
+                return;
+            }
+        } else if (session.number() != 0) {
             message.setAssignment(session.assignment());
         }
         if (mayCall && session.away && summons != null && !message.hasRedirect()) {

@@ -101,6 +101,11 @@ public final class Audience {
         announcer.tell(nowMs);
     }
 
+    /** These viewers are not told of their places, since the switch has no room for them. */
+    public void onLeftOut(List<Long> viewers) {
+        announcer.onLeftOut(viewers);
+    }
+
     /** Makes the datagrams that {@link #onInstalled} will send if it is given {@code delivered}, at the version of the cut. */
     public void prepareToTell(Ledger cut, Ledger delivered) {
         fallback.prepare(cut, delivered);

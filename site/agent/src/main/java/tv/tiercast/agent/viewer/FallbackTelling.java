@@ -31,7 +31,7 @@ final class FallbackTelling {
     SealedMoves onDelivered(Ledger ledger, long nowMs) {
         SealedMoves moves = unsaved;
         unsaved = moves != null && moves.areAheadOf(ledger) ? moves : null;
-        if (moves == null || !moves.areFor(ledger)) {
+        if (moves == null || !moves.areFor(ledger) || announcer.leavesAnyoneOut()) {
             return null;
         }
         moves.send(sender);

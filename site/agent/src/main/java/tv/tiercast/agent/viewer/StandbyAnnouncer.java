@@ -186,7 +186,7 @@ final class StandbyAnnouncer {
         boolean guest = checkIn.getWaiting() && isGuest(session, nowMs);
         ToViewer.Builder answer = ToViewer.newBuilder()
                 .setStandby(agents.self().setNonce(checkIn.getNonce()).setStandsIn(guest || agents.standsIn(nowMs)));
-        if (session != null && session.lostToOwner) {
+        if (session != null && session.lostToOwner && !announcer.isLeftOut(session)) {
             answer.setAssignment(session.assignment());
         }
         Redirect onwards = guest ? null : redirectFrom(clockId);

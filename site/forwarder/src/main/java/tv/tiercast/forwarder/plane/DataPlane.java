@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.forwarder.LeftOut;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.PortList;
 import tv.tiercast.protocol.forwarder.SavedSkews;
@@ -86,12 +87,27 @@ public interface DataPlane {
         return null;
     }
 
+    /** What became of a trial. */
+    enum Verdict {
+        TAKEN,
+        REFUSED,
+        /** The switch was not asked, since the uplink would have carried too much. */
+        TOO_WIDE
+    }
+
     /**
      * Asks the switch to make these changes before they are delivered, and says on the site's loop whether it has. If so,
      * {@code then} must deliver them. If not, the switch is as it was. Only one trial is under way at a time.
+     *
+     * @param mostKbps is read when the switch is ready
      */
-    default void tryOut(List<Change> changes, Consumer<Boolean> then) {
-        then.accept(true);
+    default void tryOut(List<Change> changes, LongSupplier mostKbps, Consumer<Verdict> then) {
+        then.accept(Verdict.TAKEN);
+    }
+
+    /** The viewers that have a place in the delivered table, and for whom the switch has no room. */
+    default LeftOut leftOut() {
+        return LeftOut.getDefaultInstance();
     }
 
     /** The longest that a handoff may last, or 0 if there are none. */

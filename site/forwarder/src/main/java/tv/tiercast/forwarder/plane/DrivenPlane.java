@@ -2,21 +2,17 @@ package tv.tiercast.forwarder.plane;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -30,6 +26,8 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.forwarder.plane.SwitchDriver.Order;
 import tv.tiercast.forwarder.plane.SwitchDriver.Result;
+import tv.tiercast.forwarder.plane.SwitchSeats.Layout;
+import tv.tiercast.protocol.forwarder.LeftOut;
 import tv.tiercast.protocol.forwarder.LinePackages;
 import tv.tiercast.protocol.forwarder.PortList;
 import tv.tiercast.protocol.ledger.Change;
@@ -39,6 +37,7 @@ import tv.tiercast.runtime.Loop;
 /**
  * Steers other equipment through a {@link SwitchDriver}. Changes gather while an order is under way, and nothing is
  * confirmed until the driver has said that it is done. After a failure the switch may hold anything, so it is told all again.
+ * A switch that keeps refusing the table gets as much of it as it will take, so that no cut waits for room.
  */
 public final class DrivenPlane implements DataPlane {
     private static final Logger LOG = LoggerFactory.getLogger(DrivenPlane.class);
@@ -49,25 +48,25 @@ public final class DrivenPlane implements DataPlane {
     /** A driver may need some time for each leave, and has 10 s for an order. */
     private static final int MOST_SUSPECTS_PER_ORDER = 16;
 
+    /** A refusal must have lasted for so many tries, a second apart, before it costs a picture at a site within its limit. */
+    private static final int TRIES_BEFORE_DARKENING = 4;
+
+    private static final long REFIT_EVERY_US = 5_000_000;
+    private static final long PROMPT_US = 200_000;
     private static final long SLOW_US = 2_000_000;
     private static final long LOG_EVERY_US = 30_000_000;
     private static final long REFUSAL_ALARMS_US = 30_000_000;
 
-    /** What the switch is to have once so many changes have been made. */
-    private record State(long changes, Set<Entry> entries, Set<Flow> flows, long loadKbps) {}
-
     private record Confirmation(long changes, Runnable send) {}
 
-    private record Trial(List<Change> changes, Consumer<Boolean> then) {}
+    private record Trial(List<Change> changes, LongSupplier mostKbps, Consumer<Verdict> then) {}
 
     private final SwitchDriver driver;
     private final Supplier<Map<Long, String>> table;
     private final Loop loop;
     private final LongSupplier clockUs;
     private final ByteCounters counted = new ByteCounters();
-    private final Map<Long, Flow> seats = new HashMap<>();
-    private final Multiset<Entry> entries = HashMultiset.create();
-    private final Multiset<Flow> flows = HashMultiset.create();
+    private final SwitchSeats seats = new SwitchSeats();
     private final Queue<Confirmation> waiting = new ArrayDeque<>();
 
     /** A switch that has restarted has forgotten its joins, but the one upstream has not. */
@@ -78,30 +77,36 @@ public final class DrivenPlane implements DataPlane {
     /** Groups that an earlier forwarder may have left joined, the likeliest first. */
     private final Set<Flow> suspects = new LinkedHashSet<>();
 
+    private Map<Long, Feed> recalled = Map.of();
     private Set<Integer> recalledChannels = Set.of();
     private int suspectsPerOrder = MOST_SUSPECTS_PER_ORDER;
     private Supplier<Collection<Feed>> allTiers = List::of;
     private Map<Long, String> listed = Map.of();
     private @Nullable Set<String> present;
 
-    /** Those of the table that the switch has. */
-    private Map<Long, String> ports = Map.of();
-
     private PortList portList = PortList.getDefaultInstance();
     private PackagedPorts packages = new PackagedPorts(List::of);
     private boolean hasTable;
     private boolean awaitsTable;
-    private long loadKbps;
+    private long limitKbps;
 
     /** The start counts as one, so that no agent is served before the driver has answered. */
     private long changes = 1;
 
-    private State done = new State(0, Set.of(), Set.of(), 0);
+    private long doneChanges;
+    private Layout done = Layout.EMPTY;
     private boolean underWay;
+    private boolean answering;
     private long sentUs;
     private long loggedUs;
     private long wholeDueUs = Long.MIN_VALUE;
     private @Nullable String error;
+    /** How often in a row the driver has failed the table, without hanging. */
+    private int strikes;
+
+    private boolean answersProbes;
+    private LeftOut leftOut = LeftOut.getDefaultInstance();
+    private long fittedUs;
     private @Nullable Trial nextTrial;
     private @Nullable String refusal;
     private long refusedUs;
@@ -128,12 +133,9 @@ public final class DrivenPlane implements DataPlane {
             readPorts(); // an agent may just have brought them
         }
         hasTable = true;
-        loadKbps = holdings.loadKbps();
+        limitKbps = holdings.limitKbps();
         for (int i = 0; i < viewers.size(); i++) {
-            Holdings.Seat seat = holdings.seat(viewers.getLong(i));
-            seat(
-                    viewers.getLong(i),
-                    seat == null || seat.feed().kbps() == 0 ? null : seat.feed().flow());
+            changes += seats.put(viewers.getLong(i), holdings.seat(viewers.getLong(i))) ? 1 : 0;
         }
         sendChanges();
     }
@@ -142,7 +144,8 @@ public final class DrivenPlane implements DataPlane {
     @Override
     public void recall(Supplier<Map<Long, Feed>> reloaded) {
         awaitsTable = true;
-        Collection<Feed> feeds = reloaded.get().values();
+        recalled = reloaded.get();
+        Collection<Feed> feeds = recalled.values();
         recalledChannels = feeds.stream().map(Feed::channel).collect(Collectors.toSet());
         feeds.stream().filter(feed -> feed.kbps() > 0).forEach(feed -> mayBeJoined.add(feed.flow()));
     }
@@ -153,13 +156,18 @@ public final class DrivenPlane implements DataPlane {
     }
 
     @Override
-    public void tryOut(List<Change> wanted, Consumer<Boolean> then) {
+    public void tryOut(List<Change> wanted, LongSupplier mostKbps, Consumer<Verdict> then) {
         if (!hasTable) {
-            then.accept(true); // they go with the first whole order
+            then.accept(Verdict.TAKEN); // they go with the first whole order
             return;
         }
-        nextTrial = new Trial(wanted, then);
+        nextTrial = new Trial(wanted, mostKbps, then);
         sendChanges();
+    }
+
+    @Override
+    public LeftOut leftOut() {
+        return leftOut;
     }
 
     @Override
@@ -207,6 +215,9 @@ public final class DrivenPlane implements DataPlane {
         if (error != null || (underWay && clockUs.getAsLong() - sentUs > SLOW_US)) {
             return alarm("joins and cuts wait for the switch's driver: " + (error == null ? "it is slow" : error));
         }
+        if (leftOut.getViewersCount() > 0) {
+            return alarm("the switch has no room for " + leftOut.getViewersCount() + " of the viewers: " + refusal);
+        }
         return hasLatelyRefused() ? alarm("the switch has refused a join or a move: " + refusal) : List.of();
     }
 
@@ -222,26 +233,6 @@ public final class DrivenPlane implements DataPlane {
                 .build());
     }
 
-    private void seat(long viewer, @Nullable Flow next) {
-        Flow before = next == null ? seats.remove(viewer) : seats.put(viewer, next);
-        if (!Objects.equals(before, next)) {
-            count(viewer, before, -1);
-            count(viewer, next, 1);
-            changes++;
-        }
-    }
-
-    private void count(long viewer, @Nullable Flow flow, int step) {
-        if (flow != null) {
-            flows.setCount(flow, flows.count(flow) + step);
-            String port = ports.get(viewer);
-            if (port != null) {
-                Entry entry = new Entry(port, flow);
-                entries.setCount(entry, entries.count(entry) + step);
-            }
-        }
-    }
-
     private void readPorts() {
         if (!table.get().equals(listed)) {
             listed = table.get();
@@ -250,10 +241,9 @@ public final class DrivenPlane implements DataPlane {
     }
 
     private void followPorts() {
-        seats.forEach((viewer, flow) -> count(viewer, flow, -1));
-        ports = Map.copyOf(Maps.filterValues(
+        Map<Long, String> ports = Map.copyOf(Maps.filterValues(
                 listed, port -> !port.equals(BoxScreen.RELAYED) && (present == null || present.contains(port))));
-        seats.forEach((viewer, flow) -> count(viewer, flow, 1));
+        seats.setPorts(ports);
         portList = PortList.newBuilder()
                 .addAllViewers(ports.keySet().stream().sorted().toList())
                 .build();
@@ -273,93 +263,166 @@ public final class DrivenPlane implements DataPlane {
     private void tend() {
         suspectNewTiers();
         readPorts();
-        if (!underWay) {
+        if (underWay) {
+            return;
+        }
+        if (error == null && leftOut.getViewersCount() > 0 && clockUs.getAsLong() - fittedUs >= REFIT_EVERY_US) {
+            fit(done.entries(), false); // no owner has parked them
+        } else {
             send();
         }
     }
 
     /** After a failure, the next try waits for its second. */
     private void sendChanges() {
-        if (!underWay && error == null && (changes > done.changes || nextTrial != null)) {
+        if (!underWay && !answering && error == null && (changes > doneChanges || nextTrial != null)) {
             send();
         }
     }
 
     private void send() {
-        underWay = true;
-        sentUs = clockUs.getAsLong();
-        Trial trial = error == null ? nextTrial : null;
-        nextTrial = trial == null ? nextTrial : null;
-        State next = trial == null ? state() : stateWith(trial.changes);
-        boolean whole = hasTable && sentUs >= wholeDueUs;
-        wholeDueUs = whole ? sentUs + WHOLE_EVERY_US : wholeDueUs;
-        Set<Flow> leave = new HashSet<>(whole ? mayBeJoined : done.flows);
-        if (hasTable && trial == null && changes == done.changes) {
+        // What is delivered goes first, so that no cut shares the fate of a join.
+        Trial trial = error == null && changes == doneChanges ? nextTrial : null;
+        if (trial == null) {
+            sendTable();
+            return;
+        }
+        nextTrial = null;
+        Layout tried = seats.layoutWith(trial.changes);
+        if (tried.loadKbps()
+                > Math.max(trial.mostKbps.getAsLong(), seats.layout().loadKbps())) {
+            trial.then.accept(Verdict.TOO_WIDE);
+            sendChanges();
+            return;
+        }
+        order(tried, false, () -> onTaken(trial), cause -> {
+            noteRefusal(cause);
+            // The answer waits for the whole order that undoes whatever part was done.
+            waiting.add(new Confirmation(changes, () -> trial.then.accept(Verdict.REFUSED)));
+        });
+    }
+
+    private void sendTable() {
+        long ordered = changes;
+        Runnable onDone = () -> {
+            doneChanges = ordered;
+            leftOut = seats.leftOut();
+            strikes = 0;
+            noteError(null);
+        };
+        order(seats.layout(), hasTable && changes == doneChanges, onDone, this::onTableFailed);
+    }
+
+    private void onTableFailed(String cause) {
+        noteError(cause);
+        Set<Entry> held = awaitsTable ? seats.entriesOf(recalled) : done.entries();
+        boolean lasts = strikes >= TRIES_BEFORE_DARKENING;
+        boolean refuses = strikes > 0 && answersProbes;
+        boolean mayDarken = lasts || (refuses && done.loadKbps() > limitKbps);
+        boolean onlyAdds =
+                refuses && !held.isEmpty() && seats.layout().entries().containsAll(held);
+        boolean awaited = !waiting.isEmpty() || nextTrial != null;
+        if (hasTable && awaited && (mayDarken || onlyAdds)) {
+            fit(held, mayDarken);
+        } else {
+            probe();
+        }
+    }
+
+    /**
+     * A driver that answers an empty order has refused the table. One that fails it may be down, and should not come back to
+     * an order that darkens viewers. That is unlikely only if its failures take next to no time.
+     */
+    private void probe() {
+        call(new Order(false, Set.of(), Set.of(), Set.of(), Set.of()), result -> {
+            answersProbes = result.error() == null;
+            strikes = answersProbes || clockUs.getAsLong() - sentUs < PROMPT_US ? strikes + 1 : 0;
+        });
+    }
+
+    private void fit(Set<Entry> held, boolean mayClear) {
+        Layout whole = seats.wholeLayout();
+        advance(new SwitchFitting(seats.byImportance(), held, mayClear), whole, changes);
+    }
+
+    private void advance(SwitchFitting fitting, Layout whole, long ofChanges) {
+        Set<Entry> next = fitting.next();
+        if (next == null) {
+            seats.withhold(
+                    Sets.difference(whole.entries(), done.entries()), Sets.difference(whole.flows(), done.flows()));
+            leftOut = seats.leftOut();
+            doneChanges = ofChanges;
+            fittedUs = clockUs.getAsLong();
+            noteError(null);
+            return;
+        }
+        Runnable onDone = () -> {
+            fitting.onTaken(next);
+            advance(fitting, whole, ofChanges);
+        };
+        order(whole.confinedTo(next), false, onDone, cause -> {
+            if (fitting.onRefused()) {
+                noteRefusal(cause);
+                advance(fitting, whole, ofChanges);
+            } else {
+                noteError(cause);
+                strikes = 0;
+            }
+        });
+    }
+
+    private void order(Layout next, boolean idle, Runnable onDone, Consumer<String> onFailed) {
+        boolean whole = hasTable && clockUs.getAsLong() >= wholeDueUs;
+        wholeDueUs = whole ? clockUs.getAsLong() + WHOLE_EVERY_US : wholeDueUs;
+        Set<Flow> leave = new HashSet<>(whole ? mayBeJoined : done.flows());
+        if (idle) {
             suspects.stream().limit(suspectsPerOrder).forEach(leave::add);
         }
-        leave.removeAll(next.flows);
-        mayBeJoined.addAll(next.flows);
+        leave.removeAll(next.flows());
+        mayBeJoined.addAll(next.flows());
         Order order = whole
-                ? new Order(true, leave, next.entries, Set.of(), next.flows)
+                ? new Order(true, leave, next.entries(), Set.of(), next.flows())
                 : new Order(
                         false,
                         leave,
-                        Sets.difference(next.entries, done.entries),
-                        Sets.difference(done.entries, next.entries),
-                        Sets.difference(next.flows, done.flows));
-        driver.send(order, result -> loop.execute(() -> onResult(next, order, trial, result)));
+                        Sets.difference(next.entries(), done.entries()),
+                        Sets.difference(done.entries(), next.entries()),
+                        Sets.difference(next.flows(), done.flows()));
+        call(order, result -> {
+            if (result.error() == null) {
+                done = next;
+                counted.setLoad(next.loadKbps(), clockUs.getAsLong());
+                awaitsTable &= !whole;
+                mayBeJoined.removeAll(leave);
+                suspects.removeAll(leave);
+                onDone.run();
+            } else {
+                suspectsPerOrder =
+                        Collections.disjoint(suspects, leave) ? suspectsPerOrder : Math.max(1, suspectsPerOrder / 2);
+                wholeDueUs = Long.MIN_VALUE;
+                changes++;
+                onFailed.accept(result.error());
+            }
+        });
     }
 
-    private State state() {
-        return new State(changes, Set.copyOf(entries.elementSet()), Set.copyOf(flows.elementSet()), loadKbps);
+    private void call(Order order, Consumer<Result> then) {
+        underWay = true;
+        sentUs = clockUs.getAsLong();
+        driver.send(order, result -> loop.execute(() -> onResult(result, then)));
     }
 
-    private State stateWith(List<Change> wanted) {
-        long delivered = changes;
-        Map<Long, @Nullable Flow> before = new HashMap<>();
-        wanted.forEach(change -> before.put(change.getViewer(), seats.get(change.getViewer())));
-        for (Change change : wanted) {
-            Feed feed = new Feed(change.getChannel(), change.getKbps(), change.getAddress(), change.getSource());
-            seat(change.getViewer(), feed.kbps() == 0 ? null : feed.flow());
-        }
-        State tried = state();
-        before.forEach(this::seat);
-        changes = delivered;
-        return new State(delivered, tried.entries, tried.flows, loadKbps);
-    }
-
-    private void onResult(State ordered, Order order, @Nullable Trial trial, Result result) {
-        if (result.error() == null) {
-            onDone(ordered);
-            awaitsTable &= !order.whole();
-            mayBeJoined.removeAll(order.leave());
-            suspects.removeAll(order.leave());
-        } else {
-            suspectsPerOrder = Collections.disjoint(suspects, order.leave())
-                    ? suspectsPerOrder
-                    : Math.max(1, suspectsPerOrder / 2);
-            wholeDueUs = Long.MIN_VALUE;
-            changes++;
-        }
-        if (trial == null) {
-            noteError(result.error());
-        } else if (result.error() == null) {
-            onTaken(trial);
-        } else {
-            onRefused(trial, result.error());
-        }
+    private void onResult(Result result, Consumer<Result> then) {
         underWay = false;
+        answering = true;
+        then.accept(result);
+        answering = false;
         if (result.ports() != null && !result.ports().equals(present)) {
             present = result.ports();
             followPorts();
         }
         confirmWhatIsDone();
         sendChanges();
-    }
-
-    private void onDone(State state) {
-        done = state;
-        counted.setLoad(state.loadKbps, clockUs.getAsLong());
     }
 
     /** An error may hold the time, and must not fill the log. */
@@ -373,24 +436,23 @@ public final class DrivenPlane implements DataPlane {
 
     /** The switch has what is now delivered, so that needs no second order. */
     private void onTaken(Trial trial) {
-        trial.then.accept(true);
-        if (done.entries.equals(entries.elementSet()) && done.flows.equals(flows.elementSet())) {
-            onDone(new State(changes, done.entries, done.flows, loadKbps));
+        trial.then.accept(Verdict.TAKEN);
+        if (done.equals(seats.layout())) {
+            doneChanges = changes;
+            leftOut = seats.leftOut();
         }
     }
 
-    /** The answer waits for the whole order that undoes whatever part was done. */
-    private void onRefused(Trial trial, String cause) {
+    private void noteRefusal(String cause) {
         if (!hasLatelyRefused()) {
             LOG.warn("The switch has refused a join or a move: {}", cause);
         }
         refusal = cause;
         refusedUs = clockUs.getAsLong();
-        waiting.add(new Confirmation(changes, () -> trial.then.accept(false)));
     }
 
     private void confirmWhatIsDone() {
-        while (!waiting.isEmpty() && waiting.element().changes <= done.changes) {
+        while (!waiting.isEmpty() && waiting.element().changes <= doneChanges) {
             waiting.remove().send.run();
         }
     }
