@@ -21,6 +21,15 @@ record GuardedListener(ViewerListener player) implements ViewerListener {
     }
 
     @Override
+    public void onRequest(long requestKey) {
+        try {
+            player.onRequest(requestKey);
+        } catch (Exception e) {
+            LOG.error("The listener failed to take a request's key", e);
+        }
+    }
+
+    @Override
     public void onRefusal(Answer answer) {
         try {
             player.onRefusal(answer);

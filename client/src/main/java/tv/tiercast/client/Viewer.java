@@ -18,6 +18,7 @@ import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.protocol.viewer.Probe;
+import tv.tiercast.protocol.viewer.Request;
 import tv.tiercast.protocol.viewer.Train;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
@@ -365,6 +366,11 @@ public final class Viewer {
         public void onAssignment(Assignment assignment) {
             line.onAssignment(assignment.getKbps(), assignment.getReason());
             listener.onAssignment(assignment);
+        }
+
+        @Override
+        public void onRequest(Request request) {
+            listener.onRequest(request.getMadeUnder() ^ request.getId());
         }
 
         @Override

@@ -9,6 +9,9 @@ public interface ViewerListener {
     /** Join this group and leave the last. Channel 0: the session has ended. Rate 0: show the slate. */
     void onAssignment(Assignment assignment);
 
+    /** A request is about to be sent under this key, which {@link Viewer#leave(long)} takes. */
+    default void onRequest(long requestKey) {}
+
     /** A request was refused, and had no effect. A player that has no group may show the slate. */
     default void onRefusal(Answer answer) {}
 

@@ -124,7 +124,8 @@ final class SiteRelays {
             darkViewers =
                     beat.getDarkViewersList().stream().limit(Concerns.MOST_DARK).toList();
             faults = Ascii.truncate(String.join("; ", beat.getFaultsList()), MAX_FAULT_CHARS, "...");
-            notes = beat.hasNotes() && beat.getNotes().size() <= MAX_NOTE_BYTES ? beat.getNotes() : notes;
+            ByteString next = (beat.hasNotes() ? beat.getNotes() : notes).concat(beat.getMoreNotes());
+            notes = next.size() <= MAX_NOTE_BYTES ? next : notes;
         } else {
             orders.setNotes(notes);
         }

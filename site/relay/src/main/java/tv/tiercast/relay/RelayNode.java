@@ -18,6 +18,7 @@ import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.protocol.relay.BoxList;
 import tv.tiercast.protocol.relay.ChannelGuide;
+import tv.tiercast.protocol.relay.PhoneNote;
 import tv.tiercast.protocol.relay.RelayBeat;
 import tv.tiercast.protocol.relay.RelayNotes;
 import tv.tiercast.protocol.relay.RelayOrders;
@@ -158,7 +159,8 @@ public final class RelayNode implements LinkHandler {
 
     private void openDoor(BoxLines served, RelayNotes notes) {
         if (door != null) {
-            Phones opened = new Phones(loop, agent, stalls, showings, settings, () -> guide, served::hasViewer);
+            Phones opened =
+                    new Phones(loop, agent, stalls, showings, settings, () -> guide, served::hasViewer, this::noteNow);
             opened.resume(notes.getPhonesList());
             door.open(call -> loop.execute(() -> opened.onCall(call)));
             phones = opened;
@@ -180,15 +182,7 @@ public final class RelayNode implements LinkHandler {
     }
 
     private void beat() {
-        RelayBeat.Builder beat = RelayBeat.newBuilder()
-                .setRun(run)
-                .setNumber(stalls.onBeat())
-                .setVersion(Release.VERSION)
-                .setServing(lines != null)
-                .setTakesPhones(door != null);
-        if (door != null) {
-            beat.setProcess(door.holder());
-        }
+        RelayBeat.Builder beat = nextBeat();
         if (phones != null) {
             phones.tend();
         }
@@ -202,11 +196,32 @@ public final class RelayNode implements LinkHandler {
                 reviewFaults();
             }
         }
+        send(beat);
+    }
+
+    /** The forwarder has it even if this process dies at once. */
+    private void noteNow(PhoneNote note) {
+        send(nextBeat()
+                .setMoreNotes(RelayNotes.newBuilder().addPhones(note).build().toByteString()));
+    }
+
+    private RelayBeat.Builder nextBeat() {
+        RelayBeat.Builder beat = RelayBeat.newBuilder()
+                .setRun(run)
+                .setNumber(stalls.onBeat())
+                .setVersion(Release.VERSION)
+                .setServing(lines != null)
+                .setTakesPhones(door != null);
+        return door == null ? beat : beat.setProcess(door.holder());
+    }
+
+    private void send(RelayBeat.Builder beat) {
         if (forwarder != null) {
             ForwarderCall.Builder call = ForwarderCall.newBuilder()
                     .setSite(settings.site())
                     .setRelayBeat(beat.addAllFaults(faults).addAllDarkViewers(darkViewers));
             forwarder.send(ToForwarder.newBuilder().addCalls(call).build().toByteArray());
+            forwarder.flush();
         }
     }
 

@@ -9,6 +9,7 @@ import static tv.tiercast.relay.phone.PhoneCall.Kind.LIST_OF_TS;
 import static tv.tiercast.relay.phone.PhoneCall.Kind.TS;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.client.receive.PacedPlayer;
 import tv.tiercast.protocol.ledger.Priority;
@@ -29,7 +31,6 @@ import tv.tiercast.relay.phone.PhoneCall;
 import tv.tiercast.relay.phone.PhoneConnection;
 import tv.tiercast.relay.phone.TcpGauge;
 import tv.tiercast.simulator.Machine;
-import tv.tiercast.testing.OpenBug;
 
 class PhonesTest {
     private static final Ticket TICKET = ticket(7);
@@ -353,9 +354,87 @@ class PhonesTest {
         loseTheRelayDuringAChange();
         rig.run(30_000);
 
-        OpenBug.breaks(
-                "The leave names the admission before the change, and is refused.",
-                () -> assertThat(rig.agent.channelOf(7)).isZero());
+        assertThat(rig.agent.channelOf(7)).isZero();
+    }
+
+    @Test
+    void soDoesOneWhoseRelayDiesBeforeItsFirstRegularNote() {
+        rig.startRelay("second");
+        call(LIST_OF_TS, 0, TICKET);
+        rig.agent.onRequest = () -> rig.world.after(Duration.ZERO, first::kill);
+        call(TS, 2, TICKET);
+        rig.agent.onRequest = () -> {};
+        assertThat(rig.agent.channelOf(7)).isEqualTo(2);
+        rig.serving = "second";
+        rig.run(30_000);
+
+        assertThat(rig.agent.channelOf(7)).isZero();
+    }
+
+    @Test
+    void soDoesOneWhoseChangeIsRefusedAsItsRelayDies() {
+        call(TS, 2, TICKET);
+        rig.startRelay("second");
+        rig.agent.refusal = Reason.BUDGET;
+        rig.agent.onRequest = () -> rig.world.after(Duration.ZERO, first::kill);
+        call(TS, 3, TICKET);
+        rig.agent.onRequest = () -> {};
+        rig.serving = "second";
+        rig.run(30_000);
+
+        assertThat(rig.agent.channelOf(7)).isZero();
+    }
+
+    @Test
+    void soDoesOneWhoseStreamHasEndedBeforeItsRelayDies() {
+        call(TS, 2, TICKET);
+        rig.startRelay("second");
+        rig.agent.refusal = Reason.NOT_ENTITLED;
+        assertThat(call(TS, 3, TICKET).status).isEqualTo(403);
+        rig.run(2_000);
+        first.kill();
+        rig.serving = "second";
+        rig.run(30_000);
+
+        assertThat(rig.agent.channelOf(7)).isZero();
+    }
+
+    @Test
+    void butAnotherPlayersLaterSessionOnThatChannelStays() {
+        loseTheRelayDuringAChange();
+        rig.agent.tune(7, 3);
+        rig.run(30_000);
+
+        assertThat(rig.agent.channelOf(7)).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "false, true"})
+    void aPhoneThatWasOnlyRefusedLeavesAnotherPlayersSessionAlone(boolean staysOpen, boolean relayDies) {
+        rig.startRelay("second");
+        rig.agent.refusal = Reason.BUDGET;
+        call(TS, 2, TICKET).open = staysOpen;
+        rig.run(2_000);
+        rig.agent.tune(7, 1);
+        rig.agent.refusal = null;
+        if (relayDies) {
+            first.kill();
+            rig.serving = "second";
+        }
+        rig.run(40_000);
+
+        assertThat(rig.agent.channelOf(7)).isEqualTo(1);
+    }
+
+    @Test
+    void nothingIsAskedForAPhoneThatHasBeenClosed() {
+        rig.agent.refusal = Reason.BUDGET;
+        call(TS, 2, TICKET).open = false;
+        rig.run(500);
+        rig.agent.requests.clear();
+        rig.run(30_000);
+
+        assertThat(rig.agent.requests).isEmpty();
     }
 
     private void loseTheRelayDuringAChange() {

@@ -334,6 +334,7 @@ final class RelayRig {
                 faults = beat.getFaultsList();
                 dark = beat.getDarkViewersList();
             }
+            notes = serves ? notes.concat(beat.getMoreNotes()) : notes;
             RelayOrders.Builder orders = RelayOrders.newBuilder()
                     .setServe(serves)
                     .addAgents(ScriptedAgent.ADDRESS.toString())

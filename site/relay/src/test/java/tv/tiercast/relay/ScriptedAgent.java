@@ -42,6 +42,7 @@ final class ScriptedAgent {
     ByteString lapsedClaims;
     boolean keyRetired;
     boolean shutsOut;
+    Runnable onRequest = () -> {};
 
     private final World world;
     private final DatagramPort port;
@@ -104,6 +105,7 @@ final class ScriptedAgent {
         } else if (message.hasRequest()) {
             int channel = message.getRequest().getChannel();
             requests.add(viewer + ":" + channel);
+            onRequest.run();
             Answer.Builder answer = Answer.newBuilder()
                     .setMadeUnder(1)
                     .setId(message.getRequest().getId());

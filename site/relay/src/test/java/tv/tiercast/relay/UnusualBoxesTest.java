@@ -93,6 +93,36 @@ class UnusualBoxesTest {
     }
 
     @Test
+    void withoutTheLastRelaysNotesABoxKeepsItsRowThoughItAnswersBeforeTheAgent() {
+        rig.join(LINE, OTHER_BOX, 1);
+        rig.join(LINE, BOX, 2);
+        rig.run(1_000);
+        rig.leave(LINE, OTHER_BOX, 1);
+        rig.run(5_000);
+        rig.startRelay("second");
+        first.pause();
+        rig.forgetNotes();
+        rig.agent.machine.pause();
+        takeOver();
+        rig.agent.machine.resume();
+        rig.run(15_000);
+
+        assertThat(rig.seenOn(LINE)).containsExactly(2);
+        assertThat(List.of(rig.agent.channelOf(1), rig.agent.channelOf(2))).containsExactly(0, 2);
+    }
+
+    @Test
+    void aRefusedBoxTakesTheRowThatTurnsOutToHoldItsChannel() {
+        rig.agent.refusal = Reason.CUT_OFF;
+        rig.join(LINE, BOX, 2);
+        rig.run(500);
+        rig.agent.tune(2, 2);
+        rig.run(15_000);
+
+        assertThat(rig.seenOn(LINE)).containsExactly(2);
+    }
+
+    @Test
     void aReplacedRelayThatWakesAsksForNothing() {
         rig.join(LINE, BOX, 1);
         rig.startRelay("second");

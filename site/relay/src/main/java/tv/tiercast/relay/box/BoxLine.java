@@ -167,6 +167,8 @@ final class BoxLine {
                 each.queryIfDue(ports, port, nowMs);
                 if (each.showing.viewer() == null) {
                     tendWaiting(each, nowMs);
+                } else {
+                    reseatIfRefused(each, each.showing.viewer());
                 }
             }
         }
@@ -174,6 +176,32 @@ final class BoxLine {
 
     void endAll() {
         List.copyOf(byGroup.values()).forEach(this::end);
+    }
+
+    /** Another row may hold its channel and have no use for that, as when the agent has read its table late. */
+    private void reseatIfRefused(LineMembership stream, ProxyViewer own) {
+        if (!isDenied(stream)) {
+            return;
+        }
+        for (ProxyViewer screen : screens) {
+            Optional<LineMembership> user = byGroup.values().stream()
+                    .filter(each -> screen.equals(each.showing.viewer()))
+                    .findFirst();
+            if (screen.assignment().getChannel() == stream.address.channel()
+                    && user.map(BoxLine::isDenied).orElse(true)) {
+                user.ifPresent(other -> other.showing.setViewer(null));
+                stream.showing.setViewer(screen);
+                user.ifPresent(other -> other.showing.setViewer(own));
+                return;
+            }
+        }
+    }
+
+    private static boolean isDenied(LineMembership stream) {
+        ProxyViewer screen = stream.showing.viewer();
+        return screen != null
+                && screen.refusal() != null
+                && screen.assignment().getChannel() != stream.address.channel();
     }
 
     private void tendWaiting(LineMembership waiting, long nowMs) {
@@ -249,7 +277,10 @@ final class BoxLine {
         }
     }
 
-    /** One that has the channel already, or else the first. One like it whose session goes on may stand in for that. */
+    /**
+     * One that has the channel already, or else the first, once it is known that none has. One like it whose session goes on
+     * may stand in for that.
+     */
     private Optional<ProxyViewer> freeScreenFor(int channel) {
         List<ProxyViewer> free = new ArrayList<>(screens);
         byGroup.values().forEach(each -> free.remove(each.showing.viewer()));
@@ -257,7 +288,9 @@ final class BoxLine {
                 .min(Comparator.comparing(
                                 (ProxyViewer screen) -> screen.assignment().getChannel() != channel)
                         .thenComparing(screen -> !screen.isLike(free.get(0)))
-                        .thenComparing(screen -> screen.assignment().getChannel() == 0));
+                        .thenComparing(screen -> screen.assignment().getChannel() == 0))
+                .filter(best -> best.assignment().getChannel() == channel
+                        || free.stream().noneMatch(other -> !other.equals(best) && other.isRecalling()));
     }
 
     /** One that has a screen, and that all its known hosts have left. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.client.Measurement;
 import tv.tiercast.protocol.Reasons;
@@ -26,6 +27,9 @@ final class Phone {
 
     /** Within this time a player that comes back has its place still, even at a site that is full or cut off. */
     private static final long LINGER_MS = 15_000;
+
+    /** An open stream is heard at each beat, and HLS at each call. */
+    private static final long PRESENT_MS = 300;
 
     private static final int CALLS_PER_S = 10;
     private static final long CALLS_BURST_MS = 3_000;
@@ -48,9 +52,6 @@ final class Phone {
     private final long createdMs;
     private @Nullable Playing playing;
     private long heardMs;
-
-    /** The last relay was waiting for an admission, so a leave may have to name a later one than its note does. */
-    private boolean admissionInDoubt;
 
     private final class Playing implements StreamSink {
         final int channel;
@@ -94,9 +95,9 @@ final class Phone {
         public void close() {}
     }
 
-    Phone(ProxyViewer viewer, Showings showings, Loop loop) {
+    Phone(ProxyViewer viewer, Showings showings, Loop loop, Consumer<PhoneNote> noteNow) {
         this.viewer = viewer;
-        viewer.expectOtherPlayers();
+        viewer.expectOtherPlayers(() -> note().ifPresent(noteNow), this::isPresent);
         this.showings = showings;
         this.loop = loop;
         createdMs = loop.nowMs();
@@ -121,10 +122,6 @@ final class Phone {
             call.refuse(PhoneConnection.TOO_MANY_REQUESTS, "a viewer may make " + CALLS_PER_S + " requests a second");
             return false;
         }
-        if (admissionInDoubt) {
-            admissionInDoubt = false;
-            viewer.askAgain(); // no sooner, since a phone that has gone must not take another player's session
-        }
         return true;
     }
 
@@ -148,30 +145,30 @@ final class Phone {
 
     /** Goes on with the last relay's stream. One of TS has broken, so only its place is kept. */
     void resume(PhoneNote note) {
-        Showing showing = play(
-                note.getChannel(),
-                note.hasNextSegment() ? new HlsOutlet(note.getNextSegment(), true) : PhoneOutlet.UNREAD);
+        if (note.getChannel() != 0) {
+            Showing showing = play(
+                    note.getChannel(),
+                    note.hasNextSegment() ? new HlsOutlet(note.getNextSegment(), true) : PhoneOutlet.UNREAD);
+            if (note.hasPosition()) {
+                showing.resume(note.getPosition());
+            }
+        }
         viewer.recall();
         viewer.inherit(note.getAssignment());
-        viewer.inheritRequest(note.getRequestKey());
-        admissionInDoubt = note.getAssignment().getChannel() != note.getChannel();
-        if (note.hasPosition()) {
-            showing.resume(note.getPosition());
-        }
+        viewer.inheritRequests(note.getRequestKeysList(), note.getAskedChannel());
     }
 
     Optional<PhoneNote> note() {
-        return Optional.ofNullable(playing).map(stream -> {
-            PhoneNote.Builder note = PhoneNote.newBuilder()
-                    .setTicket(viewer.ticket().toText())
-                    .setDevice(viewer.device())
-                    .setChannel(stream.channel)
-                    .setRequestKey(viewer.requestKey())
-                    .setAssignment(viewer.assignment());
-            Optional.ofNullable(stream.showing.position()).ifPresent(note::setPosition);
-            Optional.ofNullable(hls()).ifPresent(hls -> note.setNextSegment(hls.unusedNumber()));
-            return note.build();
-        });
+        PhoneNote.Builder note = PhoneNote.newBuilder()
+                .setTicket(viewer.ticket().toText())
+                .setDevice(viewer.device())
+                .setChannel(channel())
+                .addAllRequestKeys(viewer.requestKeys())
+                .setAskedChannel(viewer.askedChannel())
+                .setAssignment(viewer.assignment());
+        Optional.ofNullable(playing).map(stream -> stream.showing.position()).ifPresent(note::setPosition);
+        Optional.ofNullable(hls()).ifPresent(hls -> note.setNextSegment(hls.unusedNumber()));
+        return playing == null && note.getRequestKeysCount() == 0 ? Optional.empty() : Optional.of(note.build());
     }
 
     /** Call it ten times a second. */
@@ -208,6 +205,10 @@ final class Phone {
         connections.forEach(PhoneConnection::close);
         stop();
         viewer.close();
+    }
+
+    private boolean isPresent() {
+        return !connections.isEmpty() && loop.nowMs() - heardMs < PRESENT_MS;
     }
 
     private boolean isSilent() {

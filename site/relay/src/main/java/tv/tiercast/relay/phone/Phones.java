@@ -8,6 +8,7 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import tv.tiercast.client.ViewerPort;
@@ -34,6 +35,7 @@ public final class Phones {
     private final RelaySettings settings;
     private final Supplier<ChannelGuide> guide;
     private final LongPredicate isBox;
+    private final Consumer<PhoneNote> noteNow;
     private final TicketChecks checks;
     private final Map<Long, Phone> byViewer = new LinkedHashMap<>();
     private long fullUntilMs = Long.MIN_VALUE;
@@ -46,7 +48,9 @@ public final class Phones {
             Showings showings,
             RelaySettings settings,
             Supplier<ChannelGuide> guide,
-            LongPredicate isBox) {
+            LongPredicate isBox,
+            Consumer<PhoneNote> noteNow) {
+        this.noteNow = noteNow;
         this.loop = loop;
         this.agent = agent;
         this.stalls = stalls;
@@ -79,8 +83,11 @@ public final class Phones {
 
     /** Goes on with the last relay's phones, whose tickets that relay has checked. */
     public void resume(List<PhoneNote> notes) {
-        notes.forEach(note ->
-                phoneOf(Ticket.parse(note.getTicket()), note.getDevice()).resume(note));
+        Map<Long, PhoneNote> last = new LinkedHashMap<>();
+        notes.forEach(note -> last.put(Ticket.parse(note.getTicket()).viewer(), note));
+        last.values()
+                .forEach(note -> phoneOf(Ticket.parse(note.getTicket()), note.getDevice())
+                        .resume(note));
     }
 
     public List<PhoneNote> notes() {
@@ -200,6 +207,7 @@ public final class Phones {
     private Phone phoneOf(Ticket ticket, String device) {
         return byViewer.computeIfAbsent(
                 ticket.viewer(),
-                viewer -> new Phone(new ProxyViewer(agent, stalls::mayAsk, loop, ticket, device), showings, loop));
+                viewer -> new Phone(
+                        new ProxyViewer(agent, stalls::mayAsk, loop, ticket, device), showings, loop, noteNow));
     }
 }

@@ -1,6 +1,9 @@
 package tv.tiercast.relay.play;
 
 import com.google.common.hash.Hashing;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +70,14 @@ public final class ProxyViewer implements ViewerListener {
     /** Whether the session is this relay's to end. Its viewer may also watch in another player. */
     private boolean owner;
 
-    private boolean hasOtherPlayers;
-    /** That of this relay's last admission, if its viewer may have other players. */
-    private long requestKey;
+    /** Null unless its viewer may have other players. */
+    private @Nullable Runnable beforeRequest;
+    /** If it may: that of a relay's last admission, and those of the requests since that have had no answer. */
+    private final Deque<Long> requestKeys = new ArrayDeque<>();
+
+    private BooleanSupplier isPresent = () -> true;
+    /** The agent has said what the viewer holds, if only nothing, so any other channel is news. */
+    private boolean welcomed;
 
     private boolean replaced;
     /** It has a phone's place from notes of any age, and has yet to hear what has become of it. */
@@ -133,7 +141,7 @@ public final class ProxyViewer implements ViewerListener {
 
     /** Whether another player has changed the viewer's channel since one was last wanted here. */
     public boolean isReplaced() {
-        return replaced;
+        return replaced && !asking;
     }
 
     /** Whether the agent has for a while said nothing but that the ticket is bad. */
@@ -151,24 +159,32 @@ public final class ProxyViewer implements ViewerListener {
         return viewer == null && wanted == 0;
     }
 
-    /** From now on it ends no session that another player has asked for after it. */
-    public void expectOtherPlayers() {
-        hasOtherPlayers = true;
+    /**
+     * From now on it ends no session that another player has asked for after it.
+     *
+     * @param noteKeys must pass the {@link #requestKeys} on to the next relay
+     * @param present whether the device is there now. For one that has gone, a request could undo another player's.
+     */
+    public void expectOtherPlayers(Runnable noteKeys, BooleanSupplier present) {
+        isPresent = present;
+        beforeRequest = noteKeys;
     }
 
-    public long requestKey() {
-        return requestKey;
+    /** Its session is a relay's to end if it was last asked for under one of these. */
+    public List<Long> requestKeys() {
+        return List.copyOf(requestKeys);
     }
 
-    /** Takes the last relay's {@link #requestKey}, and asks for nothing until the agent has been heard. */
-    public void inheritRequest(long key) {
-        requestKey = key;
+    public int askedChannel() {
+        return asked;
+    }
+
+    /** Takes those two from the last relay, and asks for nothing until the agent has been heard. */
+    public void inheritRequests(List<Long> keys, int askedChannel) {
+        requestKeys.addAll(keys);
+        asked = askedChannel;
+        owner = !keys.isEmpty();
         resuming = true;
-    }
-
-    /** Asks for the wanted channel even if it has that, and so learns its {@link #requestKey}. */
-    public void askAgain() {
-        termsChanged = true;
     }
 
     /** Finds out whether an earlier relay has left it a place. That is given up unless it is soon wanted. */
@@ -246,6 +262,7 @@ public final class ProxyViewer implements ViewerListener {
     public void close() {
         wanted = 0;
         owner = false;
+        requestKeys.clear();
         recalling = false;
         held = Assignment.getDefaultInstance();
         fallSilent();
@@ -258,6 +275,7 @@ public final class ProxyViewer implements ViewerListener {
         viewer = null;
         asking = false;
         confirmed = false;
+        welcomed &= wanted != 0;
     }
 
     /** Call it ten times a second. */
@@ -271,7 +289,11 @@ public final class ProxyViewer implements ViewerListener {
             boolean releases =
                     owner && loop.nowMs() >= releaseAtMs && held.getChannel() != 0 && held.getChannel() != wanted;
             releaseAtMs = releases ? NEVER : releaseAtMs;
-            ask(releases ? 0 : wanted);
+            if (releases || wanted == 0) {
+                ask(0);
+            } else if (held.getChannel() == wanted || isPresent.getAsBoolean()) {
+                ask(wanted);
+            }
         }
     }
 
@@ -279,11 +301,11 @@ public final class ProxyViewer implements ViewerListener {
     public void onAssignment(Assignment assignment) {
         int before = held.getChannel();
         held = assignment;
-        replaced |= (confirmed || resuming)
-                && !asking
+        replaced |= (welcomed || resuming)
                 && held.getChannel() != 0
                 && held.getChannel() != before
-                && held.getChannel() != (resuming ? wanted : asked);
+                && held.getChannel() != asked
+                && !(resuming && held.getChannel() == wanted);
         confirmed = true;
         renewing = false;
     }
@@ -294,8 +316,17 @@ public final class ProxyViewer implements ViewerListener {
         if (recalling && wanted == 0 && held.getChannel() == 0) {
             askAtMs = loop.nowMs() + ROLL_CALL_MS; // an agent that has just started may not have read its table
         }
+        welcomed = true;
         recalling = false;
         resuming = false;
+    }
+
+    @Override
+    public void onRequest(long requestKey) {
+        if (beforeRequest != null && asked != 0) {
+            requestKeys.add(requestKey);
+            beforeRequest.run();
+        }
     }
 
     @Override
@@ -317,8 +348,13 @@ public final class ProxyViewer implements ViewerListener {
         return link.get();
     }
 
+    /** Whether an agent has yet to say what an earlier relay has left it. */
+    public boolean isRecalling() {
+        return recalling && !isUnrecognised();
+    }
+
     private boolean awaitsWelcome() {
-        return wanted == 0 ? recalling && !isUnrecognised() : resuming;
+        return wanted == 0 ? isRecalling() : resuming;
     }
 
     private boolean hasWhatItWants() {
@@ -339,19 +375,24 @@ public final class ProxyViewer implements ViewerListener {
         asking = true;
         asked = channel;
         Viewer asker = connected();
-        (channel == 0 ? asker.leave(requestKey) : asker.tune(channel)).thenAccept(answer -> onSettled(channel, answer));
+        (channel == 0 ? asker.leave(requestKeys.isEmpty() ? 0 : requestKeys.getLast()) : asker.tune(channel))
+                .thenAccept(answer -> onSettled(channel, answer));
     }
 
     private void onSettled(int channel, Answer answer) {
         asking = false;
-        if (answer.getOutcome() == Answer.Outcome.ADMITTED) {
+        long key = answer.getMadeUnder() ^ answer.getId();
+        boolean admitted = answer.getOutcome() == Answer.Outcome.ADMITTED;
+        requestKeys.removeIf(each -> admitted ? each != key : each == key);
+        if (admitted) {
             termsChanged = false;
+            replaced = false;
             owner = true;
-            requestKey = hasOtherPlayers ? answer.getMadeUnder() ^ answer.getId() : 0;
             refusal = channel == wanted ? null : refusal;
             held = channel == 0 ? Assignment.getDefaultInstance() : held;
-        } else if (channel == 0 && hasOtherPlayers && answer.getReason() == Reason.SUPERSEDED) {
-            owner = false;
+        } else if (channel == 0 && beforeRequest != null && answer.getReason() == Reason.SUPERSEDED) {
+            requestKeys.pollLast();
+            owner = !requestKeys.isEmpty();
         } else if (channel == wanted) {
             if (channel != 0 && answer.getReason() != refusal) {
                 LOG.info(
