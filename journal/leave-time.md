@@ -79,3 +79,12 @@ One of the nine, on a busy machine, also had a gap of 162 pictures and 37 wrong 
 
 A stall during the first leave was a risk at every start. The stay is now saved beside the tiers' skews, so it is one only at the first leave on a new disk. Fast leave is not saved, since trusting it after the switch was changed would overfill the uplink.
 That very first leave is a limit: a fast switch and a stalled stream behind a slow one send the same packets until it is too late. Waiting there would darken a viewer for 3 s at every new site, to spare a coincidence.
+
+## Why the first leave has no fix
+
+Take a full site that must replace a steady group A by B, and that has seen no leave of this switch since it was last set up. It leaves A, and no more of A comes. In one history the switch has fast leave. In the other it keeps A for 2 s, and A has stalled for some time under 2 s.
+The site sees the same packets in both until the stall ends. A query from the switch settles nothing, as the list above says. So the site joins B after the same wait in both.
+If that wait is under 2 s, a stall that is a little longer overfills the uplink. If it is not, the viewers of the first history get no group at all for 2 s, after no fault, which `behindFastLeaveACutDarkensNobodyByDefault` forbids.
+A trial of the switch beforehand needs room that a full site lacks, and says nothing of a switch that is changed afterwards. Only the operator knows more, and can say so with `--leave-ms`.
+
+The expected failure is therefore replaced by `DrainingGroupsTest.oneDuringANewForwardersFirstLeaveOverfillsTheUplinkForTheRestOfThatLeaveAndNeverAgain`, which bounds the excess by A's rate and the rest of that one leave.

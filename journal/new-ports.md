@@ -36,4 +36,4 @@ A firewall that drops video in the bridge family's postrouting hook is no longer
 The two stories of `RealNetworkIT` have lost their marks, and `aNewPortSendsIntoNoGroup` fails on the old rules. For `meta ibrname`, those three, the two stories of stale names and the one of router ports
 also passed under Debian's Linux 6.1 in QEMU. CI runs only the branch that its own kernel takes.
 
-The moved port is a limit of such a kernel. Its story shows that what it has joined is listed for removal, and that it cannot join again after the next survey.
+The moved port [was guarded later](bugs/moved-port-takes-a-group.md).

@@ -21,6 +21,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [bad-last-batch-passes-for-torn](bad-last-batch-passes-for-torn.md): A bad byte in a log's last batch passed for a torn write.
 - [basic-join-takes-a-critical-group](basic-join-takes-a-critical-group.md): A basic join cost a critical viewer its group.
 - [basic-viewers-marks-go-stale](basic-viewers-marks-go-stale.md): The report misjudged `basic` viewers.
+- [blind-second-monitor](blind-second-monitor.md): A blind monitor raised no alarm beside a healthy one.
 - [box-keeps-its-old-row](box-keeps-its-old-row.md): A box kept its old priority if its row changed while the relay restarted.
 - [bridge-forgets-a-draining-groups-bursts](bridge-forgets-a-draining-groups-bursts.md): A bursty group's gap is forgotten while it drains.
 - [bridge-handoff-takes-the-new-tier-back](bridge-handoff-takes-the-new-tier-back.md): A handoff took the new tier back.
@@ -215,6 +216,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [mounted-cursor-repeats-events](mounted-cursor-repeats-events.md): With a mounted cursor file, every run printed the same events.
 - [move-for-a-line-dies-with-its-owner](move-for-a-line-dies-with-its-owner.md): A stored move down for a viewer's line dies with its owner.
 - [move-to-another-forwarder-never-settles](move-to-another-forwarder-never-settles.md): Agents with two forwarders took a site from each other for ever.
+- [moved-port-takes-a-group](moved-port-takes-a-group.md): A port that was moved from another bridge took a group, or made the bridge flood.
 - [moved-site-forgets-hold-downs](moved-site-forgets-hold-downs.md): Moving a large site lost its hold-downs.
 - [moved-site-loses-its-keys](moved-site-loses-its-keys.md): A site that moves to another forwarder loses the keys that only it had.
 - [name-of-two-agents-strands-viewers](name-of-two-agents-strands-viewers.md): A look-up took viewers away from a healthy owner.
@@ -303,6 +305,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [refused-channel-ends-phones-session](refused-channel-ends-phones-session.md): A phone that was refused a channel lost the one that it had.
 - [refused-cut-returns-after-a-restart](refused-cut-returns-after-a-restart.md): A cut that the forwarder refused was delivered after its restart.
 - [refused-join-blocks-a-site](refused-join-blocks-a-site.md): One join that a switch refused blocked its site.
+- [refused-phone-takes-another-players-session](refused-phone-takes-another-players-session.md): A phone that was only ever refused retuned or ended another player's session.
 - [refused-withdrawal-takes-effect](refused-withdrawal-takes-effect.md): A refused withdrawal took effect.
 - [region-cut-misses-sites](region-cut-misses-sites.md): A region's cut missed sites whose region differed in punctuation.
 - [relay-before-agent-leaves-a-ghost](relay-before-agent-leaves-a-ghost.md): A relay that started long before its agent left a session that nobody used.
@@ -342,6 +345,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [request-shields-a-basic-screen](request-shields-a-basic-screen.md): A basic screen that waited for an answer had its critical mate lowered.
 - [request-that-fits-expires-an-audience](request-that-fits-expires-an-audience.md): A request that fitted ended an absent audience's sessions.
 - [restart-ends-a-slow-viewers-claim](restart-ends-a-slow-viewers-claim.md): A restart of the agent ends the claim of a viewer that reports seldom.
+- [restart-reseats-a-box](restart-reseats-a-box.md): A restart put a box in another row, and at a cut-off site on the slate.
 - [restarted-forwarder-ignores-its-uplink](restarted-forwarder-ignores-its-uplink.md): A restarted forwarder ignored its uplink for 10 s.
 - [restarted-switch-keeps-old-groups](restarted-switch-keeps-old-groups.md): A cut during a restart of the switch left the old groups on the uplink.
 - [restless-link-is-never-fitted](restless-link-is-never-fitted.md): Under a restless link a site was never fitted, or never opened.
@@ -534,7 +538,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [viewers-cannot-reach-their-agent](viewers-cannot-reach-their-agent.md): Viewers that could not reach their agent expired, or heard of no move.
 - [vlan-tags-are-not-seen](vlan-tags-are-not-seen.md): A tagged join was charged, and served untagged.
 - [waiting-joins-pass-a-lines-limit](waiting-joins-pass-a-lines-limit.md): Joins that waited passed a line's limit of 64 screens.
-- [waiting-raise-overruns-a-shrunken-link](waiting-raise-overruns-a-shrunken-link.md): A raise that waited for a driver overruns a link that has shrunk (open).
+- [waiting-raise-overruns-a-shrunken-link](waiting-raise-overruns-a-shrunken-link.md): A raise that waited for a driver overruns a link that has shrunk.
 - [watching-phone-counts-as-dark](watching-phone-counts-as-dark.md): A watching phone whose ticket named a port was called dark.
 - [way-back-breaks-the-overrides](way-back-breaks-the-overrides.md): After the way back, a stopped viewer broke the list of overrides.
 - [way-back-hides-the-history](way-back-hides-the-history.md): Going back to 0.6.0 hid the history.

@@ -83,19 +83,19 @@ final class MonitorWatch {
 
     /** Call it every second, with the monitors that are not heard and whose readings stand. */
     List<Concern> review(List<String> unheard, long nowUs) {
+        List<String> doubts = monitors.entrySet().stream()
+                .filter(monitor -> !quiet.contains(monitor.getKey()))
+                .map(monitor -> monitor.getValue().doubt)
+                .toList();
+        String doubt =
+                doubts.stream().filter(each -> !each.isEmpty()).findFirst().orElse("");
         String cause = "no link monitor is heard";
-        for (Map.Entry<Link, Report> monitor : monitors.entrySet()) {
-            if (quiet.contains(monitor.getKey())) {
-                continue;
-            }
-            if (monitor.getValue().doubt.isEmpty() && !unheard.isEmpty()) {
-                cause = "its link monitor " + unheard.get(0) + " is not heard";
-            } else if (monitor.getValue().doubt.isEmpty()) {
-                watchedUs = nowUs;
-            } else {
-                cause = "its link monitor cannot read the link (" + Ascii.truncate(monitor.getValue().doubt, 200, "...")
-                        + ")";
-            }
+        if (!doubt.isEmpty()) {
+            cause = "its link monitor cannot read the link (" + Ascii.truncate(doubt, 200, "...") + ")";
+        } else if (!doubts.isEmpty() && !unheard.isEmpty()) {
+            cause = "its link monitor " + unheard.get(0) + " is not heard";
+        } else if (!doubts.isEmpty()) {
+            watchedUs = nowUs;
         }
         if ((!expected && unheard.isEmpty()) || nowUs - watchedUs < GRACE_US) {
             return List.of();

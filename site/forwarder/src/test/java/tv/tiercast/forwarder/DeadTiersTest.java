@@ -21,7 +21,6 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.runtime.Identity.Role;
-import tv.tiercast.testing.OpenBug;
 
 /** Viewer 1 watches channel 7 at 4,500 kbit/s. With a budget of 4,500, the site has no room to spare. */
 class DeadTiersTest {
@@ -131,9 +130,28 @@ class DeadTiersTest {
         assertThat(dead()).containsExactly(TierFacts.dead(7, 2_500));
     }
 
-    @Test
-    void aSilentGroupThatReturnsWhileItsRoomIsLentOverfillsNothing() {
+    @ParameterizedTest
+    @ValueSource(longs = {100, 160, 210, 260, 310, 690, 720, 1_100, 1_300, 30_200})
+    void aSilentGroupThatReturnsWhileItsRoomIsLentOverfillsTheUplinkForOneReadingAtMost(long stallMs) {
         watch(4_500);
+        device.excessAboveKbps = 4_500;
+        List<FakeSwitch.Moment> moments = device.record("p1");
+        device.deadChannel = 7;
+        run(stallMs);
+        device.deadChannel = 0;
+        run(1_000);
+
+        assertThat(findings()).isEmpty();
+        assertThat(moments).allMatch(moment -> moment.kbps().contains(4_500));
+        assertThat(device.loadKbps()).isEqualTo(4_500);
+        assertThat(device.peakArrivingKbps).isLessThanOrEqualTo(4_500 + 2_500);
+        assertThat(device.excessMs).isLessThanOrEqualTo(50 + device.leaveMs);
+    }
+
+    @Test
+    void soDoesOneThatWasSilentAlone() {
+        watch(4_500);
+        device.excessAboveKbps = 4_500;
         device.deadKbps = 4_500;
         run(260);
         device.deadKbps = 0;
@@ -141,9 +159,36 @@ class DeadTiersTest {
 
         assertThat(dead()).isEmpty();
         assertThat(device.loadKbps()).isEqualTo(4_500);
-        OpenBug.breaks(
-                "A silent group that returns while a probe has its room overfills the uplink for a moment.",
-                () -> assertThat(device.peakArrivingKbps).isLessThanOrEqualTo(4_500));
+        assertThat(device.excessMs).isBetween(1L, 50 + device.leaveMs);
+    }
+
+    @Test
+    void whatTheForwarderWasTooBusyToReadIsNoStallOfTheSender() {
+        watch(10_000);
+        device.untappedUntilMs = rig.world.nowMs() + 1_400;
+        run(5_000);
+        device.deadKbps = 4_500;
+        run(420);
+
+        assertThat(dead()).containsExactly(HD);
+    }
+
+    @Test
+    void aLoanTakesNoReservedGroupsRoom() {
+        SiteRecord.Builder record = ForwarderRig.record(0, ++version, 5_300, place(1, 7, 4_500)).toBuilder();
+        SiteTiers.Builder tiers = record.getBudgetBuilder().getTiersBuilder();
+        tiers.addFavouredBuilder().setChannel(8).setReserveKbps(800);
+        tiers.addReservedBuilder().setChannel(8).setKbps(800).setAddress(FakeSwitch.address(8, 800));
+        agent.install(ForwarderRig.install(1, record.build()));
+        run(4_000);
+        assertThat(device.loadKbps()).isEqualTo(5_300);
+        device.deadChannel = 7;
+        run(3_000);
+
+        assertThat(device.spared.keySet())
+                .as("the groups that were left")
+                .map(flow -> flow.group() >> 16 & 0xFF)
+                .containsOnly(7);
     }
 
     @Test

@@ -19,7 +19,6 @@ import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.runtime.Identity.Role;
-import tv.tiercast.testing.OpenBug;
 
 /** A group that was left counts against the uplink for as long as it still arrives. */
 class DrainingGroupsTest extends MulticastPlaneRig {
@@ -244,12 +243,19 @@ class DrainingGroupsTest extends MulticastPlaneRig {
     }
 
     @Test
-    void norDoesOneDuringANewForwardersFirstLeave() {
+    void oneDuringANewForwardersFirstLeaveOverfillsTheUplinkForTheRestOfThatLeaveAndNeverAgain() {
+        device.excessAboveKbps = 5_000;
         stallDuringALeave();
+        assertThat(device.peakKbps).isLessThanOrEqualTo(4_500 + 2_500);
+        assertThat(device.excessMs).isBetween(1L, device.leaveMs - 900 + 5);
 
-        OpenBug.breaks(
-                "A stream that stalls during the first leave that a forwarder ever makes is taken to have ended.",
-                () -> assertThat(device.peakKbps).isLessThanOrEqualTo(5_000));
+        device.peakKbps = 0;
+        device.mutedFromMs = rig.world.nowMs();
+        device.mutedUntilMs = device.mutedFromMs + 900;
+        commit(5_000, place(1, 7, 4_500, REQUESTED));
+        rig.world.runFor(ofSeconds(4));
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
+        assertThat(device.gets("p1")).containsExactly(4_500);
     }
 
     private void stallDuringALeave() {

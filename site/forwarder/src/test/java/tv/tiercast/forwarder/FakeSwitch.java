@@ -41,6 +41,12 @@ final class FakeSwitch implements MulticastSwitch {
     long mutedFromMs;
 
     long mutedUntilMs;
+    /** The tap's reader is held up, and loses all that comes until this time. */
+    long untappedUntilMs;
+    /** For how long the uplink has brought more than {@link #excessAboveKbps}. */
+    long excessMs;
+
+    long excessAboveKbps = Long.MAX_VALUE;
     /** The tiers of this rate have no encoder. */
     int deadKbps;
 
@@ -128,6 +134,9 @@ final class FakeSwitch implements MulticastSwitch {
 
     private void tick() {
         flowsUntilMs.values().removeIf(untilMs -> untilMs <= world.nowMs());
+        if (tap != null && world.nowMs() == untappedUntilMs) {
+            tap.onSkipped();
+        }
         long arrivingKbps = 0;
         for (Flow flow : flowsUntilMs.keySet()) {
             Flow real = new Flow(flow.group(), SOURCE);
@@ -142,7 +151,7 @@ final class FakeSwitch implements MulticastSwitch {
                 listener.onKeyFrame(real, 0);
             }
             int oneIn = losesOneIn.getOrDefault(flow.group() >> 16 & 0xFF, Integer.MAX_VALUE);
-            if (tap != null && sends && world.nowMs() % oneIn != 0) {
+            if (tap != null && sends && world.nowMs() >= untappedUntilMs && world.nowMs() % oneIn != 0) {
                 byte[] datagram = TestStreams.rtp((int) world.nowMs());
                 tap.onDatagram(
                         Integer.toUnsignedLong(flow.group()) << 16 | 5_000,
@@ -157,6 +166,7 @@ final class FakeSwitch implements MulticastSwitch {
             bytes.merge(intruder, 100L, Long::sum);
         }
         peakArrivingKbps = Math.max(peakArrivingKbps, arrivingKbps);
+        excessMs += arrivingKbps > excessAboveKbps ? 1 : 0;
         peakKbps = Math.max(peakKbps, loadKbps());
         seen.forEach((port, moments) -> moments.add(new Moment(world.nowMs(), gets(port))));
         world.after(ofMillis(1), this::tick);

@@ -3,6 +3,7 @@ package tv.tiercast.forwarder;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,20 @@ class SiteAlarmsTest {
 
         report(how.startsWith("killed") ? rig.connect(Role.MONITOR, "0") : monitor, kbps(5_000), 2);
         assertThat(alarm("monitor_silent")).isEmpty();
+    }
+
+    @Test
+    void soDoesOneThatIsBlindBesideAHealthyOne() {
+        agent.open(0);
+        ForwarderRig.Peer healthy = rig.connect(Role.MONITOR, "healthy", "0");
+        ForwarderRig.Peer blind = rig.connect(Role.MONITOR, "blind", "0");
+        for (int round = 0; round < 30; round++) {
+            healthy.call(0, ForwarderCall.newBuilder().setSetCapacity(kbps(9_000)));
+            blind.call(0, ForwarderCall.newBuilder().setSetCapacity(kbps(5_000).setDoubt("switch7 is silent")));
+            rig.world.runFor(Duration.ofMillis(500));
+        }
+
+        assertThat(alarm("monitor_silent")).contains("switch7 is silent");
     }
 
     @Test

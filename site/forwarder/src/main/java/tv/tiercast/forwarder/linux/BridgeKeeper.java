@@ -70,7 +70,11 @@ final class BridgeKeeper implements AutoCloseable {
             cure.onQueryEscaped();
         }
         new BridgeSettings(links, now).steer();
+        forgetJoinsOfMovedPorts(now);
         Set<Entry> entries = table.read(now);
+        if (sets.isBridgeMisled()) {
+            rules.serveOnly(entries, now);
+        }
         table.change(now, missingPasses(now, entries), List.of());
         Map<Flow, Long> arrived = arrivedBytes();
         Set<NftSets.Served> served = sets.served();
@@ -116,6 +120,18 @@ final class BridgeKeeper implements AutoCloseable {
         sets.close();
         table.close();
         links.close();
+    }
+
+    private void forgetJoinsOfMovedPorts(BridgeSurvey now) {
+        Set<Integer> moved = sets.movedPorts();
+        if (!moved.isEmpty()) {
+            List<Entry> own = table.read(now).stream()
+                    .filter(entry -> table.fleeting().contains(entry)
+                            && moved.contains(now.ports().get(entry.port())))
+                    .toList();
+            table.change(now, List.of(), own);
+            rules.serveMovedPorts();
+        }
     }
 
     private boolean hasQueryEscaped(BridgeSurvey now) {

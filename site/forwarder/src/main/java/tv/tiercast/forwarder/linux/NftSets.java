@@ -64,6 +64,18 @@ final class NftSets implements AutoCloseable {
         return elements(set).stream().map(element -> keyOf(element).text()).collect(toSet());
     }
 
+    /** The indexes of the ports that have spoken IGMP here while they counted as another bridge's. */
+    Set<Integer> movedPorts() {
+        return elements("moved").stream()
+                .map(element -> keyOf(element).number())
+                .collect(toSet());
+    }
+
+    /** Whether one of those has lately sent a query. */
+    boolean isBridgeMisled() {
+        return !elements("misled").isEmpty();
+    }
+
     Set<Integer> passed() {
         return elements("passed").stream()
                 .map(element -> (int) keyOf(element).bigEndian(0, 4))

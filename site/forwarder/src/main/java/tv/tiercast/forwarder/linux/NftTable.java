@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.plane.Flow;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.runtime.OperationFailedException;
 
@@ -44,11 +45,17 @@ final class NftTable {
      *
      * <p>A port that has just joined the bridge is not among the lines yet. No rule keeps video from a port for its name,
      * since the names may be those of an old copy. See journal/new-ports.md.
+     *
+     * <p>IGMP on its way from another bridge's port to the uplink shows that the port has moved here, and that the bridge has
+     * believed it. That port then gets no video. After a query the bridge floods for the response time that it names, of
+     * which 144 means 25.6 s, so every port gets only what it had.
      */
     private static final String RULES = """
             table bridge %1$s {
               set lines { type ifname; }
               set others { type ifname; }
+              set moved { type iface_index; flags dynamic, timeout; timeout 260s; size 4096; }
+              set misled { type ifname; flags dynamic, timeout; timeout 26s; size 4; }
               set passed { type ipv4_addr; }
               set flows { type ipv4_addr . ipv4_addr; flags dynamic, timeout; timeout 30s; size 65535; }
               set served { type ipv4_addr . iface_index; flags dynamic, timeout; timeout 3s; size 65535; }
@@ -92,10 +99,15 @@ final class NftTable {
                 ip daddr 224.0.1.0-239.255.255.255 ip daddr . oif @served drop
               }
               chain delivering {
+                oif @moved drop
+                iifname @misled ip daddr . oif != @served drop
                 jump handing_off
                 update @served { ip daddr . oif }
               }
               chain forwarded_upstream {
+                iifname @others ip protocol { igmp, pim } update @moved { iif }
+                iifname @others igmp type membership-query igmp mrt > 144 add @misled { oifname timeout 3175s }
+                iifname @others igmp type membership-query add @misled { oifname }
                 ip protocol igmp drop
                 ip daddr 224.0.1.0-239.255.255.255 drop
                 goto upstream
@@ -193,6 +205,20 @@ final class NftTable {
         List<ByteBuffer> own = counting;
         Map<Flow, Long> bytes = reader.receivedBytes();
         return reader.counting().equals(own) ? bytes : Map.of();
+    }
+
+    /** Call it once the bridge has forgotten what the moved ports have joined by themselves. */
+    void serveMovedPorts() {
+        run("flush set bridge " + name + " moved\n");
+    }
+
+    /** While the bridge floods, these are all that leaves it. */
+    void serveOnly(Set<Entry> entries, BridgeSurvey now) {
+        List<String> served = entries.stream()
+                .map(entry -> entry.flow().fromAnySource() + " . " + now.ports().getOrDefault(entry.port(), 0))
+                .distinct()
+                .toList();
+        run("flush set bridge " + name + " served\n" + elements("served", served));
     }
 
     void remove() {

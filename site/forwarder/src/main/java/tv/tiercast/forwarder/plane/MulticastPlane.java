@@ -268,15 +268,13 @@ public final class MulticastPlane implements DataPlane {
         reserved.yieldRoom();
         tiers.probes.yieldRoom();
         switcher.advance(roomKbps, nowUs);
-        tiers.probes.takeRoom(roomKbps);
-        reserved.takeRoom(feeds, wholeKbps);
+        reserved.takeRoom(feeds, wholeKbps + tiers.probes.takeRoom(roomKbps));
         upstream.leaveUnwanted(nowUs);
         List<Flow> admitted = upstream.admit(wholeKbps, nowUs);
         reserved.yieldRoom();
         tiers.probes.yieldRoom();
         long nextUs = switcher.finishOpenings(roomKbps);
-        tiers.probes.takeRoom(roomKbps);
-        reserved.takeRoom(feeds, wholeKbps);
+        reserved.takeRoom(feeds, wholeKbps + tiers.probes.takeRoom(roomKbps));
         deadlines.flushEntries(clockUs.getAsLong());
         device.join(admitted);
         wakeAt(upstream.hasJoinsWaiting() ? Math.min(nextUs, nowUs + DRAIN_POLL_US) : nextUs);

@@ -40,6 +40,11 @@ final class Pauses {
         }
     }
 
+    /** Datagrams have come unseen, so the time until the next is no pause. */
+    void onSkipped() {
+        heard = false;
+    }
+
     long longestUs() {
         return longestUs;
     }

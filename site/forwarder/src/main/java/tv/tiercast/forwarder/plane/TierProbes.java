@@ -55,11 +55,13 @@ final class TierProbes {
         held.clear();
     }
 
-    void takeRoom(long roomKbps) {
+    /** Returns how much they have borrowed beyond that room. */
+    long takeRoom(long roomKbps) {
         if (loan != null && upstream.viewers(loan.lender.feed.flow()) > 0) {
             take(loan.borrower, roomKbps + loan.lender.feed.kbps());
         }
         wished.forEach(feed -> take(feed, roomKbps));
+        return held.isEmpty() ? 0 : Math.max(0, upstream.wantedKbps() - roomKbps);
     }
 
     private void take(Feed feed, long roomKbps) {

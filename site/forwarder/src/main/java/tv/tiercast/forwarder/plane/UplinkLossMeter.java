@@ -94,7 +94,7 @@ public final class UplinkLossMeter implements MulticastSwitch.Tap {
 
     @Override
     public void onSkipped() {
-        byAddress.values().forEach(candidates -> candidates.forEach(Stream::forgetCounters));
+        byAddress.values().forEach(candidates -> candidates.forEach(Stream::onSkipped));
     }
 
     /** The tap's thread counts, and the site's loop takes the counts. */
@@ -119,7 +119,12 @@ public final class UplinkLossMeter implements MulticastSwitch.Tap {
             }
         }
 
-        void forgetCounters() {
+        void onSkipped() {
+            pauses.onSkipped();
+            forgetCounters();
+        }
+
+        private void forgetCounters() {
             reader = newReader();
         }
 

@@ -20,7 +20,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
-import tv.tiercast.testing.OpenBug;
 import tv.tiercast.testing.TestNamespace;
 
 /** The driver behind a real upstream switch. Each story runs in a second JVM, which has a network of its own. */
@@ -66,6 +65,11 @@ class RealNetworkIT {
     @Test
     void aPortFromAnotherBridgeIsGuardedAtOnce() throws Exception {
         holds("aPortFromAnotherBridgeIsGuardedAtOnce");
+    }
+
+    @Test
+    void aMovedPortsQueryFloodsNoLine() throws Exception {
+        holds("aMovedPortsQueryFloodsNoLine");
     }
 
     @Test
@@ -244,15 +248,22 @@ class RealNetworkIT {
         }
 
         /** It loads the rules of a kernel without nft_meta_bridge, whatever this one has. */
+        private static void moveThePort() throws Exception {
+            String rules = sh("nft list ruleset");
+            if (rules.contains("ibrname")) {
+                sh("nft -f - <<'END'\nflush ruleset\n" + rules.replace("meta ibrname \"br0\"", "iifname != @others")
+                        + "END");
+            }
+            sh("ip link set p2 master br0");
+            await("the port", () -> sh("bridge link show dev p2").contains("forwarding"));
+        }
+
         private static boolean aMovedPortCanJoin(LinuxBridge bridge) throws Exception {
             watch(bridge);
             bridge.join(List.of(OTHER));
             await("the other group", () -> gets("up0", OTHER));
             synchronized (bridge) {
-                String rules = sh("nft list ruleset").replace("meta ibrname \"br0\"", "iifname != @others");
-                sh("nft -f - <<'END'\nflush ruleset\n" + rules + "END");
-                sh("ip link set p2 master br0");
-                await("the port", () -> sh("bridge link show dev p2").contains("forwarding"));
+                moveThePort();
                 sh("ip addr add 239.1.1.2/32 dev v2 autojoin; sleep 1.5");
                 return gets("v2", OTHER);
             }
@@ -261,9 +272,7 @@ class RealNetworkIT {
         static void aPortFromAnotherBridgeIsGuardedAtOnce(BridgedSite site) throws Exception {
             try (LinuxBridge bridge = besideAnotherBridge(site)) {
                 boolean joined = aMovedPortCanJoin(bridge);
-                OpenBug.breaks(
-                        "Without nft_meta_bridge, a port counts as another bridge's until the next survey.",
-                        () -> assertThat(joined).isFalse());
+                assertThat(joined).isFalse();
             }
         }
 
@@ -271,16 +280,38 @@ class RealNetworkIT {
             try (LinuxBridge bridge = besideAnotherBridge(site)) {
                 aMovedPortCanJoin(bridge);
                 Thread.sleep(2_000);
-                List<Entry> strays = bridge.entries().stream()
-                        .filter(entry -> entry.port().equals("p2"))
-                        .toList();
-                assertThat(strays).isNotEmpty();
-                bridge.change(List.of(), strays); // as the plane does
+                assertThat(bridge.entries()).noneMatch(entry -> entry.port().equals("p2"));
                 sh("ip addr del 239.1.1.2/32 dev v2 autojoin; ip addr add 239.1.1.2/32 dev v2 autojoin; sleep 1.5");
                 assertThat(gets("v2", OTHER))
                         .as("a group that it joined by itself")
                         .isFalse();
+                watch(bridge, 2);
+                assertThat(gets("v2", TIER)).isTrue();
             }
+        }
+
+        static void aMovedPortsQueryFloodsNoLine(BridgedSite site) throws Exception {
+            try (LinuxBridge bridge = besideAnotherBridge(site)) {
+                watch(bridge);
+                await(
+                        "the end of the bridge's first flood",
+                        () -> !sh("nft list set bridge tiercast-br0 served").contains("p1"));
+                synchronized (bridge) {
+                    moveThePort();
+                    queryFromTheNewLine();
+                    await(
+                            "the query",
+                            () -> sh("nft list set bridge tiercast-br0 misled").contains("up0"));
+                    assertThat(gets("v1", TIER) || gets("v2", TIER)).isFalse();
+                    await("the viewer's picture", () -> gets("v0", TIER));
+                }
+                watch(bridge, 1);
+            }
+        }
+
+        private static void queryFromTheNewLine() throws Exception {
+            sh("ip link add home up type bridge mcast_query_use_ifaddr 1; ip link set v2 master home");
+            sh("ip addr add 10.0.0.1/32 dev home; sleep 1.2; ip link set home type bridge mcast_querier 1; sleep 0.5");
         }
 
         static void aNewPortsQueryFloodsNoLine(BridgedSite site) throws Exception {
@@ -289,9 +320,7 @@ class RealNetworkIT {
                 synchronized (bridge) {
                     site.plugLine(2);
                     await("the port", () -> sh("bridge link show dev p2").contains("forwarding"));
-                    sh("ip link add home up type bridge mcast_query_use_ifaddr 1; ip link set v2 master home");
-                    sh(
-                            "ip addr add 10.0.0.1/32 dev home; sleep 1.2; ip link set home type bridge mcast_querier 1; sleep 0.5");
+                    queryFromTheNewLine();
                     assertThat(gets("v1", TIER)).isFalse();
                 }
             }
