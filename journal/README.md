@@ -18,6 +18,7 @@ Read these first. They shaped the product most.
 - [succession](succession.md): Replicas agree on a successor, in place of waiting a random time.
 - [replication-bugs](replication-bugs.md): No replica trusts its disk at a start, and what random faults found in that rule.
 - [generations](generations.md): One design serves restores and recoveries.
+- [one-cluster-one-name](one-cluster-one-name.md): `init` makes another cluster, which takes nothing from the last one's sites.
 - [standby](standby.md): A standby meets the owner at the forwarder, and takes over from there.
 - [key-frames](key-frames.md): Tiers are switched at key frames that the forwarder foretells, even if they are not in step.
 - [relay](relay.md): How boxes that know only IGMP get one unbroken stream, and the ways that lost.

@@ -337,7 +337,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [replace-at-same-address-hangs](replace-at-same-address-hangs.md): `cluster replace` at the dead controller's own address never ended.
 - [replaced-agent-calls-web-players-back](replaced-agent-calls-web-players-back.md): A replaced agent called web players back.
 - [replaced-owners-mend-is-judged](replaced-owners-mend-is-judged.md): The checker reports a lowering that no viewer was given.
-- [replaced-site-stays-shut-after-a-second-restore](replaced-site-stays-shut-after-a-second-restore.md): A site with a replaced machine stays shut after a second restore (open).
+- [replaced-site-stays-shut-after-a-second-restore](replaced-site-stays-shut-after-a-second-restore.md): A site with a replaced machine stays shut after a second restore.
 - [replacing-controllers-loses-history](replacing-controllers-loses-history.md): Replacing controllers in turn lost the history.
 - [report-blames-a-sound-link](report-blames-a-sound-link.md): The report blamed a cut of a link that had never changed.
 - [report-pass-reads-the-channel](report-pass-reads-the-channel.md): A pass from a log reads the channel and lowers the picture.
@@ -354,7 +354,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [restore-after-agents-restart](restore-after-agents-restart.md): A restore lost newer channels and sites.
 - [restore-after-init-ignores-the-sites](restore-after-init-ignores-the-sites.md): A restore after an `init` ignored what the sites held.
 - [restore-after-key-rotation-parks-viewers](restore-after-key-rotation-parks-viewers.md): A restore refused the catalog after a rotation of ticket keys.
-- [restore-drops-a-cut-made-after-going-back](restore-drops-a-cut-made-after-going-back.md): A restore drops a cut that was made after going back to 0.6.0 (open).
+- [restore-drops-a-cut-made-after-going-back](restore-drops-a-cut-made-after-going-back.md): A restore drops a cut that was made after going back to 0.6.0.
 - [restore-drops-an-old-cut](restore-drops-an-old-cut.md): A restore dropped a cut that was over a day old.
 - [restore-drops-repeated-revocation](restore-drops-repeated-revocation.md): A revocation after a restore was dropped when the site returned.
 - [restore-gives-a-moved-site-back](restore-gives-a-moved-site-back.md): A restore gave a moved site back to its old forwarder.
@@ -395,7 +395,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [revoked-owner-keeps-web-players](revoked-owner-keeps-web-players.md): A revoked owner kept its web players.
 - [revoked-token-at-cut-off-controller](revoked-token-at-cut-off-controller.md): A revoked token still reads at a controller that has not heard of it.
 - [revoked-token-finishes-held-call](revoked-token-finishes-held-call.md): A revoked token finished a call that it had held open.
-- [revoked-token-gives-the-site-up](revoked-token-gives-the-site-up.md): A revoked token gives up the site that knows of its revocation (open).
+- [revoked-token-gives-the-site-up](revoked-token-gives-the-site-up.md): A revoked token gives up the site that knows of its revocation.
 - [revoked-token-takes-a-backup](revoked-token-takes-a-backup.md): A revoked token took the master keys from a cut-off or restored controller.
 - [revoked-viewer-still-joins](revoked-viewer-still-joins.md): Overrides were confirmed before the site had them.
 - [ride-takes-a-claims-room](ride-takes-a-claims-room.md): A lower priority rode into a group that a waiting viewer needed closed.

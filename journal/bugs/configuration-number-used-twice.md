@@ -8,4 +8,4 @@
 
 **Fix.** A generation numbers the configuration from the time of day, and no change of the settings is taken between a recovery and its generation. An agent that holds another catalog under the same number or a higher one hands it back, and the cluster then numbers its own past it. This removes the cause; that no site's bad state stops an agent is a fix of its own.
 
-**Test.** `OffersTest.oneBackupThatIsRestoredTwiceUsesNoNumberTwice` and `aClusterThatWasMadeAnewKeepsItsNetworkUnderANumberThatNoAgentHas`. The `restore` mix checks every number, and found that seconds were too coarse.
+**Test.** `OffersTest.oneBackupThatIsRestoredTwiceUsesNoNumberTwice` and `aClusterThatWasMadeAnewTakesNothingFromTheFormerOne`, since [such a cluster no longer gets the sites](../one-cluster-one-name.md). The `restore` mix checks every number, and found that seconds were too coarse.

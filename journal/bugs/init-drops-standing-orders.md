@@ -8,6 +8,8 @@
 
 **Fix.** `StandingOrders` carries them from one network to another. `config apply` did that in code of its own, and now shares this. The new cluster takes them from the newest lost catalog, unless its operator has given any since.
 
-**Test.** `OffersTest.aClusterThatWasMadeAnewTakesBackWhatIsInNoFile`.
+That fix has since given way to [a restore without a backup](../one-cluster-one-name.md), which takes the whole catalog.
+
+**Test.** `OffersTest.aRestoreWithoutABackupTakesTheWholeNetworkFromTheSites`.
 
 **Work that was thrown away.** The tester also found three ways to lose a shared link's budget. I mended them by joining each source's calls across the link's sites, and the scripts passed. Shared links were then taken out as half built, and the fix went with them.

@@ -8,6 +8,8 @@
 
 **Fix.** A restored cluster takes a later catalog of any founding that its keys have sealed, and a site's own settings if they are of a later generation.
 
-**Test.** `OffersTest.aRestoreTakesBackWhatAClusterThatWasMadeAnewHasSent`.
+**Test.** `OffersTest.aRestoreTakesBackWhatOneWithoutABackupHasSent`.
 
-**A regression.** I had noted as a cost that a site from before the `init` could hand back its catalog. The `centre` tester, a model, showed it with a trial's site (centre-3). Another founding's catalog now counts only if a generation has numbered it by the clock (`OffersTest.aRestoreTakesNoCatalogFromAnEarlierTrial`). That still lets one through from an earlier cluster which had itself been restored.
+**A regression.** I had noted as a cost that a site from before the `init` could hand back its catalog. The `centre` tester, a model, showed it with a trial's site (centre-3). Another founding's catalog then counted only if a generation had numbered it by the clock. That still let one through from an earlier cluster which had itself been restored.
+
+**How it ended.** [Nothing crosses between foundings any more](../one-cluster-one-name.md), and a restore without a backup keeps the lost cluster's. `OffersTest.aRestoreTakesNothingFromAnEarlierTrial` has both kinds of trial.

@@ -1,6 +1,6 @@
 # After a restore, a retired key can seal a hand-back
 
-**Found by** the project's own records. It is open.
+**Found by** the project's own records. It is mended for an up-to-date backup, and open for an older one.
 
 **How it shows.** On reading: whoever has a retired master key and an agent's certificate can make up the catalog and that site's settings for a week after a restore, and its declarations until it has reported. No site has a master key, so this takes a stolen backup or controller as well.
 
@@ -13,6 +13,14 @@
 
 No rule about these seals can do better. A thief with the old backup has every secret that the first restored cluster had, and can make the same bytes. So the choice is between losing confirmed data after an operator's slip and believing a thief who has stolen twice. I kept the data.
 
+**The fix for an up-to-date backup.** There was a third choice: neither believe the site nor overwrite it. The settings note which keys worked at the loss, and a key that was retired by then seals no catalog, settings or declaration. A site whose newer copy has only such a seal stays unreported with all that it holds, and `agent_refused` names it. Only the operator knows whether an older backup was restored in between, and says so with `restore --trust-retired-keys`. That slip now costs a third restore.
+
+**What stays open.**
+
+- A key that was retired after the backup is the only secret that the restored cluster shares with the lost one, so every honest site needs it. Refusing it once one site has told of its retirement would shut out all the others, and a thief could still speak first.
+- Once a site has told of a key that was made after the backup, declarations count under their lasting seal, whose key is the oldest.
+- A backup that was taken while a site had yet to report trusts what the earlier loss trusted, since that site may have no later seal.
+
 **What is left to try.** Only the controllers' own keys tell the two apart, so they would have to sign what sites keep. Each copy would carry a certificate and differ from one controller to the next, expired and revoked signers would need rules, and the unsigned copies of 0.6.0 would still have to count. It was not built.
 
-**Test.** `RetiredSealsTest.aKeyThatTheBackupKnowsAsRetiredSealsNothing` is an expected failure.
+**Tests.** `RetiredSealsTest.aKeyThatTheBackupKnowsAsRetiredSealsNothing` was the expected failure, and now makes its settings by a real restore. `LostDeclarationsTest` has the same for a declaration, and the site that is held and then trusted. `RetiredSealsTest.norDoesOneThatASiteKnowsAsRetired` is the expected failure for what stays.

@@ -12,6 +12,6 @@
 
 **Test.** `OffersTest.anOverrideOutlastsTheRestoreOfABackupThatHasCountedFurther`.
 
-**A regression.** At first the site's table replaced the backup's. The `centre` tester, a model, showed that an `init` in between then wiped the backup's revocations (centre-1). The two are now joined, with the site's on top (`OffersTest.aBackupsOverrideOutlastsAClusterThatWasMadeAnewWithoutIt`).
+**A regression.** At first the site's table replaced the backup's. The `centre` tester, a model, showed that an `init` in between then wiped the backup's revocations (centre-1). The two are now joined, with the site's on top (`OffersTest.aBackupsOverrideOutlastsARestoreWithoutIt`).
 
 **Cost.** An override that only the other history has cleared comes back, as it did before.

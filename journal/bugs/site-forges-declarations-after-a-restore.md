@@ -16,7 +16,7 @@ Releases up to 0.6.0 sealed nothing, and their declarations must not be lost. Th
 - Half of the 64 bits for each key costs no space, but an agent may send guesses fast enough to hit 32 bits.
 - Believing only declarations that lower the budget loses a confirmed raise, and still lets the audit trail be forged.
 
-**What is left.** After `init` in place of a restore, nothing tells which release was lost. A declaration that changes in the log, as when a plan starts, is sealed again one commit later. A site that saved the first of the two revisions and never heard the second holds it without a seal that fits, and the backup's copy then stands.
+**What is left.** A declaration that changes in the log, as when a plan starts, is sealed again one commit later. A site that saved the first of the two revisions and never heard the second holds it without a seal that fits, and the backup's copy then stands.
 
 **Tests.** `LostDeclarationsTest.aSiteCanNeitherMakeUpNorAlterADeclarationAfterARestore`. The two tests after it guard the other side, and `LossModelTest` and the simulation's restores now take such backups.
 

@@ -79,6 +79,11 @@ public final class ControllerNode {
         return cluster.recover(operator.settings().getGeneration() + 1);
     }
 
+    /** Whether that generation has yet to begin. */
+    public boolean isRecovering() {
+        return router.lostSettings().awaitsGeneration();
+    }
+
     /** The marks of API tokens that sites know to be revoked, and the settings may not. */
     public Set<Long> revokedTokens() {
         return router.lostSettings().revokedTokens();

@@ -69,7 +69,8 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         this.guard = platform.network().guard();
         this.lostSettings = new LostSettings(
                 platform, operator, operator::isRecovering, settings.foundingKey(), platform.newLoop("hand-back"));
-        this.port = new SitePort(platform, node, lostSettings, shards, cluster::hasCheckedDirectory);
+        this.port = new SitePort(
+                platform, node, lostSettings, operator.refusedAgents(), shards, cluster::hasCheckedDirectory);
     }
 
     @Nullable

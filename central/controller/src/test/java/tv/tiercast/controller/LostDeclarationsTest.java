@@ -16,6 +16,7 @@ import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.query.Page;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.restore.Generations;
+import tv.tiercast.controller.restore.Seals;
 import tv.tiercast.controller.site.DeclarationHistory;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.core.ledger.Budgets;
@@ -24,9 +25,11 @@ import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
+import tv.tiercast.protocol.site.SiteKeys;
+import tv.tiercast.protocol.site.SiteSettings;
+import tv.tiercast.protocol.site.ViewerOverrides;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.simulator.SimDisk;
-import tv.tiercast.testing.OpenBug;
 
 /** The controllers lose a site's declarations and readings, and take them back from its table. */
 class LostDeclarationsTest {
@@ -200,26 +203,85 @@ class LostDeclarationsTest {
 
     @Test
     void anUnsealedCutOutlastsTheRestoreOfAnEarlierReleasesBackup() {
-        assertThat(budgetAfterAnUnsealedCutAndARestoreOf(TestCluster.firstSettings()))
+        assertThat(budgetAfterAnUnsealedCutAndARestoreOf(TestCluster.firstSettings(), SiteKeys.getDefaultInstance()))
+                .isEqualTo(500_000);
+    }
+
+    /** The way back is a restore, after which that release sends every site new keys. */
+    @Test
+    void aCutMadeAfterGoingBackOutlastsTheRestoreOfThisReleasesBackup() {
+        Settings backup = Generations.backedUp(TestCluster.firstSettings());
+
+        assertThat(budgetAfterAnUnsealedCutAndARestoreOf(
+                        backup, keysOfAnEarlierRelease(cluster.world.wallMs() * 1_000)))
                 .isEqualTo(500_000);
     }
 
     @Test
-    void aCutMadeAfterGoingBackOutlastsTheRestoreOfThisReleasesBackup() {
-        long kbps = budgetAfterAnUnsealedCutAndARestoreOf(Generations.backedUp(TestCluster.firstSettings()));
+    void keysFromBeforeTheUpgradeProveNoGoingBack() {
+        Settings backup = Generations.backedUp(TestCluster.firstSettings());
 
-        OpenBug.breaks(
-                "A backup of this release drops a cut that an earlier release made after it.",
-                () -> assertThat(kbps).isEqualTo(500_000));
+        assertThat(budgetAfterAnUnsealedCutAndARestoreOf(backup, keysOfAnEarlierRelease(backup.getTicketKeysVersion())))
+                .isEqualTo(TestCluster.BASE_KBPS);
     }
 
-    private long budgetAfterAnUnsealedCutAndARestoreOf(Settings backup) {
+    @Test
+    void aKeyThatTheBackupKnowsAsRetiredSealsNoDeclaration() {
+        DeclarationSeals leaked = new DeclarationSeals(cluster.operator(0).settings());
+        replaceTheKey();
+
+        assertThat(budgetAfterARestoreOf(
+                        Generations.backedUp(cluster.operator(0).settings()),
+                        leaked.sealed(0, declaration(1, 500_000).build()),
+                        SiteKeys.getDefaultInstance()))
+                .isEqualTo(TestCluster.BASE_KBPS);
+    }
+
+    @Test
+    void aSiteThatTooOldABackupHasServedKeepsItsCutUntilRetiredKeysAreTrusted() {
+        agent.keepsKeys = true;
+        Runnable restoreTooOld = prepareLoss(true);
+        replaceTheKey();
+        Settings right =
+                Generations.restored(Generations.backedUp(cluster.operator(0).settings()));
+        restoreTooOld.run();
+        assertBudgetIs(TestCluster.BASE_KBPS);
+        declare(declaration(1, 20_000));
+
+        cluster.found(right);
+        cluster.run(10_000);
+        assertThat(cluster.read(0, 0, SiteView::isUnreported)).isTrue();
+        assertThat(agent.ledger.budgetKbps()).isEqualTo(20_000);
+        assertThat(agent.received).anyMatch(message -> message.getError().contains("--trust-retired-keys"));
+
+        cluster.found(right.toBuilder().clearKeysAtLoss().build());
+        assertBudgetIs(20_000);
+    }
+
+    private static SiteKeys keysOfAnEarlierRelease(long version) {
+        Settings settings = TestCluster.firstSettings();
+        SiteSettings kept = SiteSettings.newBuilder()
+                .setFounding(settings.getFounding())
+                .setKeysVersion(version)
+                .build();
+        return SiteKeys.newBuilder()
+                .setVersion(version)
+                .setSealed(Seals.of(kept, ViewerOverrides.getDefaultInstance(), settings))
+                .build();
+    }
+
+    private long budgetAfterAnUnsealedCutAndARestoreOf(Settings backup, SiteKeys kept) {
+        return budgetAfterARestoreOf(backup, declaration(1, 500_000).build(), kept);
+    }
+
+    private long budgetAfterARestoreOf(Settings backup, Declaration held, SiteKeys kept) {
         agent.machine.kill();
         SiteSnapshot.Builder table = agent.ledger.snapshot().toBuilder();
-        table.getBudgetBuilder().addDeclarations(declaration(1, 500_000));
-        cluster.found(Generations.restored(backup));
+        table.getBudgetBuilder().addDeclarations(held);
 
+        cluster.found(Generations.restored(backup));
         TestAgent upgraded = cluster.agent(0);
+        upgraded.keys = kept;
         upgraded.ledger = Ledger.fromSnapshot(table.build());
         cluster.await("the opening", upgraded::owns);
 

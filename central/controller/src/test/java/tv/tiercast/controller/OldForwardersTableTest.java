@@ -14,7 +14,6 @@ import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.query.Query;
 import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.testing.OpenBug;
 
 /** A site has moved to another agent and forwarder, where viewer 2 has joined. The old pair is first back after a restore. */
 class OldForwardersTableTest {
@@ -69,6 +68,29 @@ class OldForwardersTableTest {
     @Test
     void aMachineThatReplacedADeadOneAfterARestoreKeepsTheSiteThroughTheNext() throws IOException {
         Settings backup = backUp();
+        TestAgent replacement = replaceBothAfterARestoreOf(backup);
+
+        cluster.found(Generations.restored(backup));
+        TestAgent restarted = replacement.restarted();
+        restarted.standby = true;
+        cluster.run(25_000);
+
+        assertThat(restarted.owns()).isTrue();
+    }
+
+    @Test
+    void andTheDeadOneDoesNotGetItBackThoughItsEpochIsHigher() throws IOException {
+        replaceBothAfterARestoreOf(backUp()).machine.kill();
+
+        cluster.found(Generations.restored(backUp()));
+        TestAgent revived = owner.restarted();
+        revived.standby = true;
+        cluster.run(25_000);
+
+        assertThat(revived.owns()).isFalse();
+    }
+
+    private TestAgent replaceBothAfterARestoreOf(Settings backup) {
         old.machine.kill();
         owner.machine.kill();
         cluster.found(Generations.restored(backup));
@@ -77,15 +99,7 @@ class OldForwardersTableTest {
         replacement.standby = true;
         cluster.await("the opening", replacement::owns);
         cluster.await("the report", () -> !cluster.read(0, 0, SiteView::isUnreported));
-
-        cluster.found(Generations.restored(backup));
-        TestAgent restarted = replacement.restarted();
-        restarted.standby = true;
-        cluster.run(25_000);
-
-        OpenBug.breaks(
-                "A table that was begun after a restore is taken for older than the backup.",
-                () -> assertThat(restarted.owns()).isTrue());
+        return replacement;
     }
 
     private Settings backUp() throws IOException {

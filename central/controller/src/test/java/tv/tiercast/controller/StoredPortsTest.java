@@ -18,7 +18,6 @@ import tv.tiercast.protocol.site.SiteHello;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.runtime.SiteSet;
 import tv.tiercast.simulator.Machine;
-import tv.tiercast.testing.OpenBug;
 
 class StoredPortsTest {
     private final TestCluster cluster = new TestCluster();
@@ -84,20 +83,20 @@ class StoredPortsTest {
     }
 
     @Test
-    void aClusterThatIsMadeAnewAsksAnOpenSiteForItsTable() throws Exception {
+    void aRestoreWithoutABackupAsksAnOpenSiteForItsTable() throws Exception {
         TestAgent agent = cluster.agent(0);
         agent.keepsKeys = true;
         cluster.await("the opening", agent::owns);
         store(0, table(5), 0);
 
-        cluster.found(TestCluster.firstSettings());
+        cluster.found(Generations.restoredFromFile(TestCluster.firstSettings()));
         cluster.await(
                 "the next opening",
-                () -> cluster.read(0, 0, SiteView::lastOpener).getEpoch() > 1);
+                () -> cluster.read(0, 0, SiteView::ledger).owner().getEpoch() > 1);
         agent.send(agent.header().setHello(SiteHello.getDefaultInstance()).setPortsVersion(5));
         cluster.run(2_000);
 
-        OpenBug.breaks("Nobody asks for it.", () -> assertThat(agent.received).anyMatch(ToSite::getWantPorts));
+        assertThat(agent.received).anyMatch(ToSite::getWantPorts);
     }
 
     private static SitePorts table(long version) {

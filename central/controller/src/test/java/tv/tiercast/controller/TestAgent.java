@@ -69,6 +69,7 @@ final class TestAgent extends LinkedAgent implements SiteWorld {
     boolean keepsCatalog;
     boolean keepsKeys;
     long keysVersion;
+    SiteKeys keys = SiteKeys.getDefaultInstance();
     String address = "here:1";
     Priority priority = Priority.STANDARD;
     NodeVitals vitals = NodeVitals.newBuilder().setRole("agent").build();
@@ -81,7 +82,6 @@ final class TestAgent extends LinkedAgent implements SiteWorld {
     private final Queue<ForwarderCall> calls = new ArrayDeque<>();
     private final Measurements measurements = new Measurements();
     private SiteTerms.Wanted settings;
-    private SiteKeys keys = SiteKeys.getDefaultInstance();
     private long clockId = platform.randomLong();
     private long ownEpoch;
     private long term;

@@ -69,8 +69,7 @@ class RestoreIT {
     }
 
     @Test
-    void aClusterThatIsFoundedAnewWithoutABackupKeepsViewersAndBudgetsAndItsSitesCanMove(@TempDir Path home)
-            throws Exception {
+    void aRestoreWithoutABackupKeepsViewersAndBudgetsAndItsSitesCanMove(@TempDir Path home) throws Exception {
         try (LocalCluster cluster = new LocalCluster(home)) {
             Path network = LocalCluster.EXAMPLE.resolve("network.yaml");
             cluster.start(network);
@@ -88,7 +87,13 @@ class RestoreIT {
                 for (int id = 0; id < 3; id++) {
                     MoreFiles.deleteRecursively(cluster.dataOf(id), RecursiveDeleteOption.ALLOW_INSECURE);
                     cluster.tiercast.run(
-                            "init", "--keys", cluster.keysOf(id), "--data", cluster.dataOf(id), "--network", renamed);
+                            "restore",
+                            "--keys",
+                            cluster.keysOf(id),
+                            "--data",
+                            cluster.dataOf(id),
+                            "--network",
+                            renamed);
                 }
                 cluster.startControllers(0, 1, 2);
                 assertOpenedAsItWas(cluster, crowd, lowered);

@@ -88,7 +88,8 @@ public final class SiteSteward {
     public TableTerms tableTerms() {
         Ledger table = tenure instanceof ChainWriter ? delivered() : copy.table();
         return TableTerms.newBuilder()
-                .setEpoch(table.owner().getEpoch())
+                .setOpener(table.owner().getClockId())
+                .setVersion(table.version())
                 .setConfigVersion(table.configVersion())
                 .addAllDeclarations(table.budget().getDeclarationsList())
                 .build();

@@ -10,10 +10,6 @@ import tv.tiercast.protocol.config.NetworkConfig;
 public final class StandingOrders {
     private StandingOrders() {}
 
-    public static boolean anyIn(NetworkConfig catalog) {
-        return catalog.getDisabledTiersCount() + catalog.getChannelRulesCount() > 0;
-    }
-
     /** Gives a network those of another, as far as it has their channels and tiers. */
     public static NetworkConfig carriedOver(NetworkConfig from, NetworkConfig to) {
         SetMultimap<Integer, Integer> rates = HashMultimap.create();

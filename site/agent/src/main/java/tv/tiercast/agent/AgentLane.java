@@ -6,8 +6,10 @@ import com.google.common.collect.Collections2;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.agent.link.ControllerLink;
@@ -149,6 +151,11 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     @Override
     public void onConfig(NetworkConfig config) {
         ladders.set(config);
+    }
+
+    @Override
+    public Stream<OptionalLong> foundings() {
+        return sites.values().stream().map(guarded -> guarded.site().founding());
     }
 
     @Override

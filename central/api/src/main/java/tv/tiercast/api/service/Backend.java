@@ -61,6 +61,10 @@ public final class Backend {
         return node.recover();
     }
 
+    boolean isRecovering() {
+        return node.isRecovering();
+    }
+
     Set<Long> tokensRevokedAtSites() {
         return node.revokedTokens();
     }

@@ -2,6 +2,7 @@ package tv.tiercast.api.service;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,7 @@ import tv.tiercast.api.model.Empty;
 import tv.tiercast.api.wire.JsonFiles;
 import tv.tiercast.api.wire.MemberAddresses;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.restore.Foundings;
 import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.replication.Cluster;
 import tv.tiercast.replication.Directory;
@@ -73,6 +75,10 @@ public final class MembershipCalls {
 
     /** Ledgers are left out: every site holds its own, and a restored cluster adopts them. */
     public Backup backup(BackupRequest request, String who) {
+        if (!request.getWithoutQuorum()) {
+            // A cluster that has only just started may have no name yet, and its restore would wait to be told one.
+            SettingsWriter.update(backend, now -> Foundings.drawn(now, new SecureRandom()::nextLong));
+        }
         BackupParts parts = BackupParts.gather(backend, audit, request.getWithoutQuorum());
         Directory directory = backend.directory();
         Collection<ShardQueries.Answer> answers = parts.declarations().values();

@@ -44,7 +44,9 @@ public final class RestoredAccess {
         entries.add(entry(
                 backupWallMs,
                 "incomplete",
-                "entries from here to the restore are lost, but for the budgets that sites still held"));
+                backupWallMs == 0
+                        ? "restored without a backup: all earlier entries are lost, but for the budgets that sites still held"
+                        : "entries from here to the restore are lost, but for the budgets that sites still held"));
         tokens.replaceAll(token -> token.toBuilder()
                 .setKept(kept.contains(token.getName()))
                 .setAwaitsSites(!kept.contains(token.getName()))

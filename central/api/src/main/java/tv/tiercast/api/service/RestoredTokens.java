@@ -28,6 +28,7 @@ public final class RestoredTokens {
 
     private final Backend backend;
     private final Set<Long> warnedOf = new HashSet<>();
+    private List<TokenHash> toRelease = List.of();
     private int looksSinceReports;
 
     private RestoredTokens(Backend backend) {
@@ -49,8 +50,9 @@ public final class RestoredTokens {
                 settings,
                 access -> access.getTokensBuilderList().stream()
                         .filter(TokenHash.Builder::getKept)
-                        .forEach(
-                                token -> token.clearKept().setKeptWallMs(Math.max(wallMs, token.getKeptWallMs() + 1))));
+                        .forEach(token -> token.clearKept()
+                                .setSureIn(settings.getGeneration())
+                                .setKeptWallMs(Math.max(wallMs, token.getKeptWallMs() + 1))));
         boolean forgotten = mayHaveForgotten(settings, revoked);
         for (TokenHash token : Backend.accessOf(next).getTokensList()) {
             if (isDisowned(token, revoked, forgotten)) {
@@ -98,24 +100,39 @@ public final class RestoredTokens {
     }
 
     private void releaseOnceReported() {
-        boolean ready = backend.access().getTokensList().stream().anyMatch(TokenHash::getAwaitsSites)
-                && haveReported(backend.settings());
-        looksSinceReports = ready ? looksSinceReports + 1 : 0;
+        List<TokenHash> tokens = backend.access().getTokensList();
+        List<TokenHash> due = released(tokens, backend.settings());
+        looksSinceReports = !due.equals(tokens) && due.equals(toRelease) ? looksSinceReports + 1 : 0;
+        toRelease = due;
         if (looksSinceReports >= LOOKS_BEFORE_RELEASE) {
             SettingsWriter.update(
                     backend,
-                    settings -> SettingsWriter.withAccess(
-                            settings,
-                            access -> access.getTokensBuilderList().forEach(TokenHash.Builder::clearAwaitsSites)));
+                    settings -> released(Backend.accessOf(settings).getTokensList(), settings)
+                                    .equals(due)
+                            ? SettingsWriter.withAccess(
+                                    settings, access -> access.clearTokens().addAllTokens(due))
+                            : settings);
         }
+    }
+
+    /** A site that is given up keeps no token from working, but it may still know one as revoked. */
+    static List<TokenHash> released(List<TokenHash> tokens, Settings settings) {
+        long generation = settings.getGeneration();
+        if (tokens.stream().allMatch(token -> token.getSureIn() >= generation) || !haveReported(settings)) {
+            return tokens;
+        }
+        boolean sure = !SiteOrigins.anyUnheard(settings);
+        return tokens.stream()
+                .map(token -> token.toBuilder().clearAwaitsSites())
+                .map(token -> (sure ? token.setSureIn(generation) : token).build())
+                .toList();
     }
 
     /** Whether a site may yet say that this token was revoked. A recovery lets every token work meanwhile. */
     static boolean isInDoubt(String name, Settings settings) {
-        return (settings.getRecovered() && !haveReported(settings))
-                || Backend.accessOf(settings).getTokensList().stream()
-                        .anyMatch(token ->
-                                token.getAwaitsSites() && token.getName().equals(name));
+        return Backend.accessOf(settings).getTokensList().stream()
+                .noneMatch(token -> token.getName().equals(name)
+                        && (token.getKept() || token.getSureIn() >= settings.getGeneration()));
     }
 
     /** Sites that an operator has given up count as having reported, if any other has. */

@@ -113,7 +113,7 @@ public final class TokenCalls {
             if (access.getTokensCount() >= MAX_TOKENS) {
                 throw ApiException.conflict("there are already " + MAX_TOKENS + " tokens; revoke one first");
             }
-            access.addTokens(token);
+            access.addTokens(token.toBuilder().setSureIn(settings.getGeneration()));
         });
     }
 

@@ -83,8 +83,8 @@ public final class TokenLease {
 
     /** Throws if a site that has not reported may know the token of this name as revoked, even if the key folder has it. */
     public void requireReported(String name) {
-        if (RestoredTokens.isInDoubt(name, backend.settings())) {
-            throw unreported(NEEDS_KEY);
+        if (backend.isRecovering() || RestoredTokens.isInDoubt(name, backend.settings())) {
+            throw unreported(NEEDS_KEY + ". A token that is granted now needs none");
         }
     }
 

@@ -18,6 +18,7 @@ import tv.tiercast.config.network.NetworkCheck;
 import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.restore.Foundings;
 import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
@@ -34,32 +35,18 @@ public final class ClusterInit {
 
     /** Every founder needs the same shard count and network. Returns the founders. */
     public static List<Member> init(Path controllerKeys, Path data, int shards, NetworkConfig network) {
-        Path file = controllerKeys.resolve(ClusterKeys.FOUNDING);
-        if (!Files.exists(file)) {
-            throw new BadInputException(controllerKeys + " is not a founding controller's key folder, such as the"
-                    + " controller-0 that 'tiercast keys create' makes. A controller added later needs no init");
-        }
-        Founding founding = JsonFiles.read(file, Founding.newBuilder()).build();
-        NetworkCheck.check(network);
-        Settings first = SettingsEdits.first(
-                network,
-                MasterKeys.newest(MasterKeys.read(controllerKeys.resolve(MasterKeys.FILE_NAME))),
-                Access.newBuilder()
-                        .addAllTokens(founding.getTokensList())
-                        .build()
-                        .toByteString());
-        create(controllerKeys, data, founding.getControllersList(), shards, first);
+        Founding founding = foundingIn(controllerKeys);
+        create(
+                controllerKeys,
+                data,
+                founding.getControllersList(),
+                shards,
+                Foundings.due(first(controllerKeys, founding, network)));
         return founding.getControllersList().stream().map(MemberAddresses::of).toList();
     }
 
     /** Founds a cluster with a backup's settings and budgets. It then adopts the ledgers that the sites hold. */
-    public static Settings restore(
-            Path controllerKeys,
-            Path data,
-            Backup backup,
-            List<Integer> without,
-            List<String> revokedTokens,
-            List<String> keptTokens) {
+    public static Settings restore(Path controllerKeys, Path data, Backup backup, RestoreChoices choices) {
         Settings settings;
         try {
             settings = Settings.parseFrom(backup.getSettings());
@@ -69,20 +56,47 @@ public final class ClusterInit {
         if (!MembershipCalls.checksum(backup.getSettings()).equals(backup.getSettingsSha256())) {
             throw new BadInputException("the backup is damaged: its settings do not match their checksum");
         }
+        return createRestored(controllerKeys, data, backup, Generations.restored(settings), choices);
+    }
+
+    /** The same without a backup. The network says which sites to wait for, and stands only where none holds another. */
+    public static Settings restore(
+            Path controllerKeys, Path data, int shards, NetworkConfig network, RestoreChoices choices) {
+        if (network.getSitesCount() == 0) {
+            throw new BadInputException("the network has no sites, so none could hand anything back");
+        }
+        Founding founding = foundingIn(controllerKeys);
+        Backup layout = Backup.newBuilder()
+                .addAllControllers(founding.getControllersList())
+                .setShards(shards)
+                .build();
+        return createRestored(
+                controllerKeys,
+                data,
+                layout,
+                Generations.restoredFromFile(first(controllerKeys, founding, network)),
+                choices);
+    }
+
+    private static Settings createRestored(
+            Path controllerKeys, Path data, Backup backup, Settings settings, RestoreChoices choices) {
         List<Integer> ids = backup.getControllersList().stream()
                 .map(ControllerAddresses::getId)
                 .toList();
-        for (int id : without) {
+        for (int id : choices.without()) {
             if (!ids.contains(id)) {
                 throw new BadInputException("the backup has no controller " + id + "; it has " + ids);
             }
         }
         Settings.Builder restored =
-                RestoredAccess.of(Generations.restored(settings), backup.getWallMs(), revokedTokens, keptTokens)
+                RestoredAccess.of(settings, backup.getWallMs(), choices.revokedTokens(), choices.keptTokens())
                         .toBuilder();
+        if (choices.trustsRetiredKeys()) {
+            restored.clearKeysAtLoss();
+        }
         List<ControllerAddresses> kept = new ArrayList<>();
         for (ControllerAddresses controller : backup.getControllersList()) {
-            if (without.contains(controller.getId())) {
+            if (choices.without().contains(controller.getId())) {
                 restored.addFormerPeers(controller.getPeers());
             } else {
                 kept.add(controller);
@@ -90,6 +104,26 @@ public final class ClusterInit {
         }
         create(controllerKeys, data, kept, backup.getShards(), restored.build());
         return restored.build();
+    }
+
+    private static Founding foundingIn(Path controllerKeys) {
+        Path file = controllerKeys.resolve(ClusterKeys.FOUNDING);
+        if (!Files.exists(file)) {
+            throw new BadInputException(controllerKeys + " is not a founding controller's key folder, such as the"
+                    + " controller-0 that 'tiercast keys create' makes. A controller added later needs no init");
+        }
+        return JsonFiles.read(file, Founding.newBuilder()).build();
+    }
+
+    private static Settings first(Path controllerKeys, Founding founding, NetworkConfig network) {
+        NetworkCheck.check(network);
+        return SettingsEdits.first(
+                network,
+                MasterKeys.newest(MasterKeys.read(controllerKeys.resolve(MasterKeys.FILE_NAME))),
+                Access.newBuilder()
+                        .addAllTokens(founding.getTokensList())
+                        .build()
+                        .toByteString());
     }
 
     /** Null if the folder has none that can be read. A running cluster does not need it. */

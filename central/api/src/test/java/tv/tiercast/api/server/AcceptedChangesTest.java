@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tv.tiercast.api.model.Backup;
 import tv.tiercast.api.server.ThreeControllers.Response;
 import tv.tiercast.api.setup.ClusterInit;
+import tv.tiercast.api.setup.RestoreChoices;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.JsonFiles;
@@ -87,8 +88,8 @@ class AcceptedChangesTest {
             Backup backup = JsonFiles.read(file, Backup.newBuilder()).build();
             cluster.start(
                     folder.resolve("restored"),
-                    (id, data) -> ClusterInit.restore(
-                            cluster.keys.controllerKeys(id), data, backup, List.of(), List.of(), List.of()));
+                    (id, data) ->
+                            ClusterInit.restore(cluster.keys.controllerKeys(id), data, backup, RestoreChoices.NONE));
             ThreeControllers.await(() -> state().equals(before));
         }
     }

@@ -29,6 +29,7 @@ import tv.tiercast.api.model.MachineFile;
 import tv.tiercast.api.model.MachineRecord;
 import tv.tiercast.api.model.SiteMachine;
 import tv.tiercast.api.setup.ClusterInit;
+import tv.tiercast.api.setup.RestoreChoices;
 import tv.tiercast.api.wire.EnrolmentEndpoints;
 import tv.tiercast.api.wire.JoinTokens;
 import tv.tiercast.api.wire.JsonFiles;
@@ -295,8 +296,7 @@ class EnrolmentTest {
 
             own.start(
                     home.resolve("restored"),
-                    (id, data) -> ClusterInit.restore(
-                            own.keys.controllerKeys(id), data, backup, List.of(), List.of(), List.of()));
+                    (id, data) -> ClusterInit.restore(own.keys.controllerKeys(id), data, backup, RestoreChoices.NONE));
 
             assertGetsNothing(token);
             assertThat(earlier.refresh()).isFalse();
@@ -330,8 +330,7 @@ class EnrolmentTest {
             MachineKeys elsewhere = join("e", token(2, "main", ""));
             own.start(
                     home.resolve("restored"),
-                    (id, data) -> ClusterInit.restore(
-                            own.keys.controllerKeys(id), data, backup, List.of(), List.of(), List.of()));
+                    (id, data) -> ClusterInit.restore(own.keys.controllerKeys(id), data, backup, RestoreChoices.NONE));
 
             own.call("POST", "/v1/enrolment/stop", "{'sites': '0'}");
             change("resume", 0, "spare");

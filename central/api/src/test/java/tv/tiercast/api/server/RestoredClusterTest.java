@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tv.tiercast.api.model.Backup;
 import tv.tiercast.api.setup.ClusterInit;
+import tv.tiercast.api.setup.RestoreChoices;
 import tv.tiercast.api.wire.JsonFiles;
 import tv.tiercast.config.network.NetworkFile;
 import tv.tiercast.protocol.config.ChannelConfig;
@@ -26,8 +27,8 @@ class RestoredClusterTest {
             Backup backup = JsonFiles.read(file, Backup.newBuilder()).build();
             cluster.start(
                     folder.resolve("restored"),
-                    (id, data) -> ClusterInit.restore(
-                            cluster.keys.controllerKeys(id), data, backup, List.of(), List.of(), List.of()));
+                    (id, data) ->
+                            ClusterInit.restore(cluster.keys.controllerKeys(id), data, backup, RestoreChoices.NONE));
             ThreeControllers.await(
                     () -> cluster.get("/v1/config").json().path("version").asLong() > 1_000_000);
 
@@ -142,8 +143,7 @@ class RestoredClusterTest {
         Backup backup = JsonFiles.read(file, Backup.newBuilder()).build();
         cluster.start(
                 folder.resolve("restored"),
-                (id, data) -> ClusterInit.restore(
-                        cluster.keys.controllerKeys(id), data, backup, List.of(), List.of(), List.of()));
+                (id, data) -> ClusterInit.restore(cluster.keys.controllerKeys(id), data, backup, RestoreChoices.NONE));
         ThreeControllers.await(
                 () -> cluster.get("/v1/config").json().path("version").asLong() > 1_000_000);
     }

@@ -16,7 +16,6 @@ import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.UnheardOverrides;
 import tv.tiercast.protocol.ticket.RevokedTokens;
-import tv.tiercast.testing.OpenBug;
 
 class RestoredTokensTest {
     private static final TokenHash FIRST = BearerTokens.record("first", Role.OPERATOR, "one");
@@ -100,10 +99,18 @@ class RestoredTokensTest {
         Settings.Builder recovered = with(FIRST).toBuilder().setGeneration(9).setRecovered(true);
         SiteOrigin.Builder site =
                 recovered.addSiteOriginsBuilder().setAwaitedIn(9).setUnheard(UnheardOverrides.getDefaultInstance());
-        assertThat(RestoredTokens.isInDoubt("first", recovered.build())).isTrue();
+        assertThat(RestoredTokens.isInDoubt("first", released(recovered.build())))
+                .isTrue();
+        assertThat(RestoredTokens.isInDoubt("second", TokenCalls.with(SECOND, recovered.build())))
+                .as("one that was granted since")
+                .isFalse();
 
         site.clearUnheard();
-        assertThat(RestoredTokens.isInDoubt("first", recovered.build())).isFalse();
+        assertThat(RestoredTokens.isInDoubt("first", recovered.build()))
+                .as("until its word is committed")
+                .isTrue();
+        assertThat(RestoredTokens.isInDoubt("first", released(recovered.build())))
+                .isFalse();
     }
 
     @Test
@@ -135,9 +142,14 @@ class RestoredTokensTest {
         // What 'config apply --give-up-unreported' stores. It asks for no key.
         Settings givenUp = SettingsEdits.withConfig(recovered.build(), recovered.getConfig());
 
-        OpenBug.breaks(
-                "A token that may be revoked needs no key once it has given up the site that knows.",
-                () -> assertThat(RestoredTokens.isInDoubt("first", givenUp)).isTrue());
+        assertThat(RestoredTokens.isInDoubt("first", released(givenUp))).isTrue();
+    }
+
+    private static Settings released(Settings settings) {
+        List<TokenHash> tokens =
+                RestoredTokens.released(Backend.accessOf(settings).getTokensList(), settings);
+        return SettingsWriter.withAccess(
+                settings, access -> access.clearTokens().addAllTokens(tokens));
     }
 
     private static Settings restore(Settings backedUp, Set<Long> revokedAtSites, String... kept) {

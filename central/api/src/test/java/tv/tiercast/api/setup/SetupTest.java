@@ -85,8 +85,7 @@ class SetupTest {
                 .setSettings(Settings.newBuilder().setRevision(3).build().toByteString())
                 .setSettingsSha256(MembershipCalls.checksum(ByteString.EMPTY))
                 .build();
-        assertThatThrownBy(() ->
-                        ClusterInit.restore(folder, folder.resolve("data"), altered, List.of(), List.of(), List.of()))
+        assertThatThrownBy(() -> ClusterInit.restore(folder, folder.resolve("data"), altered, RestoreChoices.NONE))
                 .hasMessageContaining("the backup is damaged");
     }
 
@@ -95,7 +94,10 @@ class SetupTest {
         Backup.Builder backup = Backup.newBuilder().setSettingsSha256(MembershipCalls.checksum(ByteString.EMPTY));
         backup.addControllersBuilder().setId(0);
         assertThatThrownBy(() -> ClusterInit.restore(
-                        folder, folder.resolve("data"), backup.build(), List.of(7), List.of(), List.of()))
+                        folder,
+                        folder.resolve("data"),
+                        backup.build(),
+                        new RestoreChoices(List.of(7), List.of(), List.of(), false)))
                 .hasMessage("the backup has no controller 7; it has [0]");
     }
 }

@@ -15,6 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.controller.node.RefusedAgents;
 import tv.tiercast.controller.operator.DeclarationOutcome;
 import tv.tiercast.controller.operator.FleetFigures;
 import tv.tiercast.controller.operator.HealthCheck;
@@ -45,6 +46,7 @@ public final class ClusterOperator implements Operator {
     private final Platform platform;
     private final Cluster cluster;
     private final Loop loop;
+    private final RefusedAgents refusedAgents;
     private final List<Supplier<HealthCheck>> addedChecks = new CopyOnWriteArrayList<>();
     private final Map<Integer, NodeVitals> heardVitals = new ConcurrentHashMap<>();
     private volatile @Nullable Running running;
@@ -57,6 +59,11 @@ public final class ClusterOperator implements Operator {
         this.cluster = cluster;
         this.loop = platform.newLoop("operator");
         this.nextCall = platform.randomLong();
+        this.refusedAgents = new RefusedAgents(loop::nowMs);
+    }
+
+    public RefusedAgents refusedAgents() {
+        return refusedAgents;
     }
 
     /**
@@ -211,6 +218,7 @@ public final class ClusterOperator implements Operator {
                 .setDiskSilentMs(cluster.diskSilentMs())
                 .addAllConcerns(Concerns.ofRefusedFiles(platform.refusedFiles()))
                 .addAllConcerns(ExpiryConcern.of(shutOut, now))
+                .addAllConcerns(refusedAgents.concerns())
                 .setSettingsRevision(settings().getRevision())
                 .build();
     }

@@ -36,7 +36,7 @@ public final class RestoredLedgers {
             ledgers.putIfAbsent(
                     each.getSite(),
                     SiteSnapshot.newBuilder().setSite(each.getSite()).setVersion(1));
-            images.put(each.getSite(), SiteImage.newBuilder().setRestoredOpener(each.getOwner()));
+            images.put(each.getSite(), SiteImage.newBuilder().setRestoredOpener(each));
         }
         for (SiteConfig site : backedUp.getConfig().getSitesList()) {
             SiteSnapshot.Builder ledger = ledgers.get(site.getId());

@@ -120,11 +120,15 @@ public final class AgentLink {
 
     void drop(String cause) {
         if (open) {
-            open = false;
             LOG.warn("Dropping the link from {}: {}", link.peer().name(), cause);
             counters.count(Counter.AGENTS_DROPPED);
-            link.close();
+            close();
         }
+    }
+
+    void close() {
+        open = false;
+        link.close();
     }
 
     /** Nothing more is heard or said on this link, except why. */

@@ -46,7 +46,7 @@ final class Announcements {
 
     private static byte[] network(ClusterView fleet, boolean withConfig) {
         ControllerFrame.Builder frame = ControllerFrame.newBuilder().setTopology(topology(fleet.directory()));
-        if (withConfig) {
+        if (withConfig && !fleet.settings().getFoundingDue()) {
             Settings settings = fleet.settings();
             SealedCatalog sealed = Seals.catalogOf(settings);
             frame.setConfig(settings.getConfig().toBuilder().clearSites())

@@ -16,9 +16,11 @@ import java.util.function.BooleanSupplier;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.controller.node.RefusedAgents;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.restore.LostSettings;
 import tv.tiercast.controller.site.OutdatedTables;
+import tv.tiercast.protocol.KeptSettings;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.ControllerFrame;
@@ -46,6 +48,7 @@ final class LinkLane implements LinkHandler {
     private final LinkQuota quota;
     private final ProbePort probes;
     private final LostSettings lostSettings;
+    private final RefusedAgents refused;
     private final Announcements announcements;
     private final Map<Integer, ? extends HostedShard> shards;
 
@@ -58,6 +61,7 @@ final class LinkLane implements LinkHandler {
     private volatile int linkCount;
     private long announcedDirectory;
     private long announcedConfig;
+    private boolean nameless;
 
     LinkLane(
             Loop loop,
@@ -67,6 +71,7 @@ final class LinkLane implements LinkHandler {
             LinkQuota quota,
             ProbePort probes,
             LostSettings lostSettings,
+            RefusedAgents refused,
             Announcements announcements,
             Map<Integer, ? extends HostedShard> shards,
             BooleanSupplier directoryChecked) {
@@ -77,6 +82,7 @@ final class LinkLane implements LinkHandler {
         this.quota = quota;
         this.probes = probes;
         this.lostSettings = lostSettings;
+        this.refused = refused;
         this.announcements = announcements;
         this.shards = shards;
         this.directoryChecked = directoryChecked;
@@ -132,7 +138,7 @@ final class LinkLane implements LinkHandler {
         agent.probeKey = probes.issueKey();
         agent.send(
                 ControllerFrame.newBuilder().setProbeKey(agent.probeKey).build().toByteArray());
-        agent.send(Announcements.presence(node.id(), node.clock().likeliestMs(), shards.values()), AHEAD);
+        agent.send(presence(), AHEAD);
     }
 
     @Override
@@ -152,6 +158,9 @@ final class LinkLane implements LinkHandler {
             }
             if (guard.revoke(parsed.getRevocationsList())) {
                 lostSettings.wake();
+            }
+            if (parsed.getOfAnotherCluster()) {
+                refused.add(agent.certificate(), KeptSettings.OF_ANOTHER_CLUSTER);
             }
             if (parsed.hasCatalog()) {
                 lostSettings.onCatalog(parsed.getCatalog(), link.peer().name());
@@ -218,7 +227,17 @@ final class LinkLane implements LinkHandler {
                 continue;
             }
             if (message.hasAttach() || (message.hasHello() && message.hasKeptKeys())) {
+                String objection = lostSettings.objectionTo(message.getKeptKeys(), fleet.originOf(site));
+                if (objection != null) {
+                    refused.add(agent.certificate(), objection);
+                    outbox.add(agent, ToSite.newBuilder().setSite(site).setError(objection));
+                    outbox.flush();
+                    continue;
+                }
                 takeKept(agent, message, fleet);
+            }
+            if (nameless) {
+                continue;
             }
             if (message.hasClaim() && lostSettings.delays(message, loop.nowMs())) {
                 continue;
@@ -278,11 +297,16 @@ final class LinkLane implements LinkHandler {
     private void sendPresence(List<AgentLink> agents) {
         if (!agents.isEmpty()) {
             announceNetwork();
-            byte[] presence = Announcements.presence(node.id(), node.clock().likeliestMs(), shards.values());
+            byte[] presence = presence();
             long nowMs = loop.nowMs();
             // Two encoded frames in a row read as one.
             agents.forEach(agent -> agent.send(Bytes.concat(presence, echo(agent, nowMs)), AHEAD));
         }
+    }
+
+    /** A cluster without a name serves no site. */
+    private byte[] presence() {
+        return Announcements.presence(node.id(), node.clock().likeliestMs(), nameless ? List.of() : shards.values());
     }
 
     private static byte[] echo(AgentLink agent, long nowMs) {
@@ -295,10 +319,15 @@ final class LinkLane implements LinkHandler {
     }
 
     private void announceNetwork() {
+        ClusterView fleet = node.fleet();
+        if (nameless && !fleet.settings().getFoundingDue()) {
+            // They have had no catalog, and their hellos no answer. Each begins again.
+            List.copyOf(links.values()).forEach(AgentLink::close);
+        }
+        nameless = fleet.settings().getFoundingDue();
         if (!directoryChecked.getAsBoolean()) {
             return;
         }
-        ClusterView fleet = node.fleet();
         if (fleet.directory().version() != announcedDirectory) {
             if (announcedDirectory == 0 || fleet.lineup().version() != announcedConfig) {
                 List.copyOf(links.values()).forEach(agent -> sendConfig(agent, fleet));

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import tv.tiercast.controller.node.NodeContext;
+import tv.tiercast.controller.node.RefusedAgents;
 import tv.tiercast.controller.restore.LostSettings;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Link;
@@ -32,6 +33,7 @@ public final class SitePort implements LinkHandler {
             Platform platform,
             NodeContext node,
             LostSettings lostSettings,
+            RefusedAgents refused,
             Map<Integer, ? extends HostedShard> shards,
             BooleanSupplier directoryChecked) {
         this.network = platform.network();
@@ -51,6 +53,7 @@ public final class SitePort implements LinkHandler {
                     quota,
                     probes,
                     lostSettings,
+                    refused,
                     announcements,
                     shards,
                     directoryChecked));

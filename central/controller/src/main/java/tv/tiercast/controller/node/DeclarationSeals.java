@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -24,6 +26,7 @@ public final class DeclarationSeals {
     private final NavigableMap<Integer, HashFunction> live;
     private final NavigableMap<Integer, HashFunction> retired;
     private final NavigableMap<Integer, HashFunction> all;
+    private final NavigableMap<Integer, HashFunction> lasting;
 
     public DeclarationSeals(Settings settings) {
         live = sealersFrom(settings.getTicketKeysList());
@@ -31,6 +34,15 @@ public final class DeclarationSeals {
         all = sealersFrom(List.of(settings.getFoundingKey()));
         all.putAll(retired);
         all.putAll(live);
+
+        lasting = new TreeMap<>(all);
+        Predicate<Integer> longRetired = id -> SettingsEdits.wasRetiredBeforeTheLoss(settings, id);
+        if (!SettingsEdits.hasLostAKey(settings)) {
+            lasting.keySet().removeIf(longRetired);
+        }
+        if (!settings.getRecovered()) { // a shard's last copy may be older than that of the settings
+            retired.keySet().removeIf(longRetired);
+        }
     }
 
     public Declaration sealed(int site, Declaration declaration) {
@@ -47,7 +59,7 @@ public final class DeclarationSeals {
 
     /** Its key may be retired, so this counts only while the site reports after a loss. */
     public boolean hasLastingSeal(int site, Declaration declaration) {
-        return all.values().stream()
+        return lasting.values().stream()
                 .anyMatch(sealer -> sealOf(sealer, site, declaration) == declaration.getLastingSeal());
     }
 

@@ -30,11 +30,6 @@ public final class FormerVersions {
         return settings;
     }
 
-    /** Whether this cluster has had that version before a loss. */
-    public static boolean has(Settings settings, long version) {
-        return settings.getFormerVersionsList().stream().anyMatch(former -> former.getWas() == version);
-    }
-
     /** The earlier configurations, and each kept one again under its former numbers. */
     public static List<NetworkConfig> withEarlierConfigs(Settings settings) {
         Stream<NetworkConfig> renumbered = settings.getFormerVersionsList().stream()

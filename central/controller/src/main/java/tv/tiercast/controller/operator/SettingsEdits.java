@@ -1,7 +1,6 @@
 package tv.tiercast.controller.operator;
 
 import com.google.common.collect.Iterables;
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import java.util.Collections;
@@ -30,7 +29,7 @@ public final class SettingsEdits {
 
     private SettingsEdits() {}
 
-    /** A new cluster's settings. */
+    /** A new cluster's settings. One whose sites may have known another needs a founding of its own. */
     public static Settings first(NetworkConfig config, TicketKey masterKey, ByteString access) {
         return Settings.newBuilder()
                 .setRevision(1)
@@ -38,7 +37,7 @@ public final class SettingsEdits {
                 .addTicketKeys(masterKey)
                 .setTicketKeysVersion(1)
                 .setDatedVersion(1)
-                .setFounding(Hashing.sha256().hashBytes(config.toByteArray()).asLong())
+                .setFounding(1)
                 .setAccess(access)
                 .build();
     }
@@ -227,6 +226,23 @@ public final class SettingsEdits {
                         settings.getLostTicketKeysList().stream())
                 .sorted()
                 .toList();
+    }
+
+    /** Whether the backup, or the last copy, knew the key as retired. All that was lost then has a seal under another. */
+    public static boolean wasRetiredBeforeTheLoss(Settings settings, int id) {
+        List<Integer> working = settings.getKeysAtLossList();
+        return !working.isEmpty() && !working.contains(id) && id < Collections.max(working);
+    }
+
+    /** Whether a site has told of a key that was made after the backup, or the last copy. */
+    public static boolean hasLostAKey(Settings settings) {
+        int newestKnown = settings.getKeysAtLossList().stream().reduce(0, Math::max);
+        return Stream.concat(
+                        settings.getLostTicketKeysList().stream(),
+                        settings.getRetiredTicketKeysList().stream()
+                                .filter(key -> key.getSecret().isEmpty())
+                                .map(TicketKey::getId))
+                .anyMatch(id -> id > newestKnown);
     }
 
     /** A generation numbers its keys from the second at which it began, past any that a lost cluster has used. */

@@ -102,6 +102,10 @@ public final class SiteOrigins {
         return edit(of(settings), site).hasUnheard();
     }
 
+    public static boolean anyUnheard(Settings settings) {
+        return settings.getSiteOriginsList().stream().anyMatch(SiteOrigin::hasUnheard);
+    }
+
     /** The sites that may hold a later network than the controllers have. An apply would overrule it, and so gives them up. */
     public static SiteSet inDoubt(Settings settings) {
         return SiteSet.of(settings.getSiteOriginsList().stream()

@@ -39,8 +39,18 @@ public interface SiteView {
     }
 
     /** The last owner that is known to have opened the site, perhaps only from a backup. */
-    default Owner lastOpener() {
-        return ledger().owner();
+    default LastOpener lastOpener() {
+        return openerOf(ledger());
+    }
+
+    static LastOpener openerOf(Ledger ledger) {
+        return LastOpener.newBuilder()
+                .setSite(ledger.site())
+                .setOwner(Owner.newBuilder()
+                        .setClockId(ledger.owner().getClockId())
+                        .setViewerAddress(ledger.owner().getViewerAddress()))
+                .setVersion(ledger.version())
+                .build();
     }
 
     /** Runs the task once the owner has sent fresh {@link #measurements} and said what it has delivered, or after a second. */

@@ -24,7 +24,6 @@ import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.hold.HoldEnd;
 import tv.tiercast.protocol.ledger.Declaration;
-import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /**
@@ -207,13 +206,8 @@ public final class Queries implements QueryHandler {
         if (site.isUnreported()) {
             reply.addUnreported(site.ledger().site());
         }
-        Owner opener = site.lastOpener();
-        if (opener.getEpoch() != 0) {
-            reply.addOpenersBuilder()
-                    .setSite(site.ledger().site())
-                    .getOwnerBuilder()
-                    .setEpoch(opener.getEpoch())
-                    .setViewerAddress(opener.getViewerAddress());
+        if (site.lastOpener().getOwner().getClockId() != 0) {
+            reply.addOpeners(site.lastOpener());
         }
         for (Declaration declaration : site.dueBudget().getDeclarationsList()) {
             reply.addDeclarationsBuilder().setSite(site.ledger().site()).setDeclaration(declaration);

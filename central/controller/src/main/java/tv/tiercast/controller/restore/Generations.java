@@ -3,6 +3,7 @@ package tv.tiercast.controller.restore;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import tv.tiercast.controller.operator.FormerVersions;
 import tv.tiercast.controller.operator.LastOpener;
@@ -10,6 +11,7 @@ import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
+import tv.tiercast.controller.operator.UnheardOverrides;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.site.SiteSettings;
 
@@ -40,9 +42,9 @@ public final class Generations {
         return ours != 0 && kept.getKeysVersion() - kept.getOverridesVersion() > Math.max(ours, FIRST_MS * 1_000);
     }
 
-    /** Whether a generation has numbered it by the clock. Only such versions can be compared across foundings. */
-    static boolean followsALoss(long configVersion) {
-        return configVersion > RECENT_MS;
+    /** Whether controllers sent the site these after the backup, or the last copy. */
+    static boolean isPastTheLoss(SiteSettings kept, UnheardOverrides unheard) {
+        return kept.getKeysVersion() - kept.getOverridesVersion() > unheard.getFromTicketKeysVersion();
     }
 
     /** About when the present generation began; 0 if there is none. */
@@ -58,8 +60,7 @@ public final class Generations {
     /** Releases up to 0.6.0 sealed no declaration. A backup has all of theirs, unless a site has yet to hand them back. */
     public static Settings backedUp(Settings settings) {
         return settings.toBuilder()
-                .setDeclarationsSealed(settings.getDeclarationsSealed()
-                        || settings.getSiteOriginsList().stream().noneMatch(SiteOrigin::hasUnheard))
+                .setDeclarationsSealed(settings.getDeclarationsSealed() || !SiteOrigins.anyUnheard(settings))
                 .build();
     }
 
@@ -70,6 +71,15 @@ public final class Generations {
                 .setGenerationDue(true)
                 .setRecovered(false)
                 .build();
+    }
+
+    /** The same without a backup. These settings are older than any that a site holds, so each of those replaces them. */
+    public static Settings restoredFromFile(Settings first) {
+        Settings.Builder oldest = Foundings.due(backedUp(first)).toBuilder()
+                .setConfig(first.getConfig().toBuilder().clearVersion())
+                .clearDatedVersion()
+                .clearTicketKeysVersion();
+        return restored(oldest.build()).toBuilder().clearFormerVersions().build();
     }
 
     /**
@@ -94,12 +104,18 @@ public final class Generations {
         for (LastOpener opener : settings.getRestoredOpenersList()) {
             SiteOrigin.Builder origin = SiteOrigins.edit(origins, opener.getSite());
             if (origin.hasUnheard()) {
-                origin.getUnheardBuilder().setOpener(opener.getOwner());
+                origin.getUnheardBuilder().setOpener(opener);
                 origins.put(opener.getSite(), origin.build());
             }
         }
+        // A site that has been away since an earlier loss may have no later seal.
+        List<Integer> keysAtLoss = settings.getGenerationDue() || SiteOrigins.anyUnheard(settings)
+                ? settings.getKeysAtLossList()
+                : SettingsEdits.ticketKeyIds(settings);
         return FormerVersions.add(
                         SiteOrigins.in(settings, origins), settings.getConfig().getVersion(), generation)
+                .clearKeysAtLoss()
+                .addAllKeysAtLoss(keysAtLoss)
                 .setGeneration(generation)
                 .setDatedVersion(generation)
                 .setGenerationDue(false)

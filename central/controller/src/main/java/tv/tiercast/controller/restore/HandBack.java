@@ -13,7 +13,6 @@ import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.operator.SiteOverrides;
 import tv.tiercast.controller.operator.TakenBack;
-import tv.tiercast.core.lineup.StandingOrders;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.site.SiteSettings;
@@ -37,9 +36,9 @@ final class HandBack {
     private final Set<Integer> changedSites = new TreeSet<>();
     private final Set<Integer> overriddenSites = new TreeSet<>();
     private NetworkConfig catalog;
-    private boolean whole;
     private boolean mayPark;
     private long tokenMarks;
+    private boolean followsOlderRelease;
 
     HandBack(Settings before) {
         this.before = before;
@@ -54,18 +53,6 @@ final class HandBack {
         if (kept.getVersion() > catalog.getVersion()) {
             catalog = kept;
             mayPark = withLeave;
-            whole = true;
-        }
-    }
-
-    /** A cluster that was made anew has its network from a file, and takes from the lost one's only what no file holds. */
-    void takeOrders(NetworkConfig kept) {
-        boolean orderedSince = StandingOrders.anyIn(catalog) && FormerVersions.has(before, catalog.getVersion());
-        if (kept.getVersion() > catalog.getVersion() && !orderedSince) {
-            catalog = StandingOrders.carriedOver(kept, catalog).toBuilder()
-                    .setVersion(kept.getVersion())
-                    .build();
-            whole = false;
         }
     }
 
@@ -74,8 +61,12 @@ final class HandBack {
         SiteOrigin.Builder origin = SiteOrigins.edit(origins, site);
         if (origin.hasUnheard()) {
             tokenMarks = Math.max(tokenMarks, tokenMarksOf(kept));
+            followsOlderRelease |= !kept.hasTokenMarks() && Generations.isPastTheLoss(kept, origin.getUnheard());
         }
-        if (kept.getConfigVersion() > origin.getConfigVersion()) {
+        // An entry that never changed has no version, and only a backup is sure to have it.
+        boolean first =
+                origin.getConfigVersion() == 0 && kept.hasConfig() && (origin.hasUnheard() || !sites.containsKey(site));
+        if (first || kept.getConfigVersion() > origin.getConfigVersion()) {
             SiteConfig ours = kept.hasConfig() ? sites.put(site, kept.getConfig()) : sites.remove(site);
             if (!Objects.equals(ours, sites.get(site))) {
                 changedSites.add(site);
@@ -124,7 +115,7 @@ final class HandBack {
         }
         long version = next.getConfig().getVersion();
         FormerVersions.redirect(next, present.getVersion(), keeps ? present.getVersion() : version);
-        if (whole) {
+        if (hasTakenCatalog()) {
             FormerVersions.add(next, catalog.getVersion(), version)
                     .setParkingAllowedIn(mayPark ? catalog.getVersion() : before.getParkingAllowedIn());
         }
@@ -135,6 +126,7 @@ final class HandBack {
                     "the names of sites " + setOf(unnamed) + ": a later version gave them to other sites",
                     0);
         }
+        next.setDeclarationsSealed(before.getDeclarationsSealed() && !followsOlderRelease);
         next.setLostTokenMarks(
                 (int) Math.min(RevokedTokens.MOST_KEPT, Math.max(tokenMarks, before.getLostTokenMarks())));
         if (!changedSites.isEmpty() || !unnamed.isEmpty() || next.getLostTokenMarks() != before.getLostTokenMarks()) {
@@ -171,7 +163,7 @@ final class HandBack {
             edited.addAll(origin.getUnheard().getEarlierViewersList());
         }
         PriorityOverrides ruled = new PriorityOverrides(ours.getOverrides());
-        if (forked && (!counted || copy.getFounding() != before.getFounding())) {
+        if (!counted) {
             // That history may never have had ours, so its silence clears none.
             ruled.viewers().stream().filter(viewer -> kept.get(viewer) == null).forEach(edited::add);
         }

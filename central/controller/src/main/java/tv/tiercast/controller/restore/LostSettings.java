@@ -19,11 +19,14 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
+import tv.tiercast.protocol.KeptSettings;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.site.FromSite;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SiteKeys;
+import tv.tiercast.protocol.site.SiteSettings;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
@@ -42,6 +45,9 @@ public final class LostSettings {
 
     private static final long AFTER_REFUSAL_MS = 1_000;
     private static final int MOST_CATALOGS = 8;
+    private static final String UNDER_A_RETIRED_KEY = "only a ticket key that was retired before the backup has sealed"
+            + " what the site hands back. If the site has since been served from an older backup, or from none, restore"
+            + " again with --trust-retired-keys. Otherwise revoke the agent's certificate";
 
     private final Platform platform;
     private final Operator operator;
@@ -76,6 +82,7 @@ public final class LostSettings {
     /** Has these settings looked at if they need an edit that no site will ask for. */
     public void onSettings(Settings settings) {
         if (settings.getGenerationDue()
+                || Foundings.isNew(settings)
                 || SiteOrigins.isUndated(settings)
                 || recovering.test(settings)
                 || !Seals.withFoundingKey(settings, foundingKey).equals(settings)) {
@@ -91,7 +98,7 @@ public final class LostSettings {
     public void onCatalog(SealedCatalog offer, String agent) {
         Settings settings = Seals.withFoundingKey(operator.settings(), foundingKey);
         long version = offer.getConfig().getVersion();
-        if (version < SettingsEdits.catalogVersion(settings)) {
+        if (version < SettingsEdits.catalogVersion(settings) || !Foundings.isOurs(offer.getFounding(), settings)) {
             return;
         }
         if (!Seals.isGenuine(offer, settings, platform.wallMs())) {
@@ -102,9 +109,7 @@ public final class LostSettings {
             return;
         }
         synchronized (this) {
-            if (catalogs.stream()
-                    .noneMatch(waiting -> waiting.getFounding() == offer.getFounding()
-                            && waiting.getConfig().getVersion() >= version)) {
+            if (catalogs.stream().noneMatch(waiting -> waiting.getConfig().getVersion() >= version)) {
                 catalogs.add(offer);
                 catalogs.sort(Comparator.comparingLong(kept -> kept.getConfig().getVersion()));
                 catalogs.subList(0, Math.max(0, catalogs.size() - MOST_CATALOGS))
@@ -112,6 +117,23 @@ public final class LostSettings {
                 wake();
             }
         }
+    }
+
+    /** Why a site that has kept these can be neither believed nor served, which would overwrite them; null if it can. */
+    public @Nullable String objectionTo(SiteKeys kept, SiteOrigin origin) {
+        Settings settings = Seals.withFoundingKey(operator.settings(), foundingKey);
+        SiteSettings said = KeptSettings.in(kept);
+        if (said == null || settings.getFoundingDue()) {
+            return null;
+        }
+        if (said.getFounding() != settings.getFounding()) {
+            return KeptSettings.OF_ANOTHER_CLUSTER;
+        }
+        return origin.hasUnheard()
+                        && Generations.isPastTheLoss(said, origin.getUnheard())
+                        && Seals.restsOnALongRetiredKey(kept, settings)
+                ? UNDER_A_RETIRED_KEY
+                : null;
     }
 
     /**

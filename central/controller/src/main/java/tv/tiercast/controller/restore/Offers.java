@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
+import tv.tiercast.protocol.KeptSettings;
 import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.site.SiteKeys;
 import tv.tiercast.protocol.site.SiteSettings;
@@ -25,36 +26,32 @@ record Offers(boolean recovery, List<SealedCatalog> catalogs, Map<Integer, SiteK
     /** The very same settings, if they lack nothing. */
     Settings addTo(Settings settings, long wallMs, LongSupplier random) {
         Map<Integer, SiteSettings> genuine = open(settings, wallMs);
-        Settings begun = begun(SiteOrigins.dated(settings), genuine, wallMs);
-        HandBack handBack = new HandBack(begun);
-        // A cluster that was made anew goes by its file. A restored one has none, and may follow such a cluster.
-        boolean restored = begun.getGeneration() != 0 && !begun.getRecovered();
-        Map<Integer, SiteOrigin> origins = SiteOrigins.of(begun);
-        for (SealedCatalog catalog : catalogs) {
-            if (catalog.getFounding() == settings.getFounding()
-                    || (restored && Generations.followsALoss(catalog.getConfig().getVersion()))) {
-                handBack.takeCatalog(catalog.getConfig(), Seals.allowsParking(catalog, settings, wallMs));
-            } else {
-                handBack.takeOrders(catalog.getConfig());
-            }
+        boolean lost = recovery || settings.getGeneration() != 0;
+        Settings named = lost ? Foundings.learned(settings, genuine.values()) : settings;
+        genuine.values().removeIf(kept -> !Foundings.isOurs(kept.getFounding(), named));
+        List<SealedCatalog> ours = catalogs.stream()
+                .filter(catalog -> Foundings.isOurs(catalog.getFounding(), named))
+                .toList();
+
+        HandBack handBack = new HandBack(begun(SiteOrigins.dated(named), ours, genuine, wallMs));
+        for (SealedCatalog catalog : ours) {
+            handBack.takeCatalog(catalog.getConfig(), Seals.allowsParking(catalog, settings, wallMs));
         }
         sites.forEach((site, kept) -> {
             SiteSettings opened = genuine.get(site);
-            if (opened != null
-                    && (opened.getFounding() == settings.getFounding()
-                            || (restored
-                                    && Generations.isOfLaterOne(
-                                            opened,
-                                            SiteOrigins.edit(origins, site).build())))) {
+            if (opened != null) {
                 handBack.takeSite(
                         opened,
                         kept.getOverrides().toBuilder()
                                 .setStopped(opened.getStopped())
                                 .build());
             }
-            handBack.onHeard(site);
+            SiteSettings said = KeptSettings.in(kept);
+            if (said == null || Foundings.isOurs(said.getFounding(), named)) {
+                handBack.onHeard(site);
+            }
         });
-        return withRevocations(handBack.result(random));
+        return Foundings.drawn(withRevocations(handBack.result(random)), random);
     }
 
     private Map<Integer, SiteSettings> open(Settings settings, long wallMs) {
@@ -77,8 +74,9 @@ record Offers(boolean recovery, List<SealedCatalog> catalogs, Map<Integer, SiteK
      * Sites are sent only what is committed, so a version that we have not reached shows a loss that nobody has
      * declared. If our copy of the settings is merely behind, no edit of it is committed.
      */
-    private Settings begun(Settings settings, Map<Integer, SiteSettings> genuine, long wallMs) {
-        long configVersion = catalogs.stream()
+    private Settings begun(
+            Settings settings, List<SealedCatalog> ours, Map<Integer, SiteSettings> genuine, long wallMs) {
+        long configVersion = ours.stream()
                 .map(SealedCatalog::getConfig)
                 .filter(kept -> !kept.equals(
                         settings.getConfig().toBuilder().clearSites().build()))

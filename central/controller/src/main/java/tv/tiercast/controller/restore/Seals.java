@@ -6,14 +6,14 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
-import tv.tiercast.controller.operator.SiteOrigin;
+import tv.tiercast.controller.operator.SiteOrigins;
+import tv.tiercast.protocol.KeptSettings;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.site.SealedCatalog;
@@ -74,26 +74,24 @@ public final class Seals {
     }
 
     private static boolean isSealed(byte[] statement, SealedCatalog offer, Settings settings, long wallMs) {
-        boolean takingBack = Generations.isRecent(settings, wallMs)
-                || settings.getSiteOriginsList().stream().anyMatch(SiteOrigin::hasUnheard);
+        boolean takingBack = Generations.isRecent(settings, wallMs) || SiteOrigins.anyUnheard(settings);
         List<TicketKey> keys = believed(settings, takingBack, offer.getConfig().getVersion());
         return anyFits(offer.getSealsList(), keys, statement);
     }
 
     /** Null unless they are genuine, and this site's. */
     static @Nullable SiteSettings open(int site, SiteKeys kept, Settings settings, boolean takingBack) {
-        SealedSiteSettings sealed = kept.getSealed();
-        try {
-            SiteSettings opened = SiteSettings.parseFrom(sealed.getSettings());
-            List<TicketKey> keys = believed(settings, takingBack, opened.getConfigVersion());
-            return opened.getSite() == site
-                            && anyFits(
-                                    sealed.getSealsList(), keys, statement(sealed.getSettings(), kept.getOverrides()))
-                    ? opened
-                    : null;
-        } catch (InvalidProtocolBufferException e) {
-            return null;
-        }
+        SiteSettings opened = KeptSettings.in(kept);
+        return opened != null
+                        && opened.getSite() == site
+                        && anyFits(kept, believed(settings, takingBack, opened.getConfigVersion()))
+                ? opened
+                : null;
+    }
+
+    /** A cluster that was restored from too old a backup seals so, and so would a thief with that backup. */
+    static boolean restsOnALongRetiredKey(SiteKeys kept, Settings settings) {
+        return !anyFits(kept, keysSinceTheLoss(settings)) && anyFits(kept, keys(settings, true));
     }
 
     private static byte[] statement(NetworkConfig catalog) {
@@ -116,7 +114,15 @@ public final class Seals {
 
     /** A retired key may have leaked. So it counts only while the cluster is taking back, and only for what it may have lost. */
     private static List<TicketKey> believed(Settings settings, boolean takingBack, long configVersion) {
-        return keys(settings, takingBack && (settings.getGenerationDue() || configVersion < settings.getGeneration()));
+        return takingBack && (settings.getGenerationDue() || configVersion < settings.getGeneration())
+                ? keysSinceTheLoss(settings)
+                : keys(settings, false);
+    }
+
+    private static List<TicketKey> keysSinceTheLoss(Settings settings) {
+        return keys(settings, true).stream()
+                .filter(key -> !SettingsEdits.wasRetiredBeforeTheLoss(settings, key.getId()))
+                .toList();
     }
 
     private static List<TicketKey> keys(Settings settings, boolean withRetired) {
@@ -136,6 +142,11 @@ public final class Seals {
                                 .hashBytes(statement)
                                 .asBytes()))
                 .toList();
+    }
+
+    private static boolean anyFits(SiteKeys kept, List<TicketKey> keys) {
+        SealedSiteSettings sealed = kept.getSealed();
+        return anyFits(sealed.getSealsList(), keys, statement(sealed.getSettings(), kept.getOverrides()));
     }
 
     private static boolean anyFits(List<ByteString> seals, List<TicketKey> keys, byte[] statement) {

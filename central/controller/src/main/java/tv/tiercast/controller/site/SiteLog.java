@@ -6,7 +6,9 @@ import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.format.Formats;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.DeclarationSeals;
+import tv.tiercast.controller.operator.LastOpener;
 import tv.tiercast.controller.operator.SiteOrigin;
+import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.story.ViewerHistory;
 import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.controller.wire.SiteStep;
@@ -44,7 +46,7 @@ public final class SiteLog {
     private @Nullable Ledger inherited;
 
     private SitePorts ports = SitePorts.getDefaultInstance();
-    private @Nullable Owner restoredOpener;
+    private @Nullable LastOpener restoredOpener;
     private long restoredIndex;
     private long logIndex;
     private long budgetVersion;
@@ -214,8 +216,8 @@ public final class SiteLog {
         return owner.getEpoch() != 0 && !keeper().isGranted(owner.getClockId());
     }
 
-    Owner lastOpener() {
-        return restoredOpener != null ? restoredOpener : base().owner();
+    LastOpener lastOpener() {
+        return restoredOpener != null ? restoredOpener : SiteView.openerOf(base());
     }
 
     ChainKeeper keeper() {

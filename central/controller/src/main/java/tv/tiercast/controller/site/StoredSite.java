@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.node.Counter;
+import tv.tiercast.controller.operator.LastOpener;
 import tv.tiercast.controller.operator.LoadSample;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
@@ -224,7 +225,7 @@ public final class StoredSite implements SiteView {
     }
 
     @Override
-    public Owner lastOpener() {
+    public LastOpener lastOpener() {
         return log.lastOpener();
     }
 

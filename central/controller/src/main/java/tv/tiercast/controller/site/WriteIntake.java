@@ -4,6 +4,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnknownFieldSet;
 import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counter;
+import tv.tiercast.controller.operator.LastOpener;
 import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.chain.StepLimits;
 import tv.tiercast.core.chain.Steps;
@@ -163,12 +164,13 @@ final class WriteIntake {
 
     /** Only a whole log would make up for what an outdated table lacks. */
     private boolean isLeftBehind(FromSite message) {
-        Owner last = log.lastOpener();
+        LastOpener last = log.lastOpener();
         boolean behind = OutdatedTables.isBehind(message, last)
                 && log.awaitsClaim(host.node().fleet());
         if (behind) {
             warn("the agent at " + message.getAttach().getViewerAddress() + " has an outdated table, so the one at "
-                    + last.getViewerAddress() + " is awaited. If that is gone, start this one with --role take_over");
+                    + last.getOwner().getViewerAddress()
+                    + " is awaited. If that is gone, start this one with --role take_over");
         }
         return behind;
     }

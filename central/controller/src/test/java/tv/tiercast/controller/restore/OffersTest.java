@@ -31,7 +31,6 @@ import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.ticket.RevokedTokens;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Placement;
-import tv.tiercast.testing.OpenBug;
 
 class OffersTest {
     private static final TicketKey FIRST_KEY = MasterKeys.generate(1, () -> 7);
@@ -80,12 +79,11 @@ class OffersTest {
     }
 
     @Test
-    void aClusterThatWasMadeAnewKeepsItsNetworkUnderANumberThatNoAgentHas() {
-        Settings former = SettingsEdits.withConfig(backedUp, network(3, 9_000));
-        Settings anew = SettingsEdits.first(network(4, 5_000), FIRST_KEY, ByteString.EMPTY);
-        Settings told = withSiteOf(former, 0, withCatalogOf(former, anew));
-        assertThat(told.getConfig().getVersion()).isGreaterThan(2);
-        assertThat(told.getConfig().toBuilder().setVersion(1).build()).isEqualTo(anew.getConfig());
+    void aClusterThatWasMadeAnewTakesNothingFromTheFormerOne() {
+        Settings former = SettingsEdits.withConfig(founded(), network(3, 9_000));
+        Settings anew = founded();
+
+        assertThat(withSiteOf(former, 0, withCatalogOf(former, anew))).isEqualTo(anew);
     }
 
     @Test
@@ -328,8 +326,8 @@ class OffersTest {
     }
 
     @Test
-    void aRestoreTakesBackWhatAClusterThatWasMadeAnewHasSent() {
-        Settings anew = withCatalogOf(backedUp, SettingsEdits.first(network(3, 5_000), FIRST_KEY, ByteString.EMPTY));
+    void aRestoreTakesBackWhatOneWithoutABackupHasSent() {
+        Settings anew = withCatalogOf(backedUp, withSiteOf(backedUp, 0, withoutABackup(network(3, 5_000))));
         Settings lost = ruled(SettingsEdits.withConfig(anew, network(4, 2_000)), 2, Priority.PREMIUM);
 
         Settings taken = withSiteOf(lost, 0, withCatalogOf(lost, restoredAt(NOW_MS + 60_000)));
@@ -339,13 +337,18 @@ class OffersTest {
 
     @Test
     void aRulingOfAClusterThatWasMadeAnewOutlastsALateSite() {
-        Settings lost = ruled(ruled(backedUp, 1, Priority.PREMIUM), 2, Priority.PREMIUM);
-        Settings anew = SettingsEdits.first(network(2, 5_000), FIRST_KEY, ByteString.EMPTY);
+        Settings lost = ruled(ruled(founded(), 1, Priority.PREMIUM), 2, Priority.PREMIUM);
 
-        Settings taken = withSiteOf(lost, 0, ruled(anew, 3, PriorityOverrides.REVOKED));
-        OpenBug.breaks(
-                "The lost cluster's overrides replace the new one's.",
-                () -> assertThat(SettingsEdits.overridesOf(taken, 0).get(3)).isEqualTo(PriorityOverrides.REVOKED));
+        Settings taken = withSiteOf(lost, 0, ruled(founded(), 3, PriorityOverrides.REVOKED));
+        assertThat(SettingsEdits.overridesOf(taken, 0).get(3)).isEqualTo(PriorityOverrides.REVOKED);
+    }
+
+    @Test
+    void soDoesOneAfterARestoreWithoutABackup() {
+        Settings lost = ruled(ruled(founded(), 1, Priority.PREMIUM), 2, Priority.PREMIUM);
+
+        Settings taken = withSiteOf(lost, 0, ruled(withoutABackup(network(2, 5_000)), 3, PriorityOverrides.REVOKED));
+        assertThat(SettingsEdits.overridesOf(taken, 0).viewers()).containsExactly(1L, 2L, 3L);
     }
 
     @Test
@@ -359,19 +362,20 @@ class OffersTest {
     }
 
     @Test
-    void aBackupsOverrideOutlastsAClusterThatWasMadeAnewWithoutIt() {
-        Settings anew = withCatalogOf(backedUp, SettingsEdits.first(network(3, 5_000), FIRST_KEY, ByteString.EMPTY));
+    void aBackupsOverrideOutlastsARestoreWithoutIt() {
+        Settings anew = withCatalogOf(backedUp, withSiteOf(backedUp, 0, withoutABackup(network(3, 5_000))));
 
         Settings taken = withSiteOf(anew, 0, Generations.restored(ruled(backedUp, 1, PriorityOverrides.REVOKED)));
         assertThat(SettingsEdits.overridesOf(taken, 0).get(1)).isEqualTo(PriorityOverrides.REVOKED);
     }
 
-    @Test
-    void aRestoreTakesNoCatalogFromAnEarlierTrial() {
-        Settings trial = SettingsEdits.withConfig(
-                SettingsEdits.first(network(3, 5_000), FIRST_KEY, ByteString.EMPTY), network(4, 5_000));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreTakesNothingFromAnEarlierTrial(boolean restoredToo) {
+        Settings trial = SettingsEdits.withConfig(restoredToo ? restore(founded()) : founded(), network(4, 9_000));
+        Settings later = restoredAt(NOW_MS + 60_000);
 
-        assertThat(contents(withCatalogOf(trial, restored))).isEqualTo(contents(backedUp));
+        assertThat(withSiteOf(trial, 0, withCatalogOf(trial, later))).isEqualTo(later);
     }
 
     @Test
@@ -470,29 +474,37 @@ class OffersTest {
                 .isZero();
     }
 
-    @Test
-    void aClusterThatWasMadeAnewTakesBackWhatIsInNoFile() {
-        NetworkConfig.Builder running = network(3, 9_000).toBuilder();
-        running.addChannelRulesBuilder().setChannel(1);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreWithoutABackupTakesTheWholeNetworkFromTheSites(boolean everChanged) {
+        NetworkConfig.Builder running = network(3, 9_000, 8_000).toBuilder();
         running.addChannelRulesBuilder().setChannel(3);
-        Settings former = SettingsEdits.withConfig(backedUp, running.build());
-        Settings anew = SettingsEdits.first(network(2, 7_000), FIRST_KEY, ByteString.EMPTY);
+        Settings lost = everChanged ? SettingsEdits.withConfig(founded(), running.build()) : founded(running.build());
 
-        assertThat(contents(withCatalogOf(former, anew)))
-                .isEqualTo(contents(anew).toBuilder()
-                        .addChannelRules(running.getChannelRules(0))
-                        .build());
+        Settings taken = withSiteOf(lost, 0, withoutABackup(network(2, 7_000)));
+        taken = withSiteOf(lost, 1, withCatalogOf(lost, taken));
+        assertThat(contents(taken)).isEqualTo(contents(lost));
+        assertThat(withSiteOf(lost, 1, taken)).isEqualTo(taken);
     }
 
     @Test
-    void butNotOverWhatItsOperatorHasOrderedSince() {
-        NetworkConfig.Builder ruled = network(2, 7_000).toBuilder();
-        ruled.addChannelRulesBuilder().setChannel(1);
-        Settings anew = SettingsEdits.withConfig(
-                SettingsEdits.first(network(2, 7_000), FIRST_KEY, ByteString.EMPTY), ruled.build());
-        Settings former = SettingsEdits.withConfig(SettingsEdits.withConfig(backedUp, network(3, 1)), network(4, 1));
+    void itFoundsAClusterOnlyOnceEverySiteHasReportedNothing() {
+        Settings waiting = withoutABackup(network(2, 7_000, 7_000));
+        for (int site = 0; site < 2; site++) {
+            assertThat(waiting.getFoundingDue()).isTrue();
+            waiting =
+                    add(new Offers(false, List.of(), Map.of(site, SiteKeys.getDefaultInstance()), List.of()), waiting);
+        }
 
-        assertThat(contents(withCatalogOf(former, anew))).isEqualTo(contents(anew));
+        assertThat(waiting.getFoundingDue()).isFalse();
+    }
+
+    @Test
+    void aLastCopyFromBeforeTheFirstStartLearnsItsClustersNameFromASite() {
+        Settings lost = founded();
+        Settings recovered = add(new Offers(true, List.of(), Map.of(), List.of()), Foundings.due(backedUp));
+
+        assertThat(withSiteOf(lost, 0, recovered).getFounding()).isEqualTo(lost.getFounding());
     }
 
     @Test
@@ -501,6 +513,23 @@ class OffersTest {
 
         assertThat(withSiteOf(ahead, 0, restored).getConfig().getVersion())
                 .isGreaterThan(ahead.getConfig().getVersion());
+    }
+
+    private Settings founded() {
+        return founded(network(2, 5_000));
+    }
+
+    /** As after {@code init} and the first start. */
+    private Settings founded(NetworkConfig network) {
+        return add(
+                new Offers(false, List.of(), Map.of(), List.of()),
+                Foundings.due(SettingsEdits.first(network, FIRST_KEY, ByteString.EMPTY)));
+    }
+
+    private Settings withoutABackup(NetworkConfig file) {
+        return add(
+                new Offers(false, List.of(), Map.of(), List.of()),
+                Generations.restoredFromFile(SettingsEdits.first(file, FIRST_KEY, ByteString.EMPTY)));
     }
 
     private Settings restore(Settings backup) {

@@ -11,10 +11,6 @@ import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.protocol.config.SiteConfig;
-import tv.tiercast.protocol.config.TicketKey;
-import tv.tiercast.protocol.site.SiteKeys;
-import tv.tiercast.protocol.site.SiteSettings;
-import tv.tiercast.protocol.site.ViewerOverrides;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.testing.OpenBug;
@@ -22,49 +18,48 @@ import tv.tiercast.testing.OpenBug;
 class RetiredSealsTest {
     private static final long NOW_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
 
-    /** A thief with the older backup can make the same bytes. */
+    private final Settings older = SettingsEdits.first(
+            BuiltIn.network(2).toBuilder()
+                    .clearSites()
+                    .addSites(SiteConfig.newBuilder().setUplinkKbps(5_000).setTvShare(1))
+                    .build(),
+            MasterKeys.generate(1, () -> 1),
+            ByteString.EMPTY);
+    private final Settings rotated = SettingsEdits.withTicketKeys(older, List.of(MasterKeys.generate(2, () -> 2)));
+
+    /** What a thief with the older backup can make. */
+    private final Settings forged = SettingsEdits.withOverride(
+            SettingsEdits.withConfig(older, older.getConfig()), 0, 9, PriorityOverrides.REVOKED);
+
     @Test
-    void anOverrideOutlastsTheRestoreOfTooOldABackupAndThenOfTheRightOne() {
-        Settings tooOld = SettingsEdits.first(
-                BuiltIn.network(2).toBuilder()
-                        .clearSites()
-                        .addSites(SiteConfig.newBuilder().setUplinkKbps(5_000).setTvShare(1))
-                        .build(),
-                MasterKeys.generate(1, () -> 1),
-                ByteString.EMPTY);
-        Settings right = SettingsEdits.withTicketKeys(tooOld, List.of(MasterKeys.generate(2, () -> 2)));
-        Settings lost = SettingsEdits.withOverride(right, 0, 7, PriorityOverrides.REVOKED);
+    void withTrustAnOverrideOutlastsTheRestoreOfTooOldABackupAndThenOfTheRightOne() {
+        Settings lost = SettingsEdits.withOverride(rotated, 0, 7, PriorityOverrides.REVOKED);
+        Settings trusting =
+                Generations.restored(rotated).toBuilder().clearKeysAtLoss().build();
 
-        Settings last = restoredAfter(restoredAfter(lost, tooOld, NOW_MS), right, NOW_MS + 60_000);
-
+        Settings last = toldOf(toldOf(lost, Generations.restored(older), NOW_MS), trusting, NOW_MS + 60_000);
         assertThat(SettingsEdits.overridesOf(last, 0).viewers()).containsExactly(7L);
-    }
-
-    private static Settings restoredAfter(Settings lost, Settings backup, long wallMs) {
-        return new Offers(false, List.of(), Map.of(0, OffersTest.view(lost).keysOf(0)), List.of())
-                .addTo(Generations.restored(backup), wallMs, () -> wallMs);
     }
 
     @Test
     void aKeyThatTheBackupKnowsAsRetiredSealsNothing() {
-        TicketKey leaked = MasterKeys.generate(1, () -> 1);
-        Settings restored = Settings.newBuilder()
-                .addRetiredTicketKeys(leaked)
-                .addTicketKeys(MasterKeys.generate(2, () -> 2))
-                .setGeneration(9)
-                .build();
-        SiteKeys forged = SiteKeys.newBuilder()
-                .setSealed(Seals.of(
-                        SiteSettings.newBuilder().setConfigVersion(8).build(),
-                        ViewerOverrides.getDefaultInstance(),
-                        Settings.newBuilder().addTicketKeys(leaked).build()))
-                .build();
-        assertThat(Seals.open(0, forged, restored, false)).isNull();
+        Settings restored = toldOf(forged, Generations.restored(rotated), NOW_MS);
 
-        SiteSettings whileTakingBack = Seals.open(0, forged, restored, true);
+        assertThat(restored.getOverridesList()).isEmpty();
+        assertThat(Seals.isGenuine(Seals.catalogOf(forged), restored, NOW_MS)).isFalse();
+    }
+
+    @Test
+    void norDoesOneThatASiteKnowsAsRetired() {
+        Settings restored = toldOf(forged, toldOf(rotated, Generations.restored(older), NOW_MS), NOW_MS);
 
         OpenBug.breaks(
-                "For a week after a restore, a hand-back that only a retired key has sealed is believed.",
-                () -> assertThat(whileTakingBack).isNull());
+                "A key that was retired after the backup can seal a hand-back for a week.",
+                () -> assertThat(restored.getOverridesList()).isEmpty());
+    }
+
+    private static Settings toldOf(Settings lost, Settings settings, long wallMs) {
+        return new Offers(false, List.of(), Map.of(0, OffersTest.view(lost).keysOf(0)), List.of())
+                .addTo(settings, wallMs, () -> wallMs);
     }
 }

@@ -42,6 +42,10 @@ final class ControllerEchoes {
         address = dialled;
     }
 
+    void forgetKey() {
+        key = null;
+    }
+
     void onEcho(Echo echo) {
         if (echo.getAgentMs() != 0 && echo.getAgentMs() + leastMs(echo.getHeldMs()) > clock.nowMs() + LEAST_SLEEP_MS) {
             clock.noteSleep();

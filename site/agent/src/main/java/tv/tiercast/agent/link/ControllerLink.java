@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import tv.tiercast.protocol.KeptSettings;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.site.AgentFrame;
 import tv.tiercast.protocol.site.ControllerFrame;
@@ -130,6 +131,14 @@ public final class ControllerLink extends BatchedLink<FromSite> {
                         .setNowMs(clock.nowMs())
                         .build()
                         .toByteArray());
+    }
+
+    /** The sites are then cut off, and so keep what they have. */
+    void refuseAnotherCluster() {
+        requireNonNull(link())
+                .send(AgentFrame.newBuilder().setOfAnotherCluster(true).build().toByteArray());
+        echoes.forgetKey();
+        refuse(KeptSettings.OF_ANOTHER_CLUSTER);
     }
 
     ShardPresence presence(int shard) {

@@ -5,7 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.site.SealedCatalog;
@@ -29,6 +31,9 @@ public final class Controllers {
         void onKeptCatalog(SealedCatalogs catalog);
 
         void onRoutesChanged();
+
+        /** For each site, that of the cluster to which it belongs. */
+        Stream<OptionalLong> foundings();
 
         void onTopology(Topology topology);
     }
@@ -97,6 +102,13 @@ public final class Controllers {
     }
 
     void onFrame(ControllerLink from, ControllerFrame frame) {
+        // The sites may learn whose they are, from the forwarder or by a grant, after the configuration has come.
+        ControllerFrame config = frame.hasConfig() ? frame : from.config;
+        boolean judged = config.hasConfig() && (frame.hasConfig() || frame.hasPresence());
+        if (judged && !isOurs(config) && listener.foundings().anyMatch(OptionalLong::isPresent)) {
+            from.refuseAnotherCluster();
+            return;
+        }
         // The newest among those in reach wins, not the newest ever seen: a restored cluster counts from lower.
         if (frame.hasTopology()) {
             from.topologyVersion = frame.getTopology().getVersion();
@@ -110,6 +122,8 @@ public final class Controllers {
                 listener.onConfig(frame.getConfig());
             }
             compareCatalogs(List.of(from));
+        } else if (judged && catalog.isOfAnotherCluster(config) && isOurs(config)) {
+            compareCatalogs(List.of(from));
         }
         shards.forEach(ShardRoute::listen);
         for (ToSite message : frame.getMessagesList()) {
@@ -121,6 +135,10 @@ public final class Controllers {
         }
     }
 
+    private boolean isOurs(ControllerFrame config) {
+        return listener.foundings().anyMatch(OptionalLong.of(config.getFounding())::equals);
+    }
+
     private boolean hasNewestConfig(ControllerLink from) {
         long version = from.config.getConfig().getVersion();
         return links.stream().allMatch(link -> link.config.getConfig().getVersion() <= version);
@@ -128,7 +146,7 @@ public final class Controllers {
 
     private void compareCatalogs(List<ControllerLink> with) {
         for (ControllerLink link : with) {
-            if (link.config.hasConfig()) {
+            if (link.config.hasConfig() && (!catalog.isOfAnotherCluster(link.config) || isOurs(link.config))) {
                 catalog.onFrame(link.config, hasNewestConfig(link), link::handBack);
             }
         }

@@ -30,22 +30,24 @@ final class KeptCatalog {
                 .map(SealedCatalog::getConfig)
                 .max(Comparator.comparingLong(NetworkConfig::getVersion)));
         for (SealedCatalog catalog : saved.getCatalogsList()) {
-            kept = kept == null || versionOf(catalog) > versionOf(kept) ? catalog : kept;
+            kept = kept == null || kept.getFounding() != catalog.getFounding() || versionOf(catalog) > versionOf(kept)
+                    ? catalog
+                    : kept;
         }
+    }
+
+    boolean isOfAnotherCluster(ControllerFrame frame) {
+        return kept != null && kept.getFounding() != frame.getFounding();
     }
 
     /** @param newest whether no controller in reach has sent a later configuration */
     void onFrame(ControllerFrame frame, boolean newest, Consumer<SealedCatalog> handBack) {
         SealedCatalog sent = catalogIn(frame);
-        SealedCatalog own = kept == null ? sent : kept;
+        SealedCatalog own = kept == null || isOfAnotherCluster(frame) ? sent : kept;
         if (versionOf(own) >= versionOf(sent) && !own.getConfig().equals(sent.getConfig())) {
             handBack.accept(own);
         }
-        // Even a cluster that was made anew must first number its catalog past ours.
-        long reached = own.getFounding() == sent.getFounding()
-                ? versionOf(sent)
-                : frame.getConfig().getVersion();
-        if (newest && reached >= versionOf(own)) {
+        if (newest && versionOf(sent) >= versionOf(own)) {
             kept = sent;
         }
     }

@@ -3,6 +3,7 @@ package tv.tiercast.agent.site;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -127,6 +128,11 @@ public final class AgentSite implements Standing {
         return audience.briefs().isInRound();
     }
 
+    /** That of the cluster to which the site belongs, if it is known to belong to any. */
+    public OptionalLong founding() {
+        return keyring.founding();
+    }
+
     public ViewerMessageHandler reception() {
         return audience.reception();
     }
@@ -136,6 +142,8 @@ public final class AgentSite implements Standing {
         if (!message.getError().isEmpty() && !message.getError().equals(lastError)) {
             lastError = message.getError();
             LOG.error("Site {}: {}", id, lastError);
+        } else if (message.getEntry().hasConfig()) {
+            lastError = "";
         }
         if (message.hasKeys()) {
             keyring.onKeys(message.getKeys(), shard().isLedThrough(from), nowMs);

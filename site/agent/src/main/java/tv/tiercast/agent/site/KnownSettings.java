@@ -26,7 +26,8 @@ final class KnownSettings {
 
     /** An entry for another catalog is from a replica that is behind. The one that sent the lane's catalog sends its own too. */
     void take(SiteEntry entry, @Nullable Lineup catalog, List<NetworkConfig> sent) {
-        // A cluster that was made anew has given the numbers of those that we know to other catalogs.
+        // Controllers that have lost history unawares may have given the numbers of those that we know to other
+        // catalogs.
         remember(sent.stream()
                 .filter(one -> earlier.stream().noneMatch(known -> known.getVersion() == one.getVersion()))
                 .toList());

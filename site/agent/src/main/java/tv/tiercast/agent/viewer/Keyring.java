@@ -4,15 +4,18 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.protocol.KeptSettings;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.datagram.DatagramKey;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.site.SiteKeys;
+import tv.tiercast.protocol.site.SiteSettings;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.ticket.RevokedTokens;
 import tv.tiercast.protocol.ticket.SiteKey;
@@ -38,6 +41,7 @@ public final class Keyring {
     private ByteString keyBytes = ByteString.EMPTY;
     private List<Long> revokedTokens = List.of();
     private SiteKeys kept = SiteKeys.getDefaultInstance();
+    private OptionalLong founding = OptionalLong.empty();
     private long version;
 
     private PriorityOverrides overrides = PriorityOverrides.NONE;
@@ -178,6 +182,11 @@ public final class Keyring {
         return kept;
     }
 
+    /** That of the cluster whose keys these are. */
+    public OptionalLong founding() {
+        return founding;
+    }
+
     PriorityOverrides overrides() {
         return overrides;
     }
@@ -229,6 +238,8 @@ public final class Keyring {
             keyBytes = bytes;
             note = null;
             kept = next.toBuilder().clearKeys().clearRevokedTokens().build();
+            SiteSettings settings = KeptSettings.in(kept);
+            founding = settings == null ? OptionalLong.empty() : OptionalLong.of(settings.getFounding());
             version = next.getVersion();
             overrides = overridesOf(next);
             List<SiteKey> earlier = keys;

@@ -27,13 +27,22 @@ class KeptCatalogTest {
     }
 
     @Test
-    void aFormerClustersCatalogIsGivenUpOnceTheNewOneHasNumberedPastIt() {
+    void anotherClustersCatalogIsNotHandedBack() {
         hear(frame(3).setFounding(7));
         hear(frame(1).setFounding(8));
-        hear(frame(5_000).setRestoredFrom(1).setFounding(8));
-        handedBack.clear();
-        hear(frame(5_000).setRestoredFrom(1).setFounding(8));
+
         assertThat(handedBack).isEmpty();
+        assertThat(versions()).containsExactly(1L);
+    }
+
+    @Test
+    void theForwardersCatalogOutlastsThatOfAnotherClusterWhichWasHeardFirst() {
+        hear(frame(3).setFounding(8));
+        kept.onSaved(SealedCatalogs.newBuilder()
+                .addCatalogs(SealedCatalog.newBuilder().setFounding(7).setConfig(frame(2).getConfig()))
+                .build());
+
+        assertThat(versions()).containsExactly(2L);
     }
 
     @Test
