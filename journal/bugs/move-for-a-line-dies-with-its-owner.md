@@ -1,6 +1,6 @@
 # A stored move down for a viewer's line dies with its owner
 
-**Found by** the project's own tests, when they were moved to the chain. It is open.
+**Found by** the project's own tests, when they were moved to the chain.
 
 **How it shows.** The owner dies between the storing and the delivery of the move. Its successor makes the move again once it has measured the viewer, within 4 s. Release 0.5.0 delivered the stored move within 200 ms.
 
@@ -20,4 +20,7 @@ The test below then passed, and so did the chain's fuzzer and the simulation's u
 By reading, the finding comes from the rule that an opening has no measurements, so that it may lower nobody for a line. Both checkers rest on that. We would have had to loosen them, to mend under 9 ms of a window of seconds.
 The late move costs time, and gives no wrong answer. A fix that is worth having would hand the reports to the standby, or have a viewer repeat its last ones to a new owner.
 
-**Test.** `LateRecordsTest.aMoveDownThatWentWithItsOwnerIsMadeAgainOnceTheViewerIsMeasured` demands the 200 ms again, as an expected failure, and the 4 s as before.
+**Fix.** The owner [passes the reports](../passing-reports-on.md) behind the move to its standbys as it plans it. The successor makes the move in an ordinary record after its opening, so no checker changes, and it does not matter whether the first was stored.
+A site without a standby has nobody to pass them to. Its restarted agent must measure the viewer first, since it cannot tell how old a stored move's reports are.
+
+**Test.** `LateRecordsTest.aMoveDownThatWentWithItsOwnerIsMadeAgainAtOnce` demands the 200 ms that had been an expected failure.

@@ -1,6 +1,6 @@
 # A viewer behind a NAT does not hear a new owner
 
-**Found by** the project's own records. It is open.
+**Found by** the project's own records. It is fixed for every viewer that can be told of the new owner and checks in. The rest is a limit.
 
 **How it shows.** The owner dies, and another agent delivers a move. A viewer behind a NAT that has never written to that agent does not hear of it. Either its client does not check in, or the agent started only after the site's only one had died.
 
@@ -16,6 +16,9 @@ The argument in full: the viewer learns of a move only from a datagram that its 
 | Was given a spare agent's address, and that agent starts after the only one has died | It finds that within 25 s. |
 | Was offline for the two notices of a new standby, which came a second apart | **It was stranded,** unless it said Hello again first, which can take 400 s. |
 
-The second notice now waits until the viewer has been heard after the first, which costs no further datagram. `InheritedFactsTest` has all three, and the last fails without the fix. Two separate losses of a notice still leave a viewer ignorant until its next Hello.
+The second notice now waits until the viewer has been heard after the first, which costs no further datagram. `InheritedFactsTest` has all three, and the last fails without the fix.
 
-**Tests.** `InheritedFactsTest.aViewerBehindANatThatHasNotCheckedInHearsTheNewOwner` and `aViewerBehindANatHearsTheAgentThatReplacesItsOnlyOne` are expected to fail.
+**Lost notices.** Two losses still left a viewer ignorant until its next Hello, since nothing confirms a notice. The check-in is that confirmation, but only the standby sees it. So every 10 s the standby now lists the members that have never checked in, and the owner names it to them again.
+That needs no change in clients. A client that never checks in costs one datagram every 10 s.
+
+**Tests.** `InheritedFactsTest.soDoesOneThatWasHeardMeanwhileAndLostEveryNotice` has the fix. `aViewerBehindANatThatHasNotCheckedInIsRedirectedFromTheOldAddress` and `soIsOneWhoseOnlyAgentWasReplacedAtAnotherAddress` hold the limit: the NAT lets in nothing at all, the session stays, and an agent at the old address ends it.

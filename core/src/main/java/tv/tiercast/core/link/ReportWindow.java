@@ -1,5 +1,7 @@
 package tv.tiercast.core.link;
 
+import java.util.stream.LongStream;
+
 /**
  * A viewer's newest four reports, each packed into a long. Only the fresh ones are ground for a move.
  * {@link LossWindow} and {@link LinkFilter} extend it to share its row.
@@ -28,6 +30,7 @@ abstract class ReportWindow extends PackedRow {
     private static final int MAX_KBPS = (1 << 24) - 1;
     private static final int MAX_BURST = 0xFFFF;
     private static final long PRESENT = 1L << 62;
+    private static final int SAVED_PER_REPORT = 5;
 
     static final Layout LAYOUT = new Layout();
     private static final int NEWEST_MS = LAYOUT.addCells(1);
@@ -88,6 +91,27 @@ abstract class ReportWindow extends PackedRow {
     /** Drops the reports that were measured before this time. */
     public final void forgetBefore(long measuredMs) {
         keep(count(measuredMs + MAX_AGE_MS));
+    }
+
+    /** The fresh reports from after {@code sinceMs}, for {@link #restoreReports} on another clock. */
+    public final long[] saveReports(long sinceMs, long nowMs) {
+        LongStream.Builder saved = LongStream.builder().add(get(SLOW_GAPS)).add(get(ARRIVAL_AGE_MS));
+        for (int i = count(Math.max(nowMs, sinceMs + 1 + MAX_AGE_MS)) - 1; i >= 0; i--) {
+            saved.add(nowMs - measuredMs(i)).add(packed(i) & (CAPACITY | OVERFLOW));
+            saved.add(kbps(i)).add(lossPpm(i)).add(burstPackets(i));
+        }
+        return saved.build().toArray();
+    }
+
+    /** Takes what {@link #saveReports} gave at that time, unless it has a later report already. */
+    public final void restoreReports(long[] saved, long savedMs) {
+        for (int at = 2; at + SAVED_PER_REPORT <= saved.length; at += SAVED_PER_REPORT) {
+            long atMs = savedMs - saved[at];
+            if (add(atMs, atMs + saved[1], saved[at + 1], (int) saved[at + 2], (int) saved[at + 3], (int)
+                    saved[at + 4])) {
+                set(SLOW_GAPS, (int) saved[0]);
+            }
+        }
     }
 
     private void keep(int count) {

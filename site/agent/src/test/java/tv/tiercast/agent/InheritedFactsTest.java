@@ -14,7 +14,6 @@ import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
-import tv.tiercast.testing.OpenBug;
 
 /** What a new owner knows of a viewer must be what the last one knew, or else change nothing. */
 class InheritedFactsTest {
@@ -98,6 +97,29 @@ class InheritedFactsTest {
         rig.run(18_000);
 
         assertHearsOfAMoveAfterATakeover();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6_000, 100_000})
+    void soDoesOneThatWasHeardMeanwhileAndLostEveryNotice(int deafMs) {
+        viewer.behindNat = true;
+        viewer.deaf = true;
+        rig.startStandby("standby", SECOND);
+        rig.run(deafMs);
+        viewer.deaf = false;
+        rig.run(18_000);
+
+        assertHearsOfAMoveAfterATakeover();
+    }
+
+    @Test
+    void aViewerThatHasCheckedInGetsNoMoreNotices() {
+        checkIn();
+        rig.run(1_000);
+        int unasked = viewer.received - viewer.checkIns.size();
+        rig.run(100_000);
+
+        assertThat(viewer.received - viewer.checkIns.size()).isEqualTo(unasked);
     }
 
     @Test
@@ -218,12 +240,11 @@ class InheritedFactsTest {
                 20_000,
                 () -> rig.controllers.ledger.owner().getViewerAddress().equals(SECOND.toString()));
         rig.run(2_000);
+        int received = viewer.received;
         rig.controllers.declare(800);
         rig.await("the delivery", 2_000, () -> rig.holdings.get(1L).getKbps() == 800);
         rig.run(60_000);
-        OpenBug.breaks(
-                "A viewer behind a NAT does not hear an owner to which it has never written.",
-                () -> assertThat(viewer.assignment.getKbps()).isEqualTo(800));
+        assertThat(viewer.received).as("datagrams that its NAT has let in").isEqualTo(received);
         assertThat(rig.holdings).containsKey(1L);
 
         rig.agent.restart();

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.simulator.Machine;
-import tv.tiercast.testing.OpenBug;
 
 /** A stored record is delivered only while its measurements are fresh and its load fits. */
 class LateRecordsTest extends SiteThatPlans {
@@ -98,18 +97,45 @@ class LateRecordsTest extends SiteThatPlans {
         assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS);
     }
 
-    @Test
-    void aMoveDownThatWentWithItsOwnerIsMadeAgainOnceTheViewerIsMeasured() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMoveDownThatWentWithItsOwnerIsMadeAgainAtOnce(boolean stored) {
         startStandby();
-        rig.narrowLine(viewer, 800);
-        viewer.bandwidthKbps = 1_000;
+        controllers.settlesRequests = stored;
+        planAMoveDown();
         rig.agent.kill();
-        rig.run(200);
+        controllers.settlesRequests = true;
 
-        OpenBug.breaks(
-                "A move down for a viewer's line that is stored but not delivered dies with its owner.",
-                () -> assertThat(viewer.assignment.getKbps()).isEqualTo(800));
-        awaitTold(800, 3_800);
+        awaitTold(800, 200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butNotOnReportsThatHaveWaitedForTheStandby(boolean sleeps) {
+        Machine standby = startStandby();
+        planAMoveDown();
+        viewer.reporting = false;
+        rig.agent.kill();
+
+        standStill(standby, sleeps, 3_000);
+        rig.run(8_000);
+
+        assertThat(controllers.ledger.owner().getViewerAddress()).isEqualTo(STANDBY.toString());
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS);
+    }
+
+    @Test
+    void withoutAStandbyItIsMadeAgainOnceTheViewerIsMeasured() {
+        planAMoveDown();
+        rig.agent.restart();
+
+        awaitTold(800, 5_000);
+    }
+
+    /** Returns as its record reaches the controllers. */
+    private void planAMoveDown() {
+        viewer.bandwidthKbps = 1_000;
+        rig.await("the move to be planned", 8_000, () -> movesTo(800) > 0);
     }
 
     @Test
@@ -244,8 +270,12 @@ class LateRecordsTest extends SiteThatPlans {
     }
 
     private long raises() {
+        return movesTo(RAISED_KBPS);
+    }
+
+    private long movesTo(int kbps) {
         return controllers.proposed().stream()
-                .filter(record -> record.getChangesList().stream().anyMatch(change -> change.getKbps() == RAISED_KBPS))
+                .filter(record -> record.getChangesList().stream().anyMatch(change -> change.getKbps() == kbps))
                 .count();
     }
 }

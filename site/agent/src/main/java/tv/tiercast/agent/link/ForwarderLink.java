@@ -38,6 +38,9 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
     /** The best estimate of the offset is kept no longer, since either clock may be slewed or may have slept. */
     private static final long OFFSET_LIFE_US = 1_000_000;
 
+    /** If the forwarder's clock gains more than this at once, ours may have stood still. */
+    private static final long LEAP_US = 250_000;
+
     /** Hears the forwarder. */
     public interface Listener {
         void onForwarderLink(boolean up);
@@ -65,6 +68,7 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
     private boolean clockKnown;
     private long offsetUs;
     private long offsetAtUs;
+    private long inStepSinceUs;
 
     public ForwarderLink(SiteClock clock, Listener listener) {
         super(Identity.Role.FORWARDER, clock);
@@ -119,6 +123,11 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
     /** A time on the forwarder's clock that is no later than this site time. */
     public long timeUs(long siteMs) {
         return Math.max(0, siteMs * 1_000 + offsetAt(siteMs * 1_000));
+    }
+
+    /** Earlier site times may be longer ago than this lane's clock says. */
+    public long inStepSinceMs() {
+        return Math.max(inStepSinceUs / 1_000, clock.sleptUntilMs());
     }
 
     /** As {@link #timeUs}, for when a measurement expires. It is long past if our clock has stood still since. */
@@ -191,6 +200,7 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
         onRevocations(events.getRevocationsList());
         long boundUs = events.getNowUs() - nowUs;
         if (!clockKnown || boundUs > offsetAt(nowUs) || nowUs - offsetAtUs > OFFSET_LIFE_US) {
+            inStepSinceUs = clockKnown && boundUs - offsetAt(nowUs) <= LEAP_US ? inStepSinceUs : nowUs;
             clockKnown = true;
             offsetUs = boundUs;
             offsetAtUs = nowUs;

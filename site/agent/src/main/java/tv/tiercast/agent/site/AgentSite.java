@@ -89,7 +89,7 @@ public final class AgentSite implements Standing {
         keyring = new Keyring(id, lane.clock()::wallMs);
         keyHandover = new KeyHandover(keyring);
         audience = new Audience(id, keyring, lane.viewers(), this);
-        briefings = new Briefings(id, audience.briefs(), lane.forwarder());
+        briefings = new Briefings(id, audience, lane.forwarder());
         claimer = new OwnershipClaimer(ownership, ownerDetector, briefings, lane, failure.count() == 0);
         figures = new FigureReports(this, id);
         records = new SiteRecords(this);
@@ -166,6 +166,7 @@ public final class AgentSite implements Standing {
 
     public void onForwarderLink(boolean up) {
         ownerDetector.onRoster(null, lane.clock().nowMs());
+        audience.passedReports().forget();
         records.takeForwarderLink(up);
         wake();
     }
@@ -288,8 +289,12 @@ public final class AgentSite implements Standing {
         surveyAtMs += ((nowMs - surveyAtMs) / PERIOD_MS + 1) * PERIOD_MS;
         link.onPeriod();
         vitals.onStalls(concerns.reviewStalls(ownership.owned() ? records.stalls.concerns(nowMs) : List.of()));
+        audience.passedReports().dropExpired(nowMs);
         if (!ownership.owned()) {
             audience.standBy(PERIOD_MS);
+            if (!ownerDetector.ownerIsAlive()) {
+                audience.passedReports().passAllOn(nowMs);
+            }
         } else if (caughtUp && !keyring.isEmpty() && connected) {
             audience.run(PERIOD_MS, nowMs);
             figures.onPeriod();
@@ -313,6 +318,7 @@ public final class AgentSite implements Standing {
         audience.advance(nowMs);
         ownerDetector.advance(shard(), records.hasHandedBack(), nowMs);
         briefings.advance(ownerDetector.listeners(), nowMs);
+        briefings.passReports(ownerDetector.hasColleagues(), nowMs);
     }
 
     /** How often to ask for the site, while another agent has it or none. */
@@ -371,6 +377,7 @@ public final class AgentSite implements Standing {
             onGained(owner, before, nowMs);
         } else if (turn == SiteOwnership.Turn.LOST) {
             caughtUp = false;
+            audience.passedReports().passAllOn(nowMs);
         }
         Owner other = ownership.other();
         if (!other.equals(before) && !other.getViewerAddress().equals(lane.viewerAddress())) {

@@ -2,10 +2,12 @@ package tv.tiercast.agent.site;
 
 import java.util.List;
 import tv.tiercast.agent.link.ForwarderLink;
+import tv.tiercast.agent.viewer.Audience;
 import tv.tiercast.agent.viewer.ViewerBriefs;
 import tv.tiercast.protocol.forwarder.ForwarderCall;
 import tv.tiercast.protocol.standby.Briefing;
 import tv.tiercast.protocol.standby.ViewerBrief;
+import tv.tiercast.protocol.standby.ViewerReports;
 
 /** Sends the owner's briefings, and takes them as a standby. */
 final class Briefings {
@@ -16,6 +18,7 @@ final class Briefings {
     private static final long ROUND_PATIENCE_MS = 3_000;
 
     private final int site;
+    private final Audience audience;
     private final ViewerBriefs viewers;
 
     private final ForwarderLink forwarder;
@@ -26,9 +29,10 @@ final class Briefings {
     private long roundEndedFor;
     private long roundHeardMs = Long.MAX_VALUE;
 
-    Briefings(int site, ViewerBriefs viewers, ForwarderLink forwarder) {
+    Briefings(int site, Audience audience, ForwarderLink forwarder) {
         this.site = site;
-        this.viewers = viewers;
+        this.audience = audience;
+        this.viewers = audience.briefs();
 
         this.forwarder = forwarder;
     }
@@ -42,23 +46,32 @@ final class Briefings {
         }
         List<Long> heard = viewers.takeHeard();
         if (!heard.isEmpty()) {
-            forwarder.send(ForwarderCall.newBuilder()
-                    .setSite(site)
-                    .setBrief(Briefing.newBuilder().addAllHeard(heard))
-                    .build());
+            send(Briefing.newBuilder().addAllHeard(heard));
         }
         List<ViewerBrief> briefs = viewers.next(nowMs);
         if (listeners != 0 && (nowMs >= dueMs || !briefs.isEmpty())) {
             dueMs = (nowMs / PERIOD_MS + 1) * PERIOD_MS; // with the lane's other sites, in one frame
-            forwarder.send(ForwarderCall.newBuilder()
-                    .setSite(site)
-                    .setBrief(Briefing.newBuilder()
-                            .addAllViewers(briefs)
-                            .setCountedMs(viewers.takeCountedMs())
-                            .setListeners(listeners)
-                            .setMore(viewers.isInRound()))
-                    .build());
+            send(Briefing.newBuilder()
+                    .addAllViewers(briefs)
+                    .setCountedMs(viewers.takeCountedMs())
+                    .setListeners(listeners)
+                    .setMore(viewers.isInRound()));
         }
+    }
+
+    void passReports(boolean anyListener, long nowMs) {
+        while (!audience.passedReports().isIdle()) {
+            List<ViewerReports> reports = audience.passedReports().next(anyListener, forwarder.inStepSinceMs(), nowMs);
+            if (reports.isEmpty()) {
+                return;
+            }
+            send(Briefing.newBuilder().addAllReports(reports).setSavedUs(forwarder.timeUs(nowMs)));
+        }
+    }
+
+    private void send(Briefing.Builder briefing) {
+        forwarder.send(
+                ForwarderCall.newBuilder().setSite(site).setBrief(briefing).build());
     }
 
     long nextDueMs() {
@@ -66,9 +79,11 @@ final class Briefings {
     }
 
     void take(Briefing briefing, boolean owned, long nowMs) {
+        audience.passedReports().take(briefing.getReportsList(), briefing.getSavedUs(), nowMs);
         if (owned) {
             briefing.getHeardList().forEach(viewers::onHeardByStandby);
-        } else if (briefing.getHeardCount() == 0) {
+            briefing.getUnmetList().forEach(viewer -> audience.onUnmetByStandby(viewer, nowMs));
+        } else if (briefing.getListeners() != 0) {
             takeOwners(briefing, nowMs);
         }
     }
@@ -76,6 +91,10 @@ final class Briefings {
     private void takeOwners(Briefing briefing, long nowMs) {
         viewers.followCount(briefing.getCountedMs());
         briefing.getViewersList().forEach(brief -> viewers.take(brief, nowMs));
+        List<Long> unmet = viewers.takeUnmet(nowMs);
+        if (!unmet.isEmpty()) {
+            send(Briefing.newBuilder().addAllUnmet(unmet));
+        }
         roundEndedFor = briefing.getMore() ? 0 : briefing.getListeners();
         roundHeardMs = briefing.getMore() ? nowMs : roundHeardMs;
     }

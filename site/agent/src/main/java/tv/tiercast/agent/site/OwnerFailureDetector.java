@@ -290,6 +290,11 @@ final class OwnerFailureDetector implements AgentAddresses {
         return next != null && next.getLaneId() != lane.id() && next.getInTouch() ? next : null;
     }
 
+    /** Whether the forwarder hears any other agent. */
+    boolean hasColleagues() {
+        return colleagues != null && colleagues.alive().size() > (aliveSinceMs == NEVER ? 0 : 1);
+    }
+
     /** A fingerprint of the agents that we must brief; 0 if there is none. */
     long listeners() {
         return listeners;

@@ -66,6 +66,7 @@ final class SiteRecords {
     private Shortage shortage = Shortage.NONE;
     private long countedBudgetKbps;
     private long recountMs;
+    private long snapshotSentMs;
 
     /** New overrides have left viewers misranked, and their caller waits to hear that this has ended. */
     private boolean awaitedRanks;
@@ -283,6 +284,10 @@ final class SiteRecords {
         return inTurn;
     }
 
+    void onSnapshotSent(long nowMs) {
+        snapshotSentMs = nowMs;
+    }
+
     void onCutSent(Ledger cut) {
         cuts.onSent(cut);
     }
@@ -298,6 +303,10 @@ final class SiteRecords {
         long nowMs = site.lane.clock().nowMs();
         told.follow(opened, false, nowMs);
         site.audience.onOpened(opened, nowMs);
+        // The forwarder's confirmation bears a time from after the opening was sent.
+        site.audience
+                .passedReports()
+                .inherit(snapshotSentMs, site.lane.forwarder().timeUs(nowMs + 1));
         inputs.onOpened(opened.owner());
         inputs.survey(told.version(), nowMs);
         summaryDue = true;

@@ -183,6 +183,9 @@ final class StewardsWorld implements SiteWorld {
 
     @Override
     public void send(ForwarderCall call) {
+        if (call.getInstall().hasSnapshot()) {
+            records.onSnapshotSent(nowMs());
+        }
         lane.forwarder().send(call);
         if (InstallValidator.isEarlyCut(call.getInstall())) {
             CutStage.PLANNED.reachedBy(site.id);

@@ -26,6 +26,7 @@ public final class Audience {
     private final PriorityKeeper priorities;
     private final StandbyAnnouncer standbyAnnouncer;
     private final ViewerBriefs briefs;
+    private final PassedReports passedReports;
     private final SilenceWatch silence;
     private final LossWatch loss = new LossWatch();
     private final AddressGuard addresses;
@@ -57,7 +58,8 @@ public final class Audience {
                 keyring,
                 site);
         priorities = new PriorityKeeper(sessions, queue, keyring, ladders);
-        surveyor = new Surveyor(lane, ladders, lines, loss.upstream, briefs::repeat);
+        passedReports = new PassedReports(sessions, lane.reports());
+        surveyor = new Surveyor(lane, ladders, lines, loss.upstream, briefs::repeat, passedReports);
     }
 
     public ViewerMessageHandler reception() {
@@ -66,6 +68,15 @@ public final class Audience {
 
     public ViewerBriefs briefs() {
         return briefs;
+    }
+
+    public PassedReports passedReports() {
+        return passedReports;
+    }
+
+    /** For the owner: a standby has never heard from this viewer, so its notices may have been lost. */
+    public void onUnmetByStandby(long viewer, long nowMs) {
+        standbyAnnouncer.nameAgain(viewer, nowMs);
     }
 
     public LossWatch loss() {
@@ -229,7 +240,9 @@ public final class Audience {
 
     /** When there is next something to tell or ask, if no event comes first. */
     public long nextChoreMs() {
-        return queue.isIdle() && briefs.isIdle() ? Math.min(announcer.nextDueMs(), standbyAnnouncer.nextDueMs()) : 0;
+        return queue.isIdle() && briefs.isIdle() && passedReports.isIdle()
+                ? Math.min(announcer.nextDueMs(), standbyAnnouncer.nextDueMs())
+                : 0;
     }
 
     /** Counts time for which the site ran, and asks for the expiry of viewers that were silent throughout. */

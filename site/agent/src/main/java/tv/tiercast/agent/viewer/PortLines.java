@@ -140,14 +140,21 @@ final class PortLines {
 
     /** When the oldest report was measured that says what the session's own line carries. */
     long oldestMeasurementMs(Session session, long nowMs) {
-        long oldestMs = session.filter().oldestMeasurementMs(nowMs);
-        Line line = byPort.get(session.port);
-        if (line != null && line.isLimitedByReports()) {
-            for (Member member : line.members) {
-                oldestMs = Math.min(oldestMs, member.session.filter().oldestMeasurementMs(nowMs));
-            }
+        long oldestMs = nowMs;
+        for (Session witness : witnessesOf(session)) {
+            oldestMs = Math.min(oldestMs, witness.filter().oldestMeasurementMs(nowMs));
         }
         return oldestMs;
+    }
+
+    /** The session, and the others whose reports say what its own line carries. */
+    List<Session> witnessesOf(Session session) {
+        Line line = byPort.get(session.port);
+        return line == null || !line.isLimitedByReports()
+                ? List.of(session)
+                : Stream.concat(Stream.of(session), line.members.stream().map(member -> member.session))
+                        .distinct()
+                        .toList();
     }
 
     private static boolean takesRoom(Session session) {

@@ -67,6 +67,7 @@ public final class Session extends SessionRow {
     long checkInClockId;
     long checkInMs;
     long checkInHeardMs;
+    long passedReportMs;
 
     /** The agent that it may still be writing to, if it has not been heard since a takeover. */
     @Nullable

@@ -18,7 +18,7 @@ import tv.tiercast.runtime.Allowance;
  * viewer over. It goes round at the lane's pace, so that their replies do not hold up those who wait for something.
  */
 final class StandbyAnnouncer {
-    /** A notice is not confirmed, so it is sent twice. The second waits until the viewer is heard, as it may be offline. */
+    /** A notice is sent twice unasked. The second waits until the viewer is heard, as it may be offline. */
     private static final int STANDBY_NOTICES = 2;
 
     /** A viewer that changes agent says Hello, confirms and checks in, so sending it on counts as this many notices. */
@@ -164,6 +164,15 @@ final class StandbyAnnouncer {
             viewer.send(ToViewer.newBuilder()
                     .setStandby(standby.toBuilder().setId(standby.getId() + viewer.fingerprint()))
                     .build());
+        }
+    }
+
+    /** Has a round send this viewer one more notice. */
+    void nameAgain(long viewer, long nowMs) {
+        Session session = sessions.find(viewer);
+        if (session != null && session.standbyNotices >= STANDBY_NOTICES) {
+            session.standbyNotices = STANDBY_NOTICES - 1;
+            dueMs = round < ROUNDS ? dueMs : Math.min(dueMs, nowMs);
         }
     }
 

@@ -34,13 +34,21 @@ final class Surveyor {
     private final PortLines lines;
     private final LongSupplier sleptUntilMs;
     private final Consumer<Session> briefAgain;
+    private final PassedReports passed;
     private final List<Basis> parts = new ArrayList<>(1);
     /** The next part of the round that is under way; 0 if none is. */
     private int nextPart;
 
     private long forgottenBeforeMs;
 
-    Surveyor(ViewerLane lane, Ladders ladders, PortLines lines, UpstreamLoss upstream, Consumer<Session> briefAgain) {
+    Surveyor(
+            ViewerLane lane,
+            Ladders ladders,
+            PortLines lines,
+            UpstreamLoss upstream,
+            Consumer<Session> briefAgain,
+            PassedReports passed) {
+        this.passed = passed;
         this.survey = new LinkSurvey(upstream);
         this.briefAgain = briefAgain;
         this.ladders = ladders;
@@ -59,6 +67,7 @@ final class Surveyor {
             return false;
         }
         forgottenBeforeMs = wokeMs;
+        passed.forget();
         sessions.forEach(session -> session.filter().forgetBefore(wokeMs + 1));
         return true;
     }
@@ -109,8 +118,7 @@ final class Surveyor {
         }
         lines.divide(
                 nowMs + aheadMs,
-                (session, link) ->
-                        listIfChanged(session, session.requestUnderWay() ? unsurveyed(session) : link, listing),
+                (session, link) -> listOnLine(session, session.requestUnderWay() ? unsurveyed(session) : link, listing),
                 listing::addLines);
         listing.setOldestMeasurementMs(Long.MAX_VALUE).setSurveyedVersion(version);
         for (Basis part : parts) {
@@ -138,8 +146,24 @@ final class Surveyor {
             briefAgain.accept(sessions.all().get(slot));
         }
         if (!row.hasPort() || !lines.add(sessions.all().get(slot), link)) {
+            if (callsForMoveDown(row, link)) {
+                passed.passOn(sessions.all().get(slot));
+            }
             listIfChanged(row, link, listing);
         }
+    }
+
+    private void listOnLine(Session session, int link, Survey.Builder listing) {
+        if (callsForMoveDown(session, link)) {
+            lines.witnessesOf(session).forEach(passed::passOn);
+        }
+        listIfChanged(session, link, listing);
+    }
+
+    /** With more loss than at the last survey, a lower tier may score better. */
+    private static boolean callsForMoveDown(SessionRow row, int link) {
+        return LinkState.ceilingKbps(link) < row.kbps()
+                || LinkState.lossLevel(link) > LinkState.lossLevel(Math.max(LinkState.NONE, row.surveyedLink()));
     }
 
     private static int unsurveyed(SessionRow row) {

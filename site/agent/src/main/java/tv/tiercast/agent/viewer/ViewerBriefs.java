@@ -26,6 +26,11 @@ public final class ViewerBriefs {
     private static final int PER_BRIEFING = 256;
     private static final int MAX_PORT = 65_535;
 
+    /** Time for a full lane's viewers to hear of a new standby and check in. */
+    private static final long SEEK_UNMET_EVERY_MS = 10_000;
+
+    private static final int MOST_UNMET = 4_096;
+
     private final int site;
     private final Sessions sessions;
     private final ViewerLane lane;
@@ -38,6 +43,8 @@ public final class ViewerBriefs {
     private List<Long> heard = new ArrayList<>(0);
     private boolean listenedTo;
     private int leftOfRound;
+    private long seekUnmetMs = Long.MAX_VALUE;
+    private int lastSought;
 
     ViewerBriefs(int site, Sessions sessions, ViewerLane lane) {
         this.site = site;
@@ -123,6 +130,28 @@ public final class ViewerBriefs {
         List<Long> taken = heard;
         heard = new ArrayList<>(0);
         return taken;
+    }
+
+    /** For a standby, now and then: members that the owner hears, and that have never checked in here. */
+    public List<Long> takeUnmet(long nowMs) {
+        seekUnmetMs = Math.min(seekUnmetMs, nowMs + SEEK_UNMET_EVERY_MS);
+        if (nowMs < seekUnmetMs) {
+            return List.of();
+        }
+        seekUnmetMs = nowMs + SEEK_UNMET_EVERY_MS;
+        List<Session> all = sessions.all();
+        List<Long> unmet = new ArrayList<>(0);
+        for (int left = all.size(); left > 0 && unmet.size() < MOST_UNMET; left--) {
+            lastSought = (lastSought + 1) % all.size();
+            Session session = all.get(lastSought);
+            if (session.checkInClockId == 0
+                    && session.isMember()
+                    && !session.lostToOwner
+                    && session.endpoint() != null) {
+                unmet.add(session.viewer);
+            }
+        }
+        return unmet;
     }
 
     /** For the owner: a viewer that can reach only a standby is not silent. */

@@ -11,6 +11,7 @@ import tv.tiercast.runtime.BurstSender;
  * @param sleptUntilMs as {@link Entrance#sleptUntilMs}
  * @param notices viewers that may be told, unasked, where an agent is
  * @param briefs viewers that may be described to the standbys
+ * @param reports viewers whose reports may be passed to other agents
  * @param repeats viewers that may be told of a move again
  */
 public record ViewerLane(
@@ -21,6 +22,7 @@ public record ViewerLane(
         CallQuota calls,
         Allowance notices,
         Allowance briefs,
+        Allowance reports,
         Allowance repeats) {
     private static final long NOTICES_PER_S = 20_000;
     private static final long BRIEFS_PER_S = 50_000;
@@ -44,6 +46,7 @@ public record ViewerLane(
                 sleptUntilMs,
                 new CallQuota(),
                 new Allowance(NOTICES_PER_S, BURST_MS),
+                new Allowance(BRIEFS_PER_S, BURST_MS),
                 new Allowance(BRIEFS_PER_S, BURST_MS),
                 new Allowance(REPEATS_PER_S, REPEATS_BURST_MS));
     }
