@@ -1,6 +1,6 @@
 # A request that had been delivered was refused after an old disk
 
-This is open, and traced only in part.
+This is a limit.
 
 **Found by** the `reader`, a model, in one of 606 fresh seeds at `17e30797`: `tiercast simulate --mix lines --seed 640338`. Later code may play that seed differently.
 
@@ -10,3 +10,6 @@ The opening put the viewer back on its former channel, and the request was then 
 **Likely cause.** The confirmation never reached the owner. An owner [plans again what it never answered](opening-carries-out-what-nobody-was-told.md), even if the forwarder had delivered it. `OpeningTest.aJoinThatAnOldDiskLostBeforeItWasConfirmedIsPlannedAgainOrRefusedForGood` accepts that, and the checker does not.
 
 **What is undecided.** The owner cannot tell a lost install from a lost confirmation. Carrying the request out can park someone for a join that was never delivered, and refusing it takes back a delivery that nobody had heard of. No fix was tried, and the checker was given no excuse.
+
+**How it ended.** By [the argument for any protocol](../what-no-opening-can-know.md), no further message lets the owner tell the two apart. Judging the request again admits it whenever that is right in both histories, so only the case in which they need different answers is left.
+`OpeningTest.itIsRefusedOnlyIfItNoLongerFitsAndThenHarmsNobody` holds that.

@@ -62,3 +62,5 @@ A controller that has heard the site's `FallbackNotice`, but has no quorum to co
 **Why no wait closes that window.** Take a site without a quorum whose link shrinks. In one history its standby has just died. In the other the standby is only cut off from the forwarder, for longer than any wait that we choose. The owner and the forwarder see the same in both.
 In the first, the manual promises a fallback, so it is delivered after the wait at the latest. It is then delivered in the second too, with copies at the owner and on the disk alone. If those are lost, the survivors hold the same bytes as in a third history without the dip, and [no rule at the opening](#raising-nobody-unmeasured-after-a-lost-table) suits both.
 So the window is the case above again: it takes the owner, the disk, and a standby that is out of reach.
+
+The window is now a stated limit, by [the argument for any protocol](../what-no-opening-can-know.md). Its test became `aCutThatIsLostWithEveryCopyIsTakenBackUnderANewNumber`.

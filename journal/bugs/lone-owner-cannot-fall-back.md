@@ -1,6 +1,6 @@
 # An owner that has lost its standby cannot fall back after its forwarder's restart
 
-**Found by** the model tester `site-fixes3`. It is open. It is the cost of [the fix for a reused number](fallback-reuses-a-lost-number.md), which we keep.
+**Found by** the model tester `site-fixes3`. It is a limit. It is the cost of [the fix for a reused number](fallback-reuses-a-lost-number.md), which we keep.
 
 **How it shows.** The standby is stopped, the controllers lose their quorum, the forwarder restarts, and the link shrinks. The site delivers 12,000 kbit/s on a link of 9,000 until the quorum is back.
 
@@ -35,3 +35,16 @@ So the doubt does more than guard a number. A standby that can have fallen back 
 Barring an owner that has been told of its successor left seed 288 failing, and without a quorum nobody need tell it. `OpeningTest.aReplacedOwnerThatHasNotHeardOfThatCutsNothingOnItsOldTable` is that history. To the owner it looks just like this bug's, so we kept the late cut rather than the wrong one.
 
 **With the standby still running,** the doubt was needless, and [that case is fixed](no-cut-after-a-forwarders-restart.md).
+
+## Why no numbering closes it
+
+The `chain` fixer, a model, compared these two histories. In both, the owner loses its link to the forwarder, later reads the same table from a restarted one, and hears a single controller that has been cut off from the others.
+
+1. The standby has stayed away, and the disk is the forwarder's own.
+2. The standby came back, and the other two controllers granted it the site, as they must when an owner is out of reach. It moved a viewer to another channel and back, any number of times. It then died with those two, and the forwarder returned on an old disk.
+
+The viewer is silent towards the owner in both, so the owner, the forwarder and that controller hold the same bytes. If the owner cuts in the first history, under any number, it does so in the second, where we let the viewer's number be higher.
+That viewer ignores the move, and listens to a group that is no longer sent, which breaks the third promise. Keeping the assignments is what the fifth promise says of a site that cannot commit.
+
+A mark in the machine's memory would rule the second history out when only the forwarder's process has restarted. [It was not built](../what-no-opening-can-know.md#what-would-only-make-them-rarer).
+The expected failure became `anOwnerWhoseStandbyHasLeftKeepsItsAssignmentsAfterTheForwardersRestartUntilThereIsAQuorum`, which demands the cut within 500 ms of the quorum.

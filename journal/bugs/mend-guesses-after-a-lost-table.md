@@ -1,6 +1,6 @@
 # A mend guesses what a lost table held
 
-**Found by** the project's own records. It is open.
+**Found by** the project's own records. What is left of it is a limit.
 
 **How it shows.** A site loses its newest table and all its agents. The mend takes back a rise that was delivered but not yet confirmed, and carries out an ended cut that was never delivered. Those viewers stay low until they are measured.
 
@@ -20,3 +20,8 @@ The last raises have the mirror fault: keeping them would deliver unmeasured a r
 
 - **Tell viewers only once the controllers know of the delivery.** No viewer could then have heard of the log's tail. But the forwarder has already moved the viewer, often without a handoff, so each such move would be dark for a round trip, and for as long as a cut-off lasts.
 - **Ask the joiner.** One that still repeats its request has heard no answer, so its join could be dropped where it would park someone. The opening would have to wait for it, for seconds if it has heard `pending`, while the site is above its link. A silent joiner would leave the guess as it is.
+
+**How it ended.** By [the argument for any protocol](../what-no-opening-can-know.md), one of the two guesses must remain, and the tests now hold how far each goes. Seed 7200044 of `tiers` showed the lost raise, and the checker was given no excuse for it.
+
+One part did have a fix. An opening that carried out a stored join was installed even if the link had shrunk again, so the join took effect above the link until the next cut. Making the opening again would never end under a sinking link. It now takes its early cut along in the same install.
+`OpeningTest.butIsNotDeliveredAboveALinkThatKeepsShrinking` was an expected failure. Where no early cut is allowed, as on a path of over 500 ms, the opening still goes first, since the only other choice is the table that is further above the link.

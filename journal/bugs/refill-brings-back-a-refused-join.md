@@ -21,3 +21,6 @@ None of them would help if the second restart is on a copy of the disk that had 
 **From the same reading.** The fuzzer's `ChainJudge` took any opening that lowered the load for a cut, even one that brought joins, and let a cut raise some viewers. It now demands nobody new, nobody on another channel and nobody higher, at the controllers and at the forwarder. 9,000 seeds pass that.
 A scripted history does not: an opening that [carries out a stored join](mend-guesses-after-a-lost-table.md) is installed above a link that has shrunk again, since it still lowers the load. Holding it back would leave the site further above its link, so that is an expected failure of that bug.
 `OpeningTest` has its case with `refusesEarlierRequests` back, and demands that the answer, the table and the log agree.
+
+**The table above is no proof.** The `chain` fixer, a model, found a fourth way. The owner could tell the forwarder that it has the confirmation before it answers, and a standby could refill only what bears that word. It costs every answer a round trip inside the site, and every standby a second ledger.
+It was not built, since a copy of the disk brings the same join back with fewer faults. So the bug stays open. The opening that was installed above the link [is fixed](mend-guesses-after-a-lost-table.md).

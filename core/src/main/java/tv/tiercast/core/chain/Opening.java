@@ -65,6 +65,11 @@ final class Opening {
         return catalog.version() >= newest.configVersion();
     }
 
+    /** Whether it may hold requests that the forwarder has never delivered. */
+    boolean restsOnLog() {
+        return newest.equals(logged);
+    }
+
     /** These two are from before it is fitted. */
     Budget budget() {
         return newest.budget();

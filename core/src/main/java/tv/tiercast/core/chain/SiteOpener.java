@@ -4,14 +4,17 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.Tenure.Outcome;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.protocol.chain.SiteGrant;
 import tv.tiercast.protocol.forwarder.Install;
+import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /** Opens a site under a grant: it fences the forwarder, reads its table, stores an {@link Opening}, and installs that. */
 final class SiteOpener implements Tenure {
     /** An opening that has been sent to the controllers, and the table that it was made from. */
-    private record Proposal(SiteSnapshot snapshot, Ledger ledger, long uncutLoadKbps, long tableNumber) {}
+    private record Proposal(
+            SiteSnapshot snapshot, Ledger ledger, long uncutLoadKbps, long tableNumber, boolean restsOnLog) {}
 
     private final SiteParts parts;
     private final Appender appender;
@@ -113,7 +116,8 @@ final class SiteOpener implements Tenure {
             parts.limits().onCutDropped();
         }
         long tableNumber = parts.copy().delivered().version();
-        proposal = new Proposal(snapshot, Ledger.fromSnapshot(snapshot), opening.loadKbps(), tableNumber);
+        proposal = new Proposal(
+                snapshot, Ledger.fromSnapshot(snapshot), opening.loadKbps(), tableNumber, opening.restsOnLog());
         // The opening ends the tail, of which history must first have what was delivered.
         if (!parts.copy().mayBeUndelivered()
                 && (log == null || !log.isSkippedBy(parts.copy().table()))) {
@@ -127,17 +131,41 @@ final class SiteOpener implements Tenure {
 
     private void install(Proposal stored) {
         installing = true;
-        parts.copy().onSent(stored.ledger.version());
         Install.Builder install = Install.newBuilder()
                 .setEpoch(appender.owner().getEpoch())
                 .setSnapshot(stored.snapshot)
                 .setWitnessed(true);
+        // No request may take effect above the limit, even until the next install.
+        SiteLimits.EarlyCut cut =
+                stored.restsOnLog && parts.calls().isSaved() ? parts.limits().earlyCutOf(stored.ledger) : null;
+        Ledger opened = cut == null ? stored.ledger : addCut(install, cut);
+        parts.copy().onSent(opened.version());
         parts.calls().install(install, answer -> {
-            if (answer.hasInstalled()) {
-                writer = new ChainWriter(parts, appender, stored.ledger);
-            } else {
+            if (!answer.hasInstalled()) {
                 outcome = Outcome.after(answer);
+                return;
+            }
+            writer = new ChainWriter(parts, appender, opened);
+            if (cut != null) {
+                appender.onCutDelivered(stored.ledger.version(), opened.version());
             }
         });
+    }
+
+    /** Returns the ledger that the install then leads to. */
+    private Ledger addCut(Install.Builder install, SiteLimits.EarlyCut cut) {
+        SiteRecord record = new SitePlanner()
+                .cut(cut.uncut(), cut.catalog(), cut.budget(), parts.world().nowMs())
+                .setEarly(true)
+                .setSite(cut.uncut().site())
+                .setVersion(appender.nextVersion())
+                .setParent(cut.uncut().version())
+                .setWallMs(parts.world().wallMs())
+                .build();
+        Chain chain = new Chain(cut.uncut());
+        install.addRecords(chain.inRows(record)).setDeadlineUs(parts.limits().leaseEndUs());
+        chain.add(Steps.of(record), null);
+        appender.add(Steps.of(record));
+        return chain.end();
     }
 }

@@ -99,6 +99,8 @@ final class ChainJudge {
             require(agent.nowMs() - agent.echoedMs < 500, "a site that is out of touch cut early", agent);
         } else if ((install.getRecordsCount() > 0 && !onlySkips(install)) || isOpening(install)) {
             require(agent.nowMs() - agent.echoedMs < 2_000, "the table of a cut-off site moved", agent);
+        }
+        if (isOpening(install) || (install.getRecordsCount() > 0 && !early && !onlySkips(install))) {
             long version = install.hasSnapshot()
                     ? install.getSnapshot().getVersion()
                     : last(install).getVersion();
@@ -184,7 +186,7 @@ final class ChainJudge {
             return;
         }
         install.getRecordsList().forEach(record -> delivered.add(record.getVersion()));
-        delivered.add(table.version());
+        delivered.add(isOpening(install) ? install.getSnapshot().getVersion() : table.version());
         judgeBudget(install, before, after);
         if (install.hasFallback()) {
             count(Case.FALLBACK, true);
@@ -193,7 +195,9 @@ final class ChainJudge {
             judgeRequests(after);
         }
         if (isOpening(install)) {
-            judgeOpening(before, after);
+            Ledger opened = Ledger.fromSnapshot(install.getSnapshot());
+            judgeOpening(before, opened);
+            judgeRaises(from, install, opened, acceptedMs);
         } else {
             judgeRaises(from, install, before, acceptedMs);
         }

@@ -1,7 +1,6 @@
 package tv.tiercast.core.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,7 +11,6 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.KeptSite;
 import tv.tiercast.protocol.ledger.Priority;
-import tv.tiercast.testing.OpenBug;
 
 /** Takeovers and restarts, with every kind of disk. */
 class OpeningTest extends ScriptedChain {
@@ -166,21 +164,32 @@ class OpeningTest extends ScriptedChain {
         await(() -> critical.refused == join);
     }
 
-    @Test
-    void norDoesItIfTheForwarderHasRestartedToo() {
-        storeUnheard(site.addViewer("tv", Priority.CRITICAL), 2);
+    /** A limit: the log and the disk are the same in both histories, and in one the viewer has been admitted. */
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void ifTheForwarderHasRestartedTooItCountsAsAdmittedBeforeTheCut(boolean answered) {
+        ModelViewer critical = site.addViewer("tv", Priority.CRITICAL);
+        int disk = forwarder.ownDisk();
+        Request join = site.ask(critical, 2);
+        await(() -> holds(shard.end(), join));
+        KeptSite log = shard.keeper.toMessage();
+        owner.sendsToControllers = false;
+        await(() -> !answered || critical.admitted == join);
         owner.kill();
         site.readLink(LOWEST_KBPS);
+        assertThat(holds(forwarder.table, join)).isEqualTo(answered);
+        assertThat(shard.keeper.toMessage()).isEqualTo(log);
 
-        await(startAllAgain(forwarder.ownDisk())::owns);
+        await(startAllAgain(disk)::owns);
 
-        OpenBug.breaks(
-                "A restarted forwarder's disk may be an old one, so the join may have been answered, and is carried out.",
-                () -> assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS));
+        assertThat(deliveredKbps(critical)).isEqualTo(LOWEST_KBPS);
+        await(() -> critical.admitted == join && tv.kbps == 0);
+        site.readLink(ModelShard.UPLINK_KBPS);
+        await(() -> tv.kbps > 0 && tv.kbps == deliveredKbps(tv));
     }
 
     @Test
-    void norIsItThenDeliveredAboveALinkThatKeepsShrinking() {
+    void butIsNotDeliveredAboveALinkThatKeepsShrinking() {
         storeUnheard(newcomer, 2);
         owner.kill();
         site.readLink(5_000);
@@ -188,10 +197,12 @@ class OpeningTest extends ScriptedChain {
         await(() -> shard.end().owner().getEpoch() == 2);
         site.readLink(2_000);
 
-        OpenBug.breaks(
-                "An opening that lowers the load is installed with a join that may have been answered, though it is too shallow.",
-                () -> assertThatCode(() -> site.time.runUntil(successor::owns, 1_000))
-                        .doesNotThrowAnyException());
+        await(() -> forwarder.table.contains(newcomer.id));
+
+        assertThat(forwarder.table.loadKbps()).isLessThanOrEqualTo(2_000);
+        run(1_000);
+        assertThat(successor.openings).isOne();
+        assertThat(shard.base().version()).isEqualTo(forwarder.table.version());
     }
 
     @Test
@@ -204,15 +215,23 @@ class OpeningTest extends ScriptedChain {
         assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
     }
 
-    @Test
-    void norDoesThatIfTheForwarderHasRestartedToo() {
-        storeACutThatEnds();
+    /** A limit, since the same disk may be an old one that lacks a cut which the viewer has heard. */
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void ifTheForwarderHasRestartedTooItStandsUntilTheViewerIsMeasured(boolean heard) {
+        int disk = forwarder.ownDisk();
+        if (heard) {
+            site.readLink(5_000);
+            await(() -> tv.kbps == 4_500 && kbpsIn(shard.end(), tv) == 4_500);
+            owner.kill();
+            site.readLink(ModelShard.UPLINK_KBPS);
+        } else {
+            storeACutThatEnds();
+        }
 
-        await(startAllAgain(forwarder.ownDisk())::owns);
+        await(startAllAgain(disk)::owns);
 
-        OpenBug.breaks(
-                "A site whose table is in doubt cannot show that it never delivered a stored cut, so it carries that out.",
-                () -> assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS));
+        assertThat(deliveredKbps(tv)).isEqualTo(tv.kbps).isEqualTo(4_500);
         await(() -> tv.kbps == GOAL_KBPS && deliveredKbps(tv) == GOAL_KBPS);
     }
 
@@ -233,13 +252,12 @@ class OpeningTest extends ScriptedChain {
         assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
     }
 
+    /** A limit: the log is that of {@link #aRaiseInTheLogIsNotDeliveredUnmeasured}. */
     @Test
-    void soDoesOneOfTheirLastMoment() {
+    void oneOfTheirLastMomentIsTakenBackUnderANewNumberUntilTheViewerIsMeasured() {
         loseAllAfterARaise(0);
 
-        OpenBug.breaks(
-                "A raise whose report was lost with the table and the agents is taken back by the opening.",
-                () -> assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS));
+        assertThat(deliveredKbps(tv)).isEqualTo(tv.kbps).isEqualTo(800);
         await(() -> tv.kbps == GOAL_KBPS && deliveredKbps(tv) == GOAL_KBPS);
     }
 
@@ -458,14 +476,24 @@ class OpeningTest extends ScriptedChain {
         assertThat(holds(forwarder.table, join)).as("from the log alone").isEqualTo(!refused);
     }
 
+    /** A limit: to the owner this is {@link #aJoinThatItsOwnerNeverAnsweredIsJudgedAgainAfterTheForwardersRestart}. */
     @Test
-    void aJoinThatWasDeliveredIsNotRefusedAfterwards() {
-        site.refusesEarlierRequests = true;
-        Request join = joinThatAnOldDiskLosesUnconfirmed();
+    void itIsRefusedOnlyIfItNoLongerFitsAndThenHarmsNobody() {
+        int oldDisk = forwarder.ownDisk();
+        owner.forwarderEvents.hold(true);
+        Request join = site.ask(newcomer, 2);
+        ModelViewer neighbour = site.addViewer("tv", Priority.STANDARD);
+        Request fitting = site.ask(neighbour, 1);
+        await(() -> holds(forwarder.table, join) && holds(forwarder.table, fitting));
 
-        OpenBug.breaks(
-                "The opening cannot know of the delivery, so the refusal comes after an effect.",
-                () -> assertThat(newcomer.refused).isNotSameAs(join));
+        forwarder.restart(oldDisk);
+        site.readLink(LOWEST_KBPS);
+        owner.forwarderEvents.hold(false);
+        await(() -> newcomer.refused == join && neighbour.admitted == fitting);
+
+        assertThat(newcomer.number).as("it has heard no assignment").isZero();
+        assertThat(holds(forwarder.table, join)).isFalse();
+        assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS);
     }
 
     private Request joinThatAnOldDiskLosesUnconfirmed() {

@@ -14,7 +14,6 @@ import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
-import tv.tiercast.testing.OpenBug;
 
 /** What keeps a fallback from reusing a number, or from being undone by a plan that knows nothing of it. */
 class FallbackSafeguardsTest {
@@ -122,8 +121,9 @@ class FallbackSafeguardsTest {
         assertThat(told).containsExactly(standby, rig.agent);
     }
 
+    /** A limit: the standby and the controllers have what they would have had without the dip. */
     @Test
-    void aCutThatItsViewersHaveHeardOutlastsTheOwnerAndTheDiskThoughTheStandbysCopyIsLate() {
+    void aCutThatIsLostWithEveryCopyIsTakenBackUnderANewNumber() {
         Machine standby = rig.startStandby("standby", Address.loopback(7501));
         rig.run(5_000);
         controllers.settlesRequests = false;
@@ -131,18 +131,18 @@ class FallbackSafeguardsTest {
         rig.setCapacity(1_000);
         rig.run(20);
         viewer.reporting = false;
-        int heardKbps = viewer.assignment.getKbps();
+        assertThat(viewer.assignment.getKbps()).isEqualTo(800);
 
         loseTheForwardersDiskAnd(rig.agent);
         lag.heal();
         controllers.settlesRequests = true;
         rig.run(10_000);
 
-        int deliveredKbps = rig.holdings.get(1L).getKbps();
-        assertThat(viewer.assignment.getKbps()).isEqualTo(deliveredKbps);
-        OpenBug.breaks(
-                "Viewers hear of a fallback without waiting for the standby to have it.",
-                () -> assertThat(deliveredKbps).isEqualTo(heardKbps));
+        assertThat(viewer.assignment.getKbps())
+                .isEqualTo(rig.holdings.get(1L).getKbps())
+                .isEqualTo(JOIN_KBPS);
+        rig.setCapacity(1_000);
+        rig.await("the next cut", 100, () -> viewer.assignment.getKbps() == 800);
     }
 
     @ParameterizedTest
@@ -198,8 +198,9 @@ class FallbackSafeguardsTest {
         assertThat(viewer.assignment.getKbps()).isEqualTo(400);
     }
 
+    /** A limit: the standby may have come back unseen, as in the next test, and have taken the site. */
     @Test
-    void anOwnerWhoseStandbyHasLeftMakesOneAfterTheForwardersRestart() {
+    void anOwnerWhoseStandbyHasLeftKeepsItsAssignmentsAfterTheForwardersRestartUntilThereIsAQuorum() {
         Machine standby = rig.startStandby("standby", Address.loopback(7501));
         rig.run(5_000);
         standby.kill();
@@ -212,9 +213,11 @@ class FallbackSafeguardsTest {
         rig.setCapacity(1_000);
         rig.run(500);
 
-        OpenBug.breaks(
-                "An owner cannot tell that its standby stayed away while the forwarder was out of reach.",
-                () -> assertThat(viewer.assignment.getKbps()).isEqualTo(800));
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS);
+        assertThat(viewer.assignment.getKbps()).isEqualTo(JOIN_KBPS);
+        controllers.settlesRequests = true;
+        controllers.term++; // so that what they dropped is sent again
+        rig.await("the cut", 500, () -> viewer.assignment.getKbps() == 800);
     }
 
     @Test
