@@ -148,6 +148,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [hls-example-measures-the-pace](hls-example-measures-the-pace.md): The hls example took a low-latency stream's pace for its link.
 - [hls-page-loses-site-after-takeover](hls-page-loses-site-after-takeover.md): The hls example lost its site at the first change after a takeover.
 - [hls-waits-at-a-hung-relay](hls-waits-at-a-hung-relay.md): An HLS player waited for ever at a relay that hung.
+- [hls-zap-before-a-takeover](hls-zap-before-a-takeover.md): An HLS player that changed channel just before a takeover got 409 for good.
 - [hold-down-ends-early-after-a-pause](hold-down-ends-early-after-a-pause.md): After a record had expired, hold-downs ended over a second early.
 - [holds-stand-still](holds-stand-still.md): Room was kept for over 10 s after an agent's clock stood still.
 - [hung-disk-stops-moving-shard](hung-disk-stops-moving-shard.md): A leader with a hung disk stops its shards.
@@ -201,6 +202,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [lowered-for-an-equal](lowered-for-an-equal.md): A viewer was lowered to raise its equal.
 - [lowered-share-commits-for-ever](lowered-share-commits-for-ever.md): A lowered share committed records for ever.
 - [m3u-entry-dropped-unnamed](m3u-entry-dropped-unnamed.md): An M3U entry without an address was dropped unnamed.
+- [machine-restart-forgets-phones](machine-restart-forgets-phones.md): A restart of the site's machine forgot its phones.
 - [many-shards-lose-quorum-to-reads](many-shards-lose-quorum-to-reads.md): With many shards, reads raised a false `no_quorum`.
 - [mate-ends-patience-with-an-outage](mate-ends-patience-with-an-outage.md): A basic mate made a critical screen follow a short outage.
 - [mean-stands-in-for-budget](mean-stands-in-for-budget.md): A minute's mean stood in for the budget.
@@ -224,6 +226,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [nat-hides-the-new-owner](nat-hides-the-new-owner.md): A viewer behind a NAT does not hear a new owner.
 - [new-agent-prolongs-a-claim](new-agent-prolongs-a-claim.md): A change of agent prolongs a silent viewer's claim.
 - [new-key-ticket-is-not-genuine](new-key-ticket-is-not-genuine.md): A cut-off agent called a ticket under a new key not genuine.
+- [new-keys-ticket-is-called-forged](new-keys-ticket-is-called-forged.md): The relay called a ticket forged whose key its site had not heard of.
 - [new-port-is-unguarded](new-port-is-unguarded.md): A new port is unguarded until the next survey.
 - [no-cut-after-a-forwarders-restart](no-cut-after-a-forwarders-restart.md): A site with two running agents could not cut after its forwarder's restart.
 - [nobody-stands-in](nobody-stands-in.md): Nobody stood in when the forwarder died just before the owner.
@@ -313,6 +316,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [relay-does-not-follow-its-site](relay-does-not-follow-its-site.md): A relay lost its site after a takeover or a move.
 - [relay-ends-a-session-on-the-same-channel](relay-ends-a-session-on-the-same-channel.md): The relay ended a session that another player had joined on the same channel.
 - [relay-ends-another-players-session](relay-ends-another-players-session.md): The relay retuned and ended another player's session.
+- [relay-forgets-a-streams-ticket](relay-forgets-a-streams-ticket.md): The relay forgot a stream's ticket once a newer one had been shown.
 - [relay-goes-round-the-witness](relay-goes-round-the-witness.md): The lab lost sight of its box.
 - [relay-queries-without-a-sender](relay-queries-without-a-sender.md): A snooping switch learnt no router port from the relay's queries.
 - [relay-slews-its-clock-too-far](relay-slews-its-clock-too-far.md): A relayed stream's clock left MPEG-TS's tolerance.
@@ -473,6 +477,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [step-to-an-unplayable-tier](step-to-an-unplayable-tier.md): A viewer with sparse reports stayed below a tier that it cannot play.
 - [stop-after-restore-misses-a-machine](stop-after-restore-misses-a-machine.md): `enrolment stop` after a restore misses a machine.
 - [stopped-directory-raises-no-alarm](stopped-directory-raises-no-alarm.md): A stopped directory raised no alarm.
+- [stopped-viewer-watches-from-old-notes](stopped-viewer-watches-from-old-notes.md): A stopped viewer watched on from a relay's old notes.
 - [stopped-viewers-join-is-refused-afterwards](stopped-viewers-join-is-refused-afterwards.md): A new agent refused a join that a stopped viewer had been admitted by.
 - [stranded-viewer-expires](stranded-viewer-expires.md): Stranded viewers expired once the new owner had restarted.
 - [stray-marks-between-a-rows-numbers](stray-marks-between-a-rows-numbers.md): Stray quotation marks between a row's numbers still swallowed it.

@@ -71,6 +71,16 @@ class DatagramsTest {
     }
 
     @Test
+    void aTicketUnderAKeyThatTheSiteMayLackIsNotCalledBad() {
+        TicketKey next = MasterKeys.generate(2, rig.world.random()::nextLong);
+        Player early = new Player(rig, SiteKey.derive(next, SITE).issue(3, Priority.BASIC, 0));
+        early.ask(5);
+        rig.run(1_000);
+
+        assertThat(early.hints).containsOnly(Identify.Cause.NOT_READY);
+    }
+
+    @Test
     void aTicketOfAnotherSiteOrWithAlteredClaimsGetsNowhere() {
         Ticket basic = rig.ticket(3);
         Ticket critical = SiteKey.derive(rig.master, SITE).issue(3, Priority.CRITICAL, 0);

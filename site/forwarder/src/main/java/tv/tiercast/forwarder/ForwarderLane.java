@@ -20,6 +20,7 @@ import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.relay.ChannelGuide;
 import tv.tiercast.protocol.relay.RelayOrders;
+import tv.tiercast.protocol.relay.SavedRelayNotes;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.CutStage;
 import tv.tiercast.runtime.Link;
@@ -40,6 +41,7 @@ final class ForwarderLane {
     private final TableFolder folder;
     private final DataPlane.Factory planes;
     private final Supplier<ChannelGuide> guide;
+    private final SitesFile<SavedRelayNotes> phones;
     private final PortsKeeper ports;
     private final Pulses pulses;
     private final LinkFence fence;
@@ -67,6 +69,7 @@ final class ForwarderLane {
             TableFolder folder,
             DataPlane.Factory planes,
             Supplier<ChannelGuide> guide,
+            SitesFile<SavedRelayNotes> phones,
             PortsKeeper ports,
             Pulses pulses,
             LinkFence fence,
@@ -79,6 +82,7 @@ final class ForwarderLane {
         this.folder = folder;
         this.planes = planes;
         this.guide = guide;
+        this.phones = phones;
         this.ports = ports;
         this.pulses = pulses;
         this.fence = fence;
@@ -219,6 +223,7 @@ final class ForwarderLane {
                         guide,
                         () -> site.validator().note(),
                         site.colleagues()::viewerAddresses,
+                        phones,
                         clockUs.getAsLong()));
     }
 

@@ -16,6 +16,7 @@ import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.protocol.Concerns;
 import tv.tiercast.protocol.ExpiryConcern;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
+import tv.tiercast.protocol.relay.SavedRelayNotes;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.Loop;
@@ -64,6 +65,8 @@ public final class ForwarderNode {
         CatalogKeeper catalog = new CatalogKeeper(platform, folder.disk());
         PortsKeeper ports = new PortsKeeper(platform, folder.disk(), planes.uploadedPorts());
         DataPlane.Factory remembering = new SkewKeeper(platform, folder.disk()).serve(catalog.serve(planes));
+        SitesFile<SavedRelayNotes> phones =
+                new SitesFile<>(platform, folder.disk(), "phones", SavedRelayNotes.parser(), SavedRelayNotes::getSite);
         LinkFence fence = new LinkFence();
         Pulses pulses =
                 new Pulses(laneId -> lanes.forEach(lane -> lane.loop().execute(() -> lane.onPulseChange(laneId))));
@@ -76,6 +79,7 @@ public final class ForwarderNode {
                     folder,
                     remembering,
                     catalog::guide,
+                    phones,
                     ports,
                     pulses,
                     fence,

@@ -1,12 +1,15 @@
 package tv.tiercast.forwarder;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Disk;
@@ -22,6 +25,8 @@ final class SideFile {
     private final Disk disk;
     private final String name;
     private final Supplier<Loop> writer;
+    /** Not null while a write is due, so that those for a failing disk do not pile up. */
+    private final AtomicReference<@Nullable Supplier<List<ByteBuffer>>> unsaved = new AtomicReference<>();
 
     SideFile(Platform platform, Disk disk, String name) {
         this.disk = disk;
@@ -41,15 +46,20 @@ final class SideFile {
 
     /** Saves whatever the contents are by then, and tries until it can. */
     void saveSoon(Supplier<List<ByteBuffer>> contents) {
-        writer.get().execute(() -> save(contents));
+        if (unsaved.getAndSet(contents) == null) {
+            writer.get().execute(this::save);
+        }
     }
 
-    private void save(Supplier<List<ByteBuffer>> contents) {
+    private void save() {
+        Supplier<List<ByteBuffer>> contents = requireNonNull(unsaved.getAndSet(null));
         try {
             SnapshotFile.write(disk, name, contents.get());
         } catch (IOException e) {
             LOG.warn("Cannot save the {} yet: {}", name, e.getMessage());
-            writer.get().schedule(RETRY_S, SECONDS, () -> save(contents));
+            if (unsaved.compareAndSet(null, contents)) {
+                writer.get().schedule(RETRY_S, SECONDS, this::save);
+            }
         }
     }
 }

@@ -18,6 +18,7 @@ import tv.tiercast.protocol.relay.ChannelGuide;
 import tv.tiercast.protocol.relay.RelayBeat;
 import tv.tiercast.protocol.relay.RelayOrders;
 import tv.tiercast.protocol.relay.RelayProcess;
+import tv.tiercast.protocol.relay.SavedRelayNotes;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.protocol.vitals.NodeVitals;
 import tv.tiercast.runtime.Link;
@@ -69,6 +70,7 @@ final class SiteRelays {
     private final Supplier<ChannelGuide> guide;
     private final Supplier<List<String>> agents;
     private final BoxTickets tickets;
+    private final SitesFile<SavedRelayNotes> saved;
     private final Map<Long, KnownRelay> byRun = new HashMap<>();
     private final long openedUs;
     private @Nullable KnownRelay serving;
@@ -77,7 +79,7 @@ final class SiteRelays {
 
     private long servedUs;
     private long backedUs;
-    private ByteString notes = ByteString.EMPTY;
+    private ByteString notes;
     private String faults = "";
     private List<Long> darkViewers = List.of();
 
@@ -88,7 +90,10 @@ final class SiteRelays {
             Supplier<ChannelGuide> guide,
             Supplier<ByteString> agentsNote,
             Supplier<List<String>> agents,
+            SitesFile<SavedRelayNotes> saved,
             long nowUs) {
+        this.saved = saved;
+        notes = saved.of(site).map(SavedRelayNotes::getNotes).orElse(ByteString.EMPTY);
         this.site = site;
         this.table = table;
         this.guide = guide;
@@ -126,6 +131,12 @@ final class SiteRelays {
             faults = Ascii.truncate(String.join("; ", beat.getFaultsList()), MAX_FAULT_CHARS, "...");
             ByteString next = (beat.hasNotes() ? beat.getNotes() : notes).concat(beat.getMoreNotes());
             notes = next.size() <= MAX_NOTE_BYTES ? next : notes;
+            if (beat.hasLastingNotes() && beat.getLastingNotes().size() <= MAX_NOTE_BYTES) {
+                saved.save(SavedRelayNotes.newBuilder()
+                        .setSite(site)
+                        .setNotes(beat.getLastingNotes())
+                        .build());
+            }
         } else {
             orders.setNotes(notes);
         }

@@ -102,6 +102,30 @@ class SiteRelaysTest {
     }
 
     @Test
+    void furtherNotesAreAppendedAndTheLastingOnesOutliveARestart() {
+        ByteString more = ByteString.copyFromUtf8("more");
+        ByteString lasting = ByteString.copyFromUtf8("lasting");
+        beatBothFor(15);
+        first.call(
+                0,
+                ForwarderCall.newBuilder()
+                        .setRelayBeat(RelayBeat.newBuilder()
+                                .setRun(1)
+                                .setServing(true)
+                                .setMoreNotes(more)
+                                .setLastingNotes(lasting)));
+        first.link.close();
+        rig.world.runFor(ofMillis(100));
+        assertThat(ordersOf(second).getNotes()).isEqualTo(NOTES.concat(more));
+
+        rig.restart();
+        first = rig.connect(Role.RELAY, "again", "0");
+        beat(first, false);
+        rig.world.runFor(ofMillis(1_100));
+        assertThat(beat(first, false).getNotes()).isEqualTo(lasting);
+    }
+
+    @Test
     void aSilentRelayIsReplacedAndThenStandsBy() {
         beatBothFor(15);
         for (int beats = 0; beats < 8; beats++) {

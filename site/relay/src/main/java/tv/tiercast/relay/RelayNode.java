@@ -189,10 +189,10 @@ public final class RelayNode implements LinkHandler {
         if (lines != null) {
             lines.tend();
             if (++beats % BEATS_PER_NOTE == 0) {
-                beat.setNotes(lines.notes().toBuilder()
-                        .addAllPhones(phones == null ? List.of() : phones.notes())
-                        .build()
-                        .toByteString());
+                List<PhoneNote> ofPhones = phones == null ? List.of() : phones.notes();
+                beat.setNotes(
+                        lines.notes().toBuilder().addAllPhones(ofPhones).build().toByteString());
+                beat.setLastingNotes(Phones.lastingPartOf(ofPhones).toByteString());
                 reviewFaults();
             }
         }

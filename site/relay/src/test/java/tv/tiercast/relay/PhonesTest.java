@@ -34,6 +34,13 @@ import tv.tiercast.simulator.Machine;
 
 class PhonesTest {
     private static final Ticket TICKET = ticket(7);
+    private static final Ticket NEWER = ScriptedAgent.KEY.issue(
+            7,
+            Priority.STANDARD,
+            TicketTerm.newBuilder()
+                    .setIssuedUs(TICKET.claims().getIssuedUs() + 1)
+                    .build(),
+            "");
 
     private final RelayRig rig = new RelayRig();
     private final Machine first = rig.startRelay("first");
@@ -239,17 +246,10 @@ class PhonesTest {
 
     @Test
     void aStreamGoesOnUnderTheNewestTicketThatAnyCallHasShown() {
-        Ticket newer = ScriptedAgent.KEY.issue(
-                7,
-                Priority.STANDARD,
-                TicketTerm.newBuilder()
-                        .setIssuedUs(TICKET.claims().getIssuedUs() + 1)
-                        .build(),
-                "");
         Reply stream = call(TS, 2, TICKET);
         rig.agent.move(7, 0);
         assertThat(stream.shownAfter(5_000)).isEqualTo(RelayRig.SLATE);
-        call(LIST_OF_TS, 0, newer);
+        call(LIST_OF_TS, 0, NEWER);
         rig.agent.move(7, 500);
 
         assertThat(stream.shownAfter(5_000)).isEqualTo(2);
@@ -435,6 +435,75 @@ class PhonesTest {
         rig.run(30_000);
 
         assertThat(rig.agent.requests).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aPlaylistThatWasOpenedJustBeforeATakeoverPlaysOn(int channel) {
+        call(TS, 2, TICKET);
+        rig.startRelay("second");
+        send(HLS_START, channel, 0, TICKET);
+        rig.run(10);
+        first.kill();
+        rig.serving = "second";
+        rig.run(8_000);
+
+        assertThat(call(HLS_PLAYLIST, channel, TICKET).status).isEqualTo(200);
+    }
+
+    @Test
+    void aPlaceFromOldNotesEndsWithARefusalThatBringsNone() {
+        call(HLS_START, 2, TICKET);
+        rig.startRelay("second");
+        first.kill();
+        rig.agent.forget(7);
+        rig.agent.refusal = Reason.STOPPED;
+        rig.serving = "second";
+        rig.run(8_000);
+
+        assertThat(call(HLS_PLAYLIST, 2, TICKET).status).isEqualTo(403);
+    }
+
+    @Test
+    void afterARestartOfTheMachineAnExpiredTicketWatchesOnAndAClosedPhoneLeaves() {
+        call(HLS_START, 2, TICKET);
+        call(TS, 3, ticket(8)).open = false;
+        rig.agent.lapsedClaims = TICKET.claimBytes();
+        rig.startRelay("second");
+        first.kill();
+        rig.forgetNotes();
+        rig.serving = "second";
+        rig.run(8_000);
+        Reply playlist = call(HLS_PLAYLIST, 2, TICKET);
+        rig.run(10_000);
+
+        assertThat(playlist.status).isEqualTo(200);
+        assertThat(rig.agent.requests).containsExactly("7:2", "8:3", "8:0");
+    }
+
+    @Test
+    void aStreamsOlderTicketNeedsNoAgentAndWorksUntilItEnds() {
+        call(HLS_START, 2, TICKET);
+        call(LIST_OF_HLS, 0, NEWER);
+        rig.run(8_000);
+        rig.agent.machine.pause();
+        assertThat(call(HLS_PLAYLIST, 2, TICKET).status).isEqualTo(200);
+
+        rig.agent.lapsedClaims = TICKET.claimBytes();
+        rig.agent.machine.resume();
+        rig.run(100);
+        assertThat(call(HLS_PLAYLIST, 2, TICKET).status).isEqualTo(403);
+    }
+
+    @Test
+    void aStreamGoesBackToItsOwnTicketWhenANewerOneIsShutOut() {
+        Reply stream = call(TS, 2, TICKET);
+        call(LIST_OF_TS, 0, NEWER);
+        rig.agent.lapsedClaims = NEWER.claimBytes();
+        rig.agent.shutsOut = true;
+
+        assertThat(stream.shownAfter(8_000)).isEqualTo(2);
+        assertThat(stream.open).isTrue();
     }
 
     private void loseTheRelayDuringAChange() {

@@ -109,6 +109,7 @@ final class RelayRig {
     private final List<WatchedSink> sinks = new ArrayList<>();
 
     private ByteString notes = ByteString.EMPTY;
+    private ByteString lastingNotes = ByteString.EMPTY;
 
     RelayRig() {
         for (int channel = 1; channel <= CHANNELS; channel++) {
@@ -152,9 +153,10 @@ final class RelayRig {
         say(port, new IgmpRecord(host, channel, false, igmpVersion));
     }
 
+    /** As a forwarder does that restarts. */
     void forgetNotes() {
         run(10);
-        notes = ByteString.EMPTY;
+        notes = lastingNotes;
     }
 
     void run(long ms) {
@@ -331,6 +333,7 @@ final class RelayRig {
             boolean serves = link.peer().name().equals(serving);
             if (serves && beat.hasNotes()) {
                 notes = beat.getNotes();
+                lastingNotes = beat.getLastingNotes();
                 faults = beat.getFaultsList();
                 dark = beat.getDarkViewersList();
             }

@@ -67,6 +67,11 @@ final class ScriptedAgent {
         send(viewer, ToViewer.newBuilder());
     }
 
+    /** As if the session had ended before this agent started. */
+    void forget(long viewer) {
+        places.remove(viewer);
+    }
+
     /** As if another player had asked. */
     void tune(long viewer, int channel) {
         place(viewer, channel, 1_000);
@@ -85,13 +90,13 @@ final class ScriptedAgent {
                         && !Datagrams.verify(
                                 DatagramKey.of(KEY.secretFor(message.getHello().getClaims())), data, length))) {
             hint(viewer, Identify.Cause.BAD_TICKET);
-        } else if (shutsOut && !message.hasHello()) {
+        } else if (shutsOut(viewer) && !message.hasHello()) {
             hint(viewer, Identify.Cause.UNKNOWN_VIEWER);
         } else if (message.hasHello()) {
             claims.put(viewer, message.getHello().getClaims());
             Welcome.Builder welcome = Welcome.newBuilder()
                     .setNonce(message.getHello().getNonce())
-                    .setShutOut(shutsOut)
+                    .setShutOut(shutsOut(viewer))
                     .setLapsed(message.getHello().getClaims().equals(lapsedClaims));
             send(viewer, ToViewer.newBuilder().setWelcome(welcome.setClockId(1).setNowMs(1_000 + world.nowMs())));
         } else if (message.hasCheckIn()) {
@@ -123,6 +128,10 @@ final class ScriptedAgent {
             reports.put(viewer, message.getRequest().getReport());
             send(viewer, ToViewer.newBuilder().setAnswer(answer));
         }
+    }
+
+    private boolean shutsOut(long viewer) {
+        return shutsOut && (lapsedClaims == null || lapsedClaims.equals(claims.get(viewer)));
     }
 
     private void hint(long viewer, Identify.Cause cause) {

@@ -1,5 +1,7 @@
 package tv.tiercast.agent.viewer;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.net.InetSocketAddress;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +11,7 @@ import tv.tiercast.protocol.datagram.Datagrams;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Hello;
 import tv.tiercast.protocol.viewer.Identify.Cause;
+import tv.tiercast.protocol.viewer.TicketClaims;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.DatagramBatch;
 import tv.tiercast.runtime.DatagramPort;
@@ -202,6 +205,14 @@ public final class ViewerUdpPort implements ViewerLane.Door {
         return !recall ? null : ticket == null ? Cause.UNKNOWN_VIEWER : Cause.WRONG_CLOCK;
     }
 
+    private static boolean mayLackKey(Keyring keyring, ByteString claims) {
+        try {
+            return keyring.mayLack(TicketClaims.parseFrom(claims));
+        } catch (InvalidProtocolBufferException e) {
+            return false;
+        }
+    }
+
     private @Nullable Cause greet(
             ViewerMessageHandler reception,
             FromViewer message,
@@ -214,16 +225,16 @@ public final class ViewerUdpPort implements ViewerLane.Door {
             return Cause.NOT_READY;
         }
         Hello hello = message.getHello();
-        Credential ticket = reception.credential(
-                viewer,
-                message.hasHello() ? hello.getClaims() : message.getCheckIn().getClaims());
+        ByteString claims =
+                message.hasHello() ? hello.getClaims() : message.getCheckIn().getClaims();
+        Credential ticket = reception.credential(viewer, claims);
         Session session = reception.find(viewer);
         if (ticket == null && session != null && session.isMember()) {
             ticket = session.sealerOf(data, length); // a member watches on when its key has been retired
         }
         if (ticket == null || !Datagrams.verify(ticket.key(), data, length)) {
             shedder.onBadTicket(from, nowMs);
-            return Cause.BAD_TICKET;
+            return ticket == null && mayLackKey(reception.keyring(), claims) ? Cause.NOT_READY : Cause.BAD_TICKET;
         }
         if (message.hasHello() && reception.keyring().expired(ticket) && !reception.canAnswer()) {
             return Cause.NOT_READY;

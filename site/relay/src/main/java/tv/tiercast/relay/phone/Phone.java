@@ -14,6 +14,7 @@ import tv.tiercast.client.Measurement;
 import tv.tiercast.protocol.Reasons;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.relay.PhoneNote;
+import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.relay.play.ProxyViewer;
 import tv.tiercast.relay.play.Showing;
 import tv.tiercast.relay.play.Showings;
@@ -51,6 +52,9 @@ final class Phone {
     private final List<PhoneConnection> connections = new ArrayList<>();
     private final long createdMs;
     private @Nullable Playing playing;
+    /** The one with which its player has begun the stream. The viewer may have shown a newer one since. */
+    private @Nullable Ticket streamsTicket;
+
     private long heardMs;
 
     private final class Playing implements StreamSink {
@@ -136,18 +140,34 @@ final class Phone {
         return playing != null && playing.outlet instanceof HlsOutlet hls ? hls : null;
     }
 
+    /** Whether this call only fetches more of the running stream, under the ticket that began it. */
+    boolean goesOnWith(PhoneCall call) {
+        return (call.kind() == PhoneCall.Kind.HLS_PLAYLIST || call.kind() == PhoneCall.Kind.HLS_SEGMENT)
+                && hls() != null
+                && call.channel() == channel()
+                && streamsTicket != null
+                && ProxyViewer.areSame(streamsTicket, call.ticket());
+    }
+
+    void forgetStreamsTicket(Ticket ended) {
+        streamsTicket = streamsTicket != null && ProxyViewer.areSame(streamsTicket, ended) ? null : streamsTicket;
+    }
+
     /** Ends its last stream. */
-    Showing play(int channel, PhoneOutlet outlet) {
+    Showing play(int channel, Ticket ticket, PhoneOutlet outlet) {
         stop();
+        streamsTicket = ticket;
         playing = new Playing(channel, outlet);
         return playing.showing;
     }
 
     /** Goes on with the last relay's stream. One of TS has broken, so only its place is kept. */
     void resume(PhoneNote note) {
+        streamsTicket = Ticket.parse(note.getStreamTicket().isEmpty() ? note.getTicket() : note.getStreamTicket());
         if (note.getChannel() != 0) {
             Showing showing = play(
                     note.getChannel(),
+                    streamsTicket,
                     note.hasNextSegment() ? new HlsOutlet(note.getNextSegment(), true) : PhoneOutlet.UNREAD);
             if (note.hasPosition()) {
                 showing.resume(note.getPosition());
@@ -156,6 +176,9 @@ final class Phone {
         viewer.recall();
         viewer.inherit(note.getAssignment());
         viewer.inheritRequests(note.getRequestKeysList(), note.getAskedChannel());
+        if (playing == null) {
+            viewer.keepPlaceFor(LINGER_MS);
+        }
     }
 
     Optional<PhoneNote> note() {
@@ -167,12 +190,16 @@ final class Phone {
                 .setAskedChannel(viewer.askedChannel())
                 .setAssignment(viewer.assignment());
         Optional.ofNullable(playing).map(stream -> stream.showing.position()).ifPresent(note::setPosition);
+        olderTicket().map(Ticket::toText).ifPresent(note::setStreamTicket);
         Optional.ofNullable(hls()).ifPresent(hls -> note.setNextSegment(hls.unusedNumber()));
         return playing == null && note.getRequestKeysCount() == 0 ? Optional.empty() : Optional.of(note.build());
     }
 
     /** Call it ten times a second. */
     void tend() {
+        if (viewer.isShutOut()) {
+            olderTicket().ifPresent(older -> viewer.renew(older, viewer.device())); // it may govern again
+        }
         if (viewer.isReplaced()) {
             stop();
             viewer.close();
@@ -205,6 +232,10 @@ final class Phone {
         connections.forEach(PhoneConnection::close);
         stop();
         viewer.close();
+    }
+
+    private Optional<Ticket> olderTicket() {
+        return Optional.ofNullable(streamsTicket).filter(ticket -> !viewer.holds(ticket));
     }
 
     private boolean isPresent() {

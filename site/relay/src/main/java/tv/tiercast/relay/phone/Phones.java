@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import tv.tiercast.client.ViewerPort;
 import tv.tiercast.protocol.relay.ChannelGuide;
 import tv.tiercast.protocol.relay.PhoneNote;
+import tv.tiercast.protocol.relay.RelayNotes;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.relay.RelaySettings;
 import tv.tiercast.relay.play.ProxyViewer;
@@ -70,6 +71,9 @@ public final class Phones {
                     "the ticket is for site " + ticket.site() + ", and this is site " + settings.site());
         } else if (known != null && known.viewer.holds(ticket)) {
             serve(call);
+        } else if (known != null && known.goesOnWith(call)) {
+            serve(call);
+            checks.recheck(call, known::forgetStreamsTicket);
         } else {
             checks.check(call, lapsed -> {
                 if (lapsed) {
@@ -92,6 +96,21 @@ public final class Phones {
 
     public List<PhoneNote> notes() {
         return byViewer.values().stream().flatMap(each -> each.note().stream()).toList();
+    }
+
+    /** Their sessions without their streams, which changes only with a request or a ticket. */
+    public static RelayNotes lastingPartOf(List<PhoneNote> notes) {
+        RelayNotes.Builder lasting = RelayNotes.newBuilder();
+        notes.forEach(note -> lasting.addPhones(note.toBuilder()
+                .setAskedChannel(
+                        note.getAssignment().getChannel() == 0
+                                ? note.getAskedChannel()
+                                : note.getAssignment().getChannel())
+                .clearChannel()
+                .clearAssignment()
+                .clearPosition()
+                .clearNextSegment()));
+        return lasting.build();
     }
 
     /** Whether it has turned a phone away for lack of room in the last minute. */
@@ -180,7 +199,8 @@ public final class Phones {
             return false;
         }
         phone.viewer.renew(call.ticket(), call.device());
-        phone.play(call.channel(), outlet);
+        phone.play(call.channel(), call.ticket(), outlet);
+        phone.note().ifPresent(noteNow);
         return true;
     }
 

@@ -6,10 +6,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tv.tiercast.client.Viewer;
 import tv.tiercast.client.ViewerListener;
 import tv.tiercast.client.ViewerPort;
+import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.runtime.Loop;
@@ -34,6 +38,8 @@ final class TicketChecks {
     private final ViewerPort agent;
     private final Loop loop;
     private final Multiset<String> byHost = HashMultiset.create();
+    /** The viewers of the rechecks under way. No flood of checks puts those off. */
+    private final Set<Long> rechecked = new HashSet<>();
 
     TicketChecks(ViewerPort agent, Loop loop) {
         this.agent = agent;
@@ -42,25 +48,47 @@ final class TicketChecks {
 
     /** Refuses the call, or tells the action whether the ticket has lapsed. */
     void check(PhoneCall call, Consumer<Boolean> ifGenuine) {
-        if (byHost.count(call.connection().host()) >= MOST_FROM_ONE_HOST || byHost.size() >= MOST) {
-            call.refuse(PhoneConnection.TOO_MANY_REQUESTS, "too many tickets are being checked, or have just failed");
+        if (hasRoomFor(call)) {
+            new Check(call, ifGenuine, call::refuse).viewer.greet();
         } else {
-            byHost.add(call.connection().host());
-            new Check(call, ifGenuine).viewer.greet();
+            call.refuse(PhoneConnection.TOO_MANY_REQUESTS, "too many tickets are being checked, or have just failed");
         }
+    }
+
+    /** For a call that has been served under a ticket that was good: tells the action if it no longer is. */
+    void recheck(PhoneCall call, Consumer<Ticket> ifEnded) {
+        if (rechecked.add(call.ticket().viewer())) {
+            Consumer<Boolean> then = ended -> {
+                rechecked.remove(call.ticket().viewer());
+                if (ended) {
+                    ifEnded.accept(call.ticket());
+                }
+            };
+            new Check(call, then, (status, why) -> then.accept(status == HTTP_FORBIDDEN)).viewer.greet();
+        }
+    }
+
+    private boolean hasRoomFor(PhoneCall call) {
+        return byHost.count(call.connection().host()) < MOST_FROM_ONE_HOST && byHost.size() < MOST;
     }
 
     private final class Check implements ViewerListener {
         final PhoneCall call;
         final Consumer<Boolean> ifGenuine;
+        final BiConsumer<Integer, String> refuse;
         final Viewer viewer;
         boolean over;
 
-        Check(PhoneCall call, Consumer<Boolean> ifGenuine) {
+        Check(PhoneCall call, Consumer<Boolean> ifGenuine, BiConsumer<Integer, String> refuse) {
             this.call = call;
             this.ifGenuine = ifGenuine;
+            this.refuse = refuse;
+            byHost.add(call.connection().host());
             viewer = new Viewer(agent, call.ticket(), call.device(), this);
-            failAfter(ANSWER_MS, HTTP_UNAVAILABLE, "the site's agent does not answer, so the ticket cannot be checked");
+            failAfter(
+                    ANSWER_MS,
+                    HTTP_UNAVAILABLE,
+                    "the ticket cannot be checked: the site's agent does not answer, or lacks its key");
         }
 
         @Override
@@ -83,7 +111,7 @@ final class TicketChecks {
         private void failAfter(long delayMs, int status, String why) {
             loop.schedule(delayMs, MILLISECONDS, () -> {
                 if (finish(PENALTY_MS)) {
-                    call.refuse(status, why);
+                    refuse.accept(status, why);
                 }
             });
         }

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ public final class ProxyViewer implements ViewerListener {
 
     /** An agent that knows the ticket has answered by then, and the slate has not yet begun. */
     private static final long UNRECOGNISED_MS = 2_000;
+
+    /** An agent may give these before it knows what its viewers hold. */
+    private static final Set<Reason> WITHOUT_TABLE = Set.of(Reason.FORWARDER_DOWN, Reason.CUT_OFF, Reason.OVERLOAD);
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -124,9 +128,13 @@ public final class ProxyViewer implements ViewerListener {
         return ticket.claims().getPriority() == other.ticket.claims().getPriority() && device.equals(other.device);
     }
 
-    /** Whether that is its ticket. The time that this takes gives no secret away. */
     public boolean holds(Ticket other) {
-        return ticket.claimBytes().equals(other.claimBytes()) && ticket.key().matches(other.key());
+        return areSame(ticket, other);
+    }
+
+    /** The time that this takes gives no secret away. */
+    public static boolean areSame(Ticket one, Ticket other) {
+        return one.claimBytes().equals(other.claimBytes()) && one.key().matches(other.key());
     }
 
     /** Its place, with channel 0 if it has none. That may still be on a channel that is no longer wanted. */
@@ -249,6 +257,8 @@ public final class ProxyViewer implements ViewerListener {
         if (!newTicket.equals(ticket) || !newDevice.equals(device)) {
             termsChanged |= !newDevice.equals(device);
             renewing = true;
+            shutOut = false;
+            unrecognisedAtMs = NEVER;
             ticket = newTicket;
             device = newDevice;
             if (viewer != null) {
@@ -402,6 +412,9 @@ public final class ProxyViewer implements ViewerListener {
                         Reasons.describe(answer.getReason()));
             }
             refusal = answer.getReason();
+            if (!confirmed && !WITHOUT_TABLE.contains(refusal)) {
+                held = Assignment.getDefaultInstance(); // the answer would have brought any place that it has
+            }
             releaseAtMs = Math.min(releaseAtMs, loop.nowMs() + KEEP_LAST_MS);
         }
         if (channel == wanted && !hasWhatItWants()) {
