@@ -72,6 +72,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [console-pages-choke-a-large-site](console-pages-choke-a-large-site.md): Six open console pages choked a large site's control link.
 - [controller-unhealthy-after-two-lost-disks](controller-unhealthy-after-two-lost-disks.md): A controller once did not answer after two disks were lost.
 - [copied-key-folder-is-taken-for-a-node](copied-key-folder-is-taken-for-a-node.md): A copy of a node's keys was taken for a node.
+- [corrected-rate-enables-a-disabled-tier](corrected-rate-enables-a-disabled-tier.md): Correcting a tier's rate put it back in service, and ended its reserve.
 - [counters-come-before-the-table](counters-come-before-the-table.md): A restarted forwarder sent counters before its table.
 - [crash-during-add-strands-shard](crash-during-add-strands-shard.md): A follower's crash at the start of a move stranded its shard.
 - [cut-off-controller-confirms-rollback](cut-off-controller-confirms-rollback.md): Answers from an old copy of the settings.
@@ -279,6 +280,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [phone-opens-a-group-beside-its-mates](phone-opens-a-group-beside-its-mates.md): A basic phone on a critical TV's channel lowered that TV for good.
 - [phones-leave-is-refused](phones-leave-is-refused.md): After a relay's takeover, a phone's leave was refused.
 - [plan-switches-codecs](plan-switches-codecs.md): `tiercast plan` let every device switch codec.
+- [planned-share-of-an-old-uplink](planned-share-of-an-old-uplink.md): Planned work at 100% parked viewers once the uplink had been enlarged.
 - [planner-not-fixed](planner-not-fixed.md): Known faults of the planner that were weighed and left.
 - [ports-ignore-a-streams-real-rate](ports-ignore-a-streams-real-rate.md): A stream above its rate counted at the declared rate on lines and ports.
 - [priority-change-ends-loss-hold](priority-change-ends-loss-hold.md): A change of priority ended the hold-down for loss.
@@ -405,6 +407,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [ride-takes-a-claims-room](ride-takes-a-claims-room.md): A lower priority rode into a group that a waiting viewer needed closed.
 - [roll-back-skips-fallback](roll-back-skips-fallback.md): A roll-back to 0.3.0 skips a standing fallback.
 - [rollback-is-not-what-was-shown](rollback-is-not-what-was-shown.md): A rollback gives something other than its preview.
+- [rollback-loses-a-channels-orders](rollback-loses-a-channels-orders.md): A wrong apply and its rollback deleted a channel's rule and disabled tiers.
 - [room-taken-from-a-lossy-viewer](room-taken-from-a-lossy-viewer.md): A lower priority took the room of a viewer that had been lowered for loss.
 - [rounded-mtp-strands-a-paced-player](rounded-mtp-strands-a-paced-player.md): A rounded `mtp` kept a paced player on its lowest tier.
 - [rtp-numbers-lost-with-the-notes](rtp-numbers-lost-with-the-notes.md): An RTP box froze when the relay's notes were lost.

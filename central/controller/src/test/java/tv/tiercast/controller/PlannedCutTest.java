@@ -69,6 +69,17 @@ class PlannedCutTest {
         assertThat(budgetKbpsAt(-14_000)).isEqualTo(CUT_KBPS);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {BASE_KBPS / 10, BASE_KBPS * 10})
+    void aShareIsOfTheUplinkThatTheSiteHasAtItsStart(long uplinkKbps) {
+        Declaration half = declaration(1, BASE_KBPS / 2).setShare(0.5).build();
+        cluster.declare(0, 0, PlannedBudgets.startingAt(startMs, half).toBuilder());
+        cluster.configure(
+                network -> network.setSites(0, TestCluster.site(0).toBuilder().setUplinkKbps(uplinkKbps)));
+
+        assertThat(budgetKbpsAt(1_000)).isEqualTo(uplinkKbps / 2);
+    }
+
     private void plan() {
         Declaration cut = declaration(1, CUT_KBPS).setLastsMs(10_000).build();
         cluster.declare(0, 0, PlannedBudgets.startingAt(startMs, cut).toBuilder());

@@ -70,6 +70,21 @@ public final class PlannedBudgets {
         return Budgets.expire(next, wallMs);
     }
 
+    /** The budget with each share that is due reckoned from this normal budget. One that binds keeps its figure. */
+    public static Budget under(long normalKbps, Budget budget) {
+        Budget next = budget;
+        for (int i = 0; i < budget.getDeclarationsCount(); i++) {
+            Declaration one = budget.getDeclarations(i);
+            long kbps = Math.round(one.getShare() * (double) normalKbps);
+            if (one.getShare() > 0 && stageOf(one) == Stage.DUE && one.getKbps() != kbps) {
+                next = next.toBuilder()
+                        .setDeclarations(i, one.toBuilder().setKbps(kbps))
+                        .build();
+            }
+        }
+        return next;
+    }
+
     /** When time will next change the budget; {@link Long#MAX_VALUE} if it never will. */
     public static long nextChangeWallMs(Budget budget) {
         long firstMs = Budgets.nextExpiryWallMs(budget);

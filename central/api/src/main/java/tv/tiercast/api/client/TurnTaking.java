@@ -63,7 +63,10 @@ record TurnTaking(
 
     private static BudgetEntry.Builder entry(BudgetOutcome site, BudgetRequest request) {
         BudgetEntry.Builder entry = BudgetEntry.newBuilder().setSite(site.getSite());
-        return request.getBudgets(0).getWithdraw() ? entry.setWithdraw(true) : entry.setKbps(site.getBudgetKbps());
+        if (request.getBudgets(0).getWithdraw()) {
+            return entry.setWithdraw(true);
+        }
+        return site.hasShare() ? entry.setShare(site.getShare()) : entry.setKbps(site.getBudgetKbps());
     }
 
     /** In the dry run's order, each site's last outcome. */

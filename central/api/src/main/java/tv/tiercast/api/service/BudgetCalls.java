@@ -66,6 +66,8 @@ public final class BudgetCalls {
         SiteSet inDoubt = SiteOrigins.inDoubt(backend.settings());
         Set<Integer> relative =
                 inDoubt.size() == 0 ? Set.of() : BudgetTargets.relative(request.getBudgetsList(), index);
+        Map<Integer, Double> plannedShares =
+                request.getStartsWallMs() == 0 ? Map.of() : BudgetTargets.shares(request.getBudgetsList(), index);
         figures.forEach((site, kbps) -> {
             String objection = inDoubt.contains(site) && relative.contains(site)
                     ? "it has yet to report its uplink after a restore or a recovery, so give a rate for it"
@@ -76,7 +78,12 @@ public final class BudgetCalls {
             }
             // A call's withdrawals are an entry of their own in the audit trail.
             Declaration.Builder declaration = kbps.isPresent()
-                    ? PlannedWork.planned(signed.toBuilder().setCall(call).setKbps(kbps.getAsLong()), request)
+                    ? PlannedWork.planned(
+                            signed.toBuilder()
+                                    .setCall(call)
+                                    .setKbps(kbps.getAsLong())
+                                    .setShare(plannedShares.getOrDefault(site, 0.0)),
+                            request)
                     : signed.toBuilder()
                             .setCall(call + 1)
                             .setWithdrawn(true)
@@ -86,6 +93,9 @@ public final class BudgetCalls {
                     .setBudgetKbps(kbps.orElse(0))
                     .setNormalKbps(Budgets.baseKbps(index.site(site)))
                     .setCall(declaration.getCall());
+            if (declaration.getShare() > 0) {
+                outcome.setShare(declaration.getShare());
+            }
             Turn turn = given.get(site);
             if (turn != null && turn.generation() < backend.settings().getGeneration()) {
                 outcomes.put(

@@ -55,6 +55,18 @@ final class BudgetTargets {
         return figures;
     }
 
+    /** By site, for those whose figures are shares. */
+    static Map<Integer, Double> shares(List<BudgetEntry> entries, SiteIndex index) {
+        Map<Integer, Double> shares = new LinkedHashMap<>();
+        for (int i = 0; i < entries.size(); i++) {
+            BudgetEntry entry = entries.get(i);
+            if (entry.hasShare()) {
+                sites(entry, i, index).forEach(site -> shares.put(site.getId(), entry.getShare()));
+            }
+        }
+        return shares;
+    }
+
     /** The sites whose figures are reckoned from their normal budgets. */
     static Set<Integer> relative(List<BudgetEntry> entries, SiteIndex index) {
         return IntStream.range(0, entries.size())

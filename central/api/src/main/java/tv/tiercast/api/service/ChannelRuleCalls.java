@@ -21,6 +21,7 @@ import tv.tiercast.core.lineup.FavouredChannels;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.Regions;
+import tv.tiercast.core.lineup.StandingOrders;
 import tv.tiercast.protocol.config.ChannelRule;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
@@ -47,13 +48,17 @@ public final class ChannelRuleCalls {
                 .toList();
     }
 
-    /** A rule knows its region by name, so it would stay listed and hold nowhere. */
-    static void requireRegionsKept(NetworkConfig next, NetworkConfig running, long wallMs) {
+    /** A rule that lost its region, channel or tier would stay listed and hold nowhere. */
+    static void requireRulesKept(NetworkConfig next, NetworkConfig running, long wallMs) {
         Set<String> lost = Sets.difference(regionsOf(running), regionsOf(next));
         for (ChannelRule rule : unended(next, wallMs)) {
             if (!rule.getRegion().isEmpty() && lost.contains(Regions.key(rule.getRegion()))) {
                 throw ApiException.conflict("this would leave no site in the region of the rule for " + describe(rule)
                         + ". Clear that rule first, or keep a site in its region");
+            }
+            if (!StandingOrders.canHold(rule, next)) {
+                throw ApiException.conflict("this would remove the channel or the tier of the rule for "
+                        + describe(rule) + ". Clear that rule first");
             }
         }
     }
@@ -185,7 +190,7 @@ public final class ChannelRuleCalls {
         return SettingsEdits.trimmed(SettingsEdits.withConfig(settings, withRules(settings.getConfig(), rules)));
     }
 
-    private static NetworkConfig withRules(NetworkConfig config, List<ChannelRule> rules) {
+    static NetworkConfig withRules(NetworkConfig config, List<ChannelRule> rules) {
         return config.toBuilder().clearChannelRules().addAllChannelRules(rules).build();
     }
 

@@ -207,14 +207,17 @@ public final class ConfigCalls {
             case ROLL_BACK_TO -> kept(settings, change.getRollBackTo());
             case TO_NOT_SET -> throw new BadInputException("give either 'config' or 'roll_back_to'");
         };
-        next = StandingOrders.carriedOver(settings.getConfig(), next);
+        next = StandingOrders.carriedOver(
+                change.hasRollBackTo() ? SettingsEdits.keptConfigs(settings).toList() : List.of(settings.getConfig()),
+                next);
+        next = ChannelRuleCalls.withRules(next, ChannelRuleCalls.unended(next, backend.wallMs()));
         if (next.getSerializedSize() > MAX_CONFIG_BYTES) {
             throw new BadInputException(
                     "a configuration takes at most " + (MAX_CONFIG_BYTES >> 20) + " MiB as protobuf");
         }
         NetworkCheck.check(next);
         requireRealAddresses(next, settings.getConfig());
-        ChannelRuleCalls.requireRegionsKept(next, settings.getConfig(), backend.wallMs());
+        ChannelRuleCalls.requireRulesKept(next, settings.getConfig(), backend.wallMs());
         requireRemovedSitesEmpty(new SiteIndex(next), change.getAllowParking());
         return next;
     }

@@ -2,6 +2,8 @@ package tv.tiercast.api.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -60,6 +62,21 @@ class ChannelRulesTest {
 
             cluster.call("DELETE", RULES + "/1", "");
             assertThat(cluster.call("PUT", "/v1/config", renamed).status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void norCanItsChannelOrItsTierBeRemoved(@TempDir Path folder) throws Exception {
+        try (ThreeControllers cluster = new ThreeControllers(folder, Address.LOOPBACK, BuiltIn.network(2))) {
+            put(cluster, 2, "{'reserve_kbps': 800}");
+
+            for (String list : List.of("/channels", "/channels/1/tiers")) {
+                JsonNode network = cluster.get("/v1/config").json();
+                ((ArrayNode) network.at(list)).remove(1);
+                assertThat(cluster.call("PUT", "/v1/config", "{'config': " + network + "}")
+                                .body())
+                        .contains("channel 2, reserving 800", "Clear that rule first");
+            }
         }
     }
 

@@ -42,6 +42,12 @@ public final class NetworkDiff {
                 channel -> "channel " + channel.getNumber() + " (" + channel.getName() + ")",
                 diff::channel);
         diff.lists(
+                old.getDisabledTiersList(),
+                next.getDisabledTiersList(),
+                tier -> tier,
+                tier -> "the disabling of channel " + tier.getChannel() + " at " + tier.getKbps() + " kbit/s",
+                diff::fields);
+        diff.lists(
                 old.getSitesList(),
                 next.getSitesList(),
                 SiteConfig::getId,

@@ -193,6 +193,7 @@ public final class SiteLog {
                 AdoptedBudget.of(before, write.getHandedBack().getDeclarationsList(), write.getGeneration());
             case RESEALED ->
                 DeclarationSeals.replaceIn(before, write.getResealed().getDeclarationsList());
+            case NORMAL_KBPS -> PlannedBudgets.under(write.getNormalKbps(), before);
             case SEALING_KEY -> before;
             default -> PlannedBudgets.at(write.getExpireWallMs(), before);
         };

@@ -67,6 +67,7 @@ final class SiteRevisions {
         if (log.base().configVersion() == 0) {
             next = propose(queue, next, host.node().fleet().restoredDeclarations(log.site()), 0);
         }
+        proposeShares(queue);
         long changeMs = PlannedBudgets.nextChangeWallMs(
                 propose(queue, next, held.all(), log.awaitedIn(host.node().fleet())));
         if (changeMs <= wallMs) {
@@ -136,6 +137,19 @@ final class SiteRevisions {
                 .setVersion(log.base().budget().getRevision() >= revision ? log.budgetVersion() : 0)
                 .setBudgetKbps(Budgets.effectiveKbps(dueBudget()))
                 .setCommittedKbps(log.base().loadKbps());
+    }
+
+    /** A site that has yet to report may have a later uplink than ours. */
+    private void proposeShares(WriteQueue queue) {
+        ClusterView fleet = host.node().fleet();
+        if (committed().getDeclarationsCount() > 0
+                && fleet.hasSite(log.site())
+                && !fleet.originOf(log.site()).hasUnheard()) {
+            long normalKbps = Budgets.baseKbps(fleet.entryOf(log.site()).getConfig());
+            if (!PlannedBudgets.under(normalKbps, committed()).equals(committed())) {
+                queue.addRevision(SiteWrite.newBuilder().setNormalKbps(normalKbps));
+            }
+        }
     }
 
     private void proposeSeals(WriteQueue queue) {
