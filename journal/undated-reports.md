@@ -19,6 +19,8 @@ A call through a proxy, known by any of four headers, may be of any age. A socke
 **One rule was one too few.** A tester paused an agent for 8 s, and the reports that had waited in its sockets lowered a player from 6,000 to 1,000 kbit/s. Release 0.5.0 ignored those, as the promise demands. So a report that its connection can time, and that is late, again does not count.
 Only one that nothing can time is taken as new. Ignoring those too would leave a player behind a proxy on a failing link for good.
 
+We later [did ignore them](bugs/late-report-at-a-proxy-lowers-its-player.md), since the promise has no exception for moves down.
+
 **What we tried on paper, and dropped.**
 
 - *Cap the reported bandwidth at the tier held.* It needs no state, but a shared line would read that as its whole rate, and each change of channel would step the viewer down.

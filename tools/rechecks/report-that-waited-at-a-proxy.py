@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""No move up rests on a measurement that is over 5 s old.
+"""No move rests on a measurement that is over 5 s old.
 
 Two players report a fast link through the example proxy, and each call is 8 s late in reaching it. One dates its reports
-and one does not, and neither may be raised. With --control no call is late, and the one that dates them must be raised.
+and one does not, and neither may be raised. A third reports a slow link without a date, and may not be lowered.
+With --control no call is late, and the one that dates them must be raised.
 """
 import collections
 import time
@@ -22,6 +23,8 @@ def case() -> tuple[bool, str]:
     time.sleep(2)
     for channel, ticket in enumerate(tickets, 1):
         start_low(PROXY, ticket, channel, under=SITE)
+    third = cluster.ticket(3)
+    top = call(agent, "tune", third, {"channel": 1, "device": "tv"})[1]["assignment"]["kbps"]
     on_the_way: collections.deque[list[dict[str, Any]]] = collections.deque()
     highest = [0, 0]
     for _ in range(30):
@@ -30,10 +33,12 @@ def case() -> tuple[bool, str]:
         if len(on_the_way) > (0 if CONTROL else 8):
             for ticket, date in zip(tickets, on_the_way.popleft()):
                 exchange(PROXY, f"{SITE}/v1/report", ticket, {"bandwidth_kbps": 50_000, **date})
+            exchange(PROXY, f"{SITE}/v1/report", third, {"bandwidth_kbps": 2500})
         time.sleep(1)
         highest = [max(kbps, cluster.place(viewer)["kbps"]) for viewer, kbps in enumerate(highest, 1)]
-    wrong = highest[0] == 2000 if CONTROL else max(highest) > 2000
-    return wrong, f"the player that dates its reports reached {highest[0]} kbit/s, and the other {highest[1]}"
+    wrong = highest[0] == 2000 if CONTROL else max(highest) > 2000 or cluster.place(3)["kbps"] < top
+    return wrong, (f"the player that dates its reports reached {highest[0]} kbit/s, and the other {highest[1]}; "
+                   f"the third went from {top} to {cluster.place(3)['kbps']}")
 
 
 main(case)

@@ -109,27 +109,27 @@ class WebReportsTest extends WebPlayerRig {
         assertThat(reply.body().get("unmeasured")).isNull();
     }
 
-    @Test
-    void anUndatedReportThatMayHaveWaitedAtAProxyLowersButDoesNotRaise() {
+    @ParameterizedTest
+    @ValueSource(ints = {900, 50_000})
+    void anUndatedReportThatMayHaveWaitedAtAProxyDoesNotCount(int kbps) {
         settled("/v1/tune", TUNE);
-        for (String header : List.of("Forwarded", "X-Forwarded-For", "Via")) {
-            assertThat(send("/v1/report", "{'bandwidth_kbps': 50000}", header, "edge")
+        for (String header : List.of("Tiercast-Proxy", "Forwarded", "X-Forwarded-For", "Via")) {
+            assertThat(send("/v1/report", "{'bandwidth_kbps': " + kbps + "}", header, "edge")
                             .join()
                             .body()
                             .path("unmeasured")
                             .asText())
-                    .contains("not raise");
+                    .contains("of any age");
         }
 
-        assertThat(ceilingAfter(() -> "{'bandwidth_kbps': 50000}")).isEqualTo(JOIN_KBPS);
-        ticket = site.ticket(2);
-        settled("/v1/tune", TUNE);
-        assertThat(ceilingAfter(() -> "{'bandwidth_kbps': 900}")).isLessThan(JOIN_KBPS);
+        settled("/v1/tune", "{'channel': 6, 'device': 'tv'}");
+
+        site.script(cluster -> assertThat(cluster.settled.get(1).getLink()).isEqualTo(LinkState.NONE));
     }
 
     /** Nothing in the call tells this one from a prompt player's. */
     @Test
-    void norDoesOneThatHasWaitedInsideItsPlayer() {
+    void norDoesOneFromAProxyThatAddsNoHeader() {
         settled("/v1/tune", TUNE);
         String remark = call("/v1/report", "{'bandwidth_kbps': 50000}")
                 .body()
@@ -137,8 +137,8 @@ class WebReportsTest extends WebPlayerRig {
                 .asText();
 
         OpenBug.breaks(
-                "An undated report that has waited where no agent can see it may raise its viewer.",
-                () -> assertThat(remark).contains("not raise"));
+                "An undated report that has waited where no agent can see it may move its viewer.",
+                () -> assertThat(remark).contains("of any age"));
     }
 
     @Test

@@ -116,7 +116,7 @@ public final class Session extends SessionRow {
         return undatedPace;
     }
 
-    /** Its next report is taken as new, though it may be of any age. While that is in its filter, it is not raised. */
+    /** The report of its next tune is taken as new, though it may be of any age. While that is in its filter, it is not raised. */
     public void onReportOfUnknownAge(long nowMs) {
         undatedUntilMs = nowMs + LinkFilter.WINDOW_MS;
         setMayHoldUndated(true);

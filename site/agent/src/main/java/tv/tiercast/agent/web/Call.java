@@ -35,16 +35,10 @@ record Call(
 
     /** The same call, known only to have been sent after this {@link System#nanoTime}. */
     Call sentAfter(long nanos) {
-        return sentAfter(nanos, true);
-    }
-
-    /** The same, if {@code timed}. Otherwise that is only a safe guess, as behind a proxy. */
-    Call sentAfter(long nanos, boolean timed) {
         if (reading == null || !hasUndatedReading()) {
             return this;
         }
-        return new Call(
-                wish, new Reading(reading.reportOnTier(), 0, reading.ageMs(), nanos, timed), checkIn, unmeasured);
+        return new Call(wish, new Reading(reading.reportOnTier(), 0, reading.ageMs(), nanos), checkIn, unmeasured);
     }
 
     boolean leaves() {
@@ -94,12 +88,10 @@ record Call(
      * @param reportOnTier given the tier that the viewer holds
      * @param clockId the clock of the report's own date; 0 to date it {@code ageMs} before {@code sentNanos}
      * @param sentNanos the earliest {@link System#nanoTime} at which it can have been sent; else that of its arrival
-     * @param timed its connection would have shown if it had come promptly
      */
-    record Reading(Function<TierInUse, Report> reportOnTier, long clockId, long ageMs, long sentNanos, boolean timed) {
-        Reading(Function<TierInUse, Report> reportOnTier, long clockId, long ageMs, long sentNanos) {
-            this(reportOnTier, clockId, ageMs, sentNanos, true);
-        }
+    record Reading(Function<TierInUse, Report> reportOnTier, long clockId, long ageMs, long sentNanos) {
+        /** It stands for a wait that nothing bounds. A longer one could overflow. */
+        static final long LONGEST_WAIT_MS = 86_400_000;
 
         Reading(Report report, long clockId, long ageMs) {
             this(tier -> report, clockId, ageMs, System.nanoTime());

@@ -2,6 +2,7 @@ package tv.tiercast.agent.web;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static tv.tiercast.agent.web.Call.Reading.LONGEST_WAIT_MS;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
@@ -31,9 +32,6 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
 
     /** In a redirect's URL: for how long its undated report may have been on its way already. */
     private static final String WAITED = "waited_ms";
-
-    /** A longer one is of no more use, and could overflow. */
-    private static final long LONGEST_WAIT_MS = 86_400_000;
 
     private static final List<String> RELAY_HEADERS =
             List.of(WebProtocolAdapter.PROXY_HEADER, "Forwarded", "X-Forwarded-For", "Via");
@@ -108,8 +106,7 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
         // A proxy's connection says nothing of how long a call took to reach the proxy, or waited there.
         boolean relayed = RELAY_HEADERS.stream().anyMatch(request.headers()::contains);
         long sentNanos = idleSinceNanos - MILLISECONDS.toNanos(relayed ? LONGEST_WAIT_MS : waitedMs);
-        Call call = (isCmcd ? cmcd(request, query) : route(path, request, query))
-                .sentAfter(sentNanos, !relayed && waitedMs < LONGEST_WAIT_MS);
+        Call call = (isCmcd ? cmcd(request, query) : route(path, request, query)).sentAfter(sentNanos);
         long after =
                 call.checksIn() ? Long.MAX_VALUE : path.equals("/v1/assignment") ? after(query) : HttpExchange.NO_WAIT;
         Proof proof = proof(request, path, query, isCmcd || path.equals(REPORT_PATH));

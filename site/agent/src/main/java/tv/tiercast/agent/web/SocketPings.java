@@ -61,7 +61,7 @@ final class SocketPings extends SimpleChannelInboundHandler<PongWebSocketFrame> 
         } else if (call.reading() != null || call.checksIn()) {
             stop();
         }
-        return call.sentAfter(openedNanos + answeredNanos, answeredNanos > 0);
+        return call.sentAfter(openedNanos + answeredNanos);
     }
 
     void ping() {

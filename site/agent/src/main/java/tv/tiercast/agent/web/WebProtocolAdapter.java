@@ -254,8 +254,8 @@ final class WebProtocolAdapter {
     }
 
     /**
-     * Returns the call as it is to be taken. An undated report that has come too late does not count. If no connection can time
-     * it, or it comes with a tune, it is taken as new and raises nobody, since its player would otherwise never be measured.
+     * Returns the call as it is to be taken. An undated report that may have come too late does not count. But a tune is a guess
+     * in any case, so its report is taken as new, and then raises nobody.
      */
     private static Call reviewDating(Visit visit, Call call, Session session, long nowMs) {
         ReportPace pace = session.undatedPace();
@@ -273,17 +273,17 @@ final class WebProtocolAdapter {
         if (reading == null || !call.hasUndatedReading() || reading.ageNowMs() <= mostMs) {
             return call;
         }
-        if (reading.timed() && call.wish() == null && reading.ageMs() <= LinkFilter.WINDOW_MS) {
-            tellUnmeasured(visit, "the report may be " + reading.ageNowMs() + " ms old;" + HOW_TO_DATE);
-            return call;
-        }
-        session.onReportOfUnknownAge(nowMs);
         if (reading.ageMs() > LinkFilter.WINDOW_MS) {
             tellUnmeasured(visit, "the report is " + reading.ageMs() + " ms old");
-        } else if (call.wish() == null) {
-            tellUnmeasured(
-                    visit, "the report's age is unknown, so it can lower the player but not raise it;" + HOW_TO_DATE);
+            return call;
         }
+        if (call.wish() == null) {
+            String age =
+                    reading.waitedMs() < Call.Reading.LONGEST_WAIT_MS ? reading.ageNowMs() + " ms old" : "of any age";
+            tellUnmeasured(visit, "the report may be " + age + ";" + HOW_TO_DATE);
+            return Call.PING;
+        }
+        session.onReportOfUnknownAge(nowMs);
         return call.sentAfter(System.nanoTime());
     }
 
