@@ -10,4 +10,4 @@
 
 **Test.** `LinePriorityTest.aSecondOfLossThatTwoHomesShareLowersNeither`, which we did not run with the mechanism in.
 
-**Cost.** The older bug is open again.
+**Cost.** The older bug was open again, until a fix that keeps no verdict.

@@ -6,7 +6,7 @@
 
 **No fix can avoid the first overflow.** The manual of 0.6.0 lets whole homes name their PON port. Two such homes on lines of 14, and one home with two TVs, send the same tickets and reports until the load passes 14. The right loads are 20 and 14. So the tester's script, which allows no overflow at all, still fails.
 
-**A fix that was undone** (`1f2aa2fc` has it). After that moment they differ, and `JointOverflow` notices. Every screen loses packets of its own, and what arrives is about their best report. The screens are marked, and share that rate by priority from then on, requests too. One report each is enough, so the critical TV is not lowered for loss first.
+**A fix that was undone** (`1f2aa2fc` has it). After that moment they differ, and it noticed. Every screen loses packets of its own, and what arrives is about their best report. The screens are marked, and share that rate by priority from then on, requests too. One report each is enough, so the critical TV is not lowered for loss first.
 
 | Other option | Why not |
 |---|---|
@@ -14,6 +14,13 @@
 | Remember nothing, and let hold-downs space the tries | Each try costs the higher priority its picture. |
 | Keep the mark while any screen has it | One coincidence between two homes would bind a whole port. So a new screen ends it, at the price of another short overflow. A new agent learns it again too. |
 
-**Why it went.** It [tied separate homes together for good](one-lossy-second-ties-two-homes.md), which is worse: the manual tells operators to rate a PON, and gives a home's own port a way round. **So this bug is open.**
+**Why it went.** It [tied separate homes together for good](one-lossy-second-ties-two-homes.md), which is worse: the manual tells operators to rate a PON, and gives a home's own port a way round.
 
-**Test.** `LinePriorityTest.aRateOnAHomesOwnPortLeavesItsReportsInForce` is expected to fail.
+**The fix** is the second row of that table after all, since the tries cannot be avoided. `JointOverflow` keeps no verdict. It asks whether every measured screen loses just the share that one line would drop, and if so divides that line by priority, for this survey alone. The loss is then taken off each screen's own link, so the higher priority is not lowered for it. The screen that gives way has an ordinary hold-down.
+Two reports each are needed, or one just after a raise or a request. Paced screens count too.
+
+**Why the tries must stay.** Take one home on a line of 14 Mbit/s, and any planner that stops trying there at some time. Now take two homes of 14 on that port, whose packets are lost upstream, unmeasured, at just the moments and in just the shares of the first home's overflows. Tickets and reports are the same, so the planner stops trying there too, and one home stays low for good on a clean line with room. That passes it over. So a right planner tries for ever, and each try overflows the single home until a report can show it. What is left to choose is how long and how often: under two seconds, and in the end twice in 13 minutes.
+
+**Cost.** Two homes whose loss looks just like an overflow for two seconds see the lower priority give way for 12 s. If only one screen of a narrow home is measured, or their losses differ by much more than a quarter, each still follows its own loss. A viewer's row is 8 bytes longer.
+
+**Tests.** `LinePriorityTest.aRateOnAHomesOwnPortLeavesItsReportsInForce` had two expected failures. That the critical TV is never lowered now passes. That the line never overflows again is what the proof rules out, and `andTheTriesThatOverflowItsLineAreShortAndEverRarer` bounds it. `homesWhoseLossLooksLikeAnOverflowAreSoonApartAgain` is the other history. `tools/rechecks/priority-on-ports-and-groups.py` plays the home on real processes.

@@ -8,6 +8,12 @@
 
 **Fix.** On a line that only reports measure, a screen that gives way while it has no fresh report is held down as for a failed tier. Its waits then double.
 
-**Test.** `LinePriorityTest.aScreenThatSeldomReportsWaitsEverLongerBesideAMatesWeakWifi`.
+That left the TV on a low tier most of the time, though its line was ample.
 
-**Cost.** Such a TV now spends most of its time on a low tier, though its line is ample. Reporting every second avoids that.
+**The deeper cause** was that any loss at all let the mate's figure pass for the line. But a line of 4 Mbit/s that is sent 13 drops 69%, and the mate lost 0.05%. A report now speaks for the line only if it shows at least half of the loss that this would mean.
+
+**What stays.** A mate whose Wi-Fi loses that much sends just what a shrunken line would. Only the TV's last report tells them apart, and that is over 5 s old. The TV then gives way, with the growing waits.
+
+**Cost.** If a line shrinks and its only measured screen shows far less loss than the line has, relief waits for the other's next report, or 15 s.
+
+**Tests.** `LinePriorityTest.aScreenThatSeldomReportsKeepsItsTierBesideAMatesWeakWifi`, which was an expected failure, and the two after it. `tools/rechecks/priority-on-ports-and-groups.py` plays it on real processes.

@@ -101,7 +101,7 @@ final class LineReports {
         return new LineRate(new LineDivision.Room(keepKbps, riseKbps, riseKbps), canLower, keepKbps < loadKbps);
     }
 
-    /** A screen that is between two reports may be the one with the best link, and while nothing is lost there is no hurry. */
+    /** A screen that is between two reports may be the one with the best link, and while the line does not overflow there is no hurry. */
     static boolean awaitsAScreen(List<LineScreen> screens) {
         return screens.stream().anyMatch(screen -> screen.state == LinkState.NONE && screen.heldKbps > 0)
                 && screens.stream().noneMatch(screen -> screen.isMeasured() && screen.filter.losesPackets());

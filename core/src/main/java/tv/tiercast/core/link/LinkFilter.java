@@ -89,7 +89,7 @@ public final class LinkFilter extends LossWindow {
     /** The last move was for a request. */
     private static final Column GUESSED = LAYOUT.add(1);
 
-    /** The newest report shows loss, even if that is put down to a narrow link and so not kept. */
+    /** The newest report shows loss that its line may have caused, even if that is put down to a narrow link and so not kept. */
     private static final Column LOSES_PACKETS = LAYOUT.add(1);
 
     private static final Column TIER_KBPS = LAYOUT.add(Integer.SIZE);
@@ -173,8 +173,14 @@ public final class LinkFilter extends LossWindow {
         }
         int lostPpm = Math.min(1_000_000, Math.max(0, lossPpm));
         boolean taken = take(measuredMs, nowMs, bandwidthKbps, receivedKbps, lostPpm, burstPackets);
-        set(LOSES_PACKETS, taken ? lostPpm > 0 : is(LOSES_PACKETS));
+        set(LOSES_PACKETS, taken ? mayBeOverflow(bandwidthKbps, lostPpm) : is(LOSES_PACKETS));
         return taken;
+    }
+
+    /** A line as narrow as this report would drop all that is above its rate. Far less loss than that is the screen's own. */
+    private boolean mayBeOverflow(int bandwidthKbps, int lostPpm) {
+        long loadKbps = get(LINE_LOAD_KBPS);
+        return lostPpm > 0 && (bandwidthKbps < 0 || 2 * loadKbps * lostPpm >= 1_000_000 * (loadKbps - bandwidthKbps));
     }
 
     private boolean take(
@@ -348,7 +354,10 @@ public final class LinkFilter extends LossWindow {
             return LinkState.of(keepOrRise(ladderKbps, 0), 0, LinkState.THIN);
         }
         if (!isEnough(count)) {
-            double offerKbps = corroborated(ladderKbps, offerKbps(count), count);
+            // While the report that placed a newcomer is fresh, it is as good for a tier as it was for its request.
+            boolean placedByThese = isOnGuess(nowMs) && measuredMs(count - 1) <= movedMs();
+            double offerKbps =
+                    placedByThese ? leastKbps(count, 0) / HEADROOM : corroborated(ladderKbps, offerKbps(count), count);
             return held(ladderKbps, offerKbps, allowedKbps(count, nowMs), 0, count) | (count == 1 ? LinkState.THIN : 0);
         }
         if (isStarved(count, ladderKbps[0], nowMs)) {
@@ -451,10 +460,18 @@ public final class LinkFilter extends LossWindow {
      */
     private boolean hasFailedItsTry(int lowestTierKbps, long nowMs) {
         return has(0, OVERFLOW)
-                && (isTrying(nowMs) || (is(GUESSED) && nowMs - movedMs() < GUESS_MS))
+                && isOnUntriedTier(nowMs)
                 && measuredMs(0) > movedMs()
                 && kbps(0) >= lowestTierKbps
                 && isSurelyBelowTier(1);
+    }
+
+    boolean isOnUntriedTier(long nowMs) {
+        return isTrying(nowMs) || isOnGuess(nowMs);
+    }
+
+    private boolean isOnGuess(long nowMs) {
+        return is(GUESSED) && nowMs - movedMs() < GUESS_MS;
     }
 
     /** A move on few reports waits for the forwarder's word on whether the newest loss is the viewer's own. */

@@ -51,12 +51,17 @@ public final class SharedLine {
      * @param ratedKbps 0 if only reports say what the line carries
      */
     public static void divide(List<LineScreen> screens, int ratedKbps, long nowMs, Consumer<LineLimit> limits) {
-        new SharedLine(screens, ratedKbps, nowMs).divide(limits);
+        LineRate reported = ratedKbps > 0 ? JointOverflow.read(screens, nowMs) : new LineReports(screens, nowMs).read();
+        if (reported != null) {
+            new SharedLine(screens, 0, nowMs).divide(reported, limits);
+        }
+        if (ratedKbps > 0) {
+            new SharedLine(screens, ratedKbps, nowMs).divide(LineRate.declared(ratedKbps), limits);
+        }
     }
 
-    private void divide(Consumer<LineLimit> limits) {
-        LineRate rate = ratedKbps > 0 ? LineRate.declared(ratedKbps) : new LineReports(screens, nowMs).read();
-        if (rate == null || movable.isEmpty()) {
+    private void divide(LineRate rate, Consumer<LineLimit> limits) {
+        if (movable.isEmpty()) {
             return;
         }
         if (ratedKbps == 0) {

@@ -14,8 +14,10 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.ScriptedSite.Move;
 import tv.tiercast.core.link.ScriptedSite.Reading;
 import tv.tiercast.core.link.ScriptedSite.Tv;
+import tv.tiercast.core.plan.SmallLineups;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TierConfig;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 
 /** Known ways for rate adaptation to go wrong. On channel 1, a TV is at goal on 4,500 kbit/s. */
@@ -53,6 +55,21 @@ class DampingTest {
         assertThat(ample.moves).containsExactly(new Move(10, 2612, Reason.CATALOG));
         assertThat(narrow.moves).containsExactly(new Move(10, 1567, Reason.CATALOG));
         assertThat(tight.moves).containsExactly(new Move(10, 836, Reason.CATALOG));
+    }
+
+    @Test
+    void aRegroupingTakesANewcomerUpOnTheReportThatPlacedIt() {
+        ScriptedSite full = new ScriptedSite(SmallLineups.lineup(2, new int[] {400, 800, 1_500, 2_500}));
+        full.join(1, Priority.BASIC, (second, tier) -> Reading.of(500, 0));
+        full.join(1, Priority.PREMIUM, (second, tier) -> Reading.of(1_000, 0));
+        full.runUntil(5);
+        Tv newcomer = full.join(1, Priority.STANDARD, (second, tier) -> Reading.of(1_800, 0));
+        full.runUntil(6);
+        assertThat(newcomer.kbps).isEqualTo(800);
+
+        full.join(1, Priority.CRITICAL, (second, tier) -> Reading.of(1_800, 0));
+
+        assertThat(newcomer.moves).extracting(Move::kbps).containsExactly(1_500);
     }
 
     private static Lineup upTo2500(int version, double times) {

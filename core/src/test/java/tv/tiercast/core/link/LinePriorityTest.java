@@ -5,10 +5,12 @@ import static tv.tiercast.protocol.ledger.Priority.BASIC;
 import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
 import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.ScriptedSite.Line;
@@ -18,7 +20,6 @@ import tv.tiercast.core.link.ScriptedSite.Tv;
 import tv.tiercast.core.plan.SmallLineups;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.testing.OpenBug;
 
 /** The ways in which one TV of a home could harm a better one. A TV's goal is its channel's top tier. */
 class LinePriorityTest {
@@ -173,25 +174,72 @@ class LinePriorityTest {
         assertThat(tvs).extracting(tv -> tv.kbps).containsExactly(10_140, 3_042);
     }
 
-    @Test
-    void aRateOnAHomesOwnPortLeavesItsReportsInForce() {
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, true", "true, false", "false, true"})
+    void aRateOnAHomesOwnPortLeavesItsReportsInForce(boolean criticalIsPaced, boolean basicIsPaced) {
         site.ratedKbps = 20_000;
-        Tv critical = site.join(1, CRITICAL, steady(14_000));
+        Tv critical = site.join(1, CRITICAL, site.sharedLine(second -> 14_000, criticalIsPaced));
         site.runUntil(5);
-        Tv basic = site.join(2, BASIC, steady(14_000));
-        site.runUntil(7);
-        site.peakKbps = site.loadKbps();
 
+        Tv basic = site.join(2, BASIC, site.sharedLine(second -> 14_000, basicIsPaced));
+        site.runUntil(7);
+        assertThat(site.loadKbps()).isEqualTo(13_000);
         site.runUntil(60);
         site.tune(basic, 3);
         site.runUntil(120);
 
-        OpenBug.breaks(
-                "The line overflows again and again.",
-                () -> assertThat(site.peakKbps).isLessThanOrEqualTo(14_000));
-        OpenBug.breaks(
-                "Screens that name a port with a rate are taken for different homes, whatever they report.",
-                () -> assertThat(critical.moves).isEmpty());
+        assertThat(critical.moves).isEmpty();
+    }
+
+    /** Two homes on that port would report the same until the load passes 14,000, so only a try can tell. */
+    @Test
+    void andTheTriesThatOverflowItsLineAreShortAndEverRarer() {
+        site.ratedKbps = 30_000;
+        Tv critical = site.join(1, CRITICAL, steady(14_000));
+        site.runUntil(5);
+        site.join(2, BASIC, steady(14_000));
+
+        List<Integer> overfull = new ArrayList<>();
+        for (int second = 6; second <= 3_600; second++) {
+            site.runUntil(second);
+            if (site.loadKbps() > 14_000) {
+                overfull.add(second);
+            }
+        }
+
+        assertThat(critical.moves).isEmpty();
+        assertThat(overfull).noneMatch(second -> overfull.contains(second + 2));
+        assertThat(overfull).filteredOn(second -> second > 600).hasSizeLessThanOrEqualTo(8);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLineThatShrinksBelowItsPortsRateLowersTheLowerPriority(boolean paced) {
+        site.ratedKbps = 30_000;
+        Line line = site.sharedLine(second -> second < 20 ? 30_000 : 14_000, paced);
+        Tv critical = site.join(1, CRITICAL, line);
+        Tv basic = site.join(2, BASIC, line);
+
+        site.runUntil(23);
+        assertThat(basic.kbps).isEqualTo(3_000);
+
+        site.runUntil(300);
+        assertThat(critical.moves).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 2"})
+    void homesWhoseLossLooksLikeAnOverflowAreSoonApartAgain(int lossySeconds, int moves) {
+        site.ratedKbps = 2_300_000;
+        Line ownLine = (second, tier) -> Reading.of(18_000, second >= 10 && second < 10 + lossySeconds ? 10 : 0);
+        Tv critical = site.join(1, CRITICAL, ownLine);
+        Tv basic = site.join(2, BASIC, ownLine);
+
+        site.runUntil(25);
+
+        assertThat(critical.moves).isEmpty();
+        assertThat(basic.moves).hasSize(moves);
+        assertThat(site.loadKbps()).isEqualTo(20_000);
     }
 
     @Test
@@ -206,15 +254,34 @@ class LinePriorityTest {
     }
 
     @Test
-    void aScreenThatSeldomReportsWaitsEverLongerBesideAMatesWeakWifi() {
+    void aScreenThatSeldomReportsKeepsItsTierBesideAMatesWeakWifi() {
         site.join(1, CRITICAL, (second, tier) -> Reading.of(4_000, 0.05));
         Tv seldom = site.join(2, BASIC, (second, tier) -> second % 6 == 0 ? Reading.of(100_000, 0) : Reading.NONE);
         site.runUntil(600);
 
+        assertThat(seldom.moves).isEmpty();
+        assertThat(seldom.kbps).isEqualTo(10_000);
+    }
+
+    @Test
+    void butGivesWayBetweenItsReportsIfTheLineReallyOverflows() {
+        Line line = site.sharedLine(second -> second < 31 ? 100_000 : 14_000, false);
+        Tv critical = site.join(1, CRITICAL, line);
+        Tv seldom = site.join(2, BASIC, (second, tier) -> second % 10 == 0 ? line.read(second, tier) : Reading.NONE);
+
+        site.runUntil(36);
+
+        assertThat(List.of(critical.kbps, seldom.kbps)).containsExactly(10_000, 3_000);
+    }
+
+    @Test
+    void andWaitsEverLongerBesideAMateThatLosesAsMuchAsAnOverflowWould() {
+        site.join(1, CRITICAL, site.sharedLine(second -> 4_000, false));
+        Tv seldom = site.join(2, BASIC, (second, tier) -> second % 6 == 0 ? Reading.of(100_000, 0) : Reading.NONE);
+
+        site.runUntil(600);
+
         assertThat(seldom.moves).hasSizeLessThan(14);
-        OpenBug.breaks(
-                "Between its reports, the mate's Wi-Fi is taken for the line.",
-                () -> assertThat(seldom.kbps).isEqualTo(10_000));
     }
 
     @Test
