@@ -91,7 +91,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [departed-viewers-fill-the-site](departed-viewers-fill-the-site.md): Viewers that had left filled the site.
 - [device-with-capitals-refuses-every-box](device-with-capitals-refuses-every-box.md): A capital in a device's name refused all its boxes.
 - [directories-queue-behind-a-slow-disk](directories-queue-behind-a-slow-disk.md): Directories queued without bound behind a slow disk.
-- [disabled-lowest-tier-leaves-its-mark](disabled-lowest-tier-leaves-its-mark.md): Disabling a lowest tier parks unasked, and leaves a silent viewer above its link.
+- [disabled-lowest-tier-leaves-its-mark](disabled-lowest-tier-leaves-its-mark.md): Disabling a lowest tier parked unasked, and left a silent viewer above its link.
 - [disk-of-earlier-restore](disk-of-earlier-restore.md): A disk from an earlier restore of the same backup replaced the cluster's settings.
 - [distant-phone-is-lowered](distant-phone-is-lowered.md): A distant phone was put on the lowest tier.
 - [ditto-marks-as-names](ditto-marks-as-names.md): A ditto mark became a channel, or left a site out of its region.
@@ -176,6 +176,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [late-disk-loses-history](late-disk-loses-history.md): A history disk that was mounted late lost files.
 - [late-override-undoes-a-newer-one](late-override-undoes-a-newer-one.md): A late copy of the command's override undid a newer one.
 - [late-refusals-shut-nobody-out](late-refusals-shut-nobody-out.md): The report left out viewers that a cut-off had shut out.
+- [late-report-at-a-proxy-lowers-its-player](late-report-at-a-proxy-lowers-its-player.md): A report that had waited at a proxy lowered its player.
 - [late-reporter-never-lowered](late-reporter-never-lowered.md): A viewer whose reports were 1.2 s late stopped being measured.
 - [late-site-removes-a-watched-channel](late-site-removes-a-watched-channel.md): A late site's hand-back removes a confirmed, watched channel.
 - [late-web-report-raises](late-web-report-raises.md): An undated web report raised a viewer, however late it came.

@@ -6,7 +6,14 @@
 
 **Fix.** It now counts, for a viewer that reports its capacity.
 
-**Another is open.** Until the first survey after its request, a newcomer counts as unmeasured, so a regrouping cannot take it up. The next survey raises it. We cannot say which of the two those runs met.
-The planner could keep the request's link state until then. We did not build that: the state may rest on an undated report, which must raise nobody, and a request does not say so.
+**A second cause.** Until the first survey after its request, a newcomer counted as unmeasured, so a regrouping could not take it up. We cannot say which of the two those runs met.
 
-**Tests.** `HoldDownTest.norFromOneThatItHeldBeforeAChannelChange`, and the expected failure `RegroupingTest.soItDoesBeforeItsFirstSurvey`.
+**Fix.** The planner keeps a request's link state until a survey has seen its record (`AskersLinks`). It is tied to the assignment's number, so a void ends it. It ages by the request's own reports, and a record that moves the viewer carries that age. A request now says if its state may rest on an undated report, and such a state is not kept.
+
+**The same fault came again after that survey.** A viewer that has just joined has one report, which was good for any tier in its request, but for no raise in a survey. While that report is fresh, the filter now offers what the request was offered.
+
+**What stays.** A newcomer that has sent no report of capacity is lowered like any other unmeasured viewer, as `fresh` demands.
+
+**Cost.** Each request adds an entry to a map for up to a survey's period.
+
+**Tests.** `HoldDownTest.norFromOneThatItHeldBeforeAChannelChange`, `RegroupingTest.soItDoesBeforeItsFirstSurvey` with the one after it, and `DampingTest.aRegroupingTakesANewcomerUpOnTheReportThatPlacedIt`. `tools/rechecks/priority-on-ports-and-groups.py` plays it on real processes. No test shows that the agent marks an undated request.

@@ -13,7 +13,6 @@ import tv.tiercast.protocol.config.DisabledTier;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
-import tv.tiercast.testing.OpenBug;
 
 /** Viewers 1 to 3 watch channels 2 to 4, whose lowest tiers cost 400 kbit/s each. No preview stands before these changes. */
 class NoParkingTest {
@@ -82,7 +81,7 @@ class NoParkingTest {
     }
 
     @Test
-    void disablingALowestTierAtAFullSiteParksNobody() {
+    void disablingALowestTierAtAFullSiteParksNobody() throws InvalidProtocolBufferException {
         cluster.declare(0, 0, TestCluster.declaration(1, 1_200));
         cluster.await("the lowest tiers", () -> agent.ledger.budgetKbps() == 1_200);
         assertNobodyWasParked();
@@ -90,7 +89,10 @@ class NoParkingTest {
                 network.addDisabledTiers(DisabledTier.newBuilder().setChannel(2).setKbps(400)));
         cluster.run(3_000);
 
-        OpenBug.breaks("A disabled tier parks a viewer though nobody allowed that.", this::assertNobodyWasParked);
+        assertThat(cluster.state(0, 0).getPutsOff()).isTrue();
+        agent.request(3, 0);
+        cluster.await("the tier to be left", () -> agent.ledger.kbps(agent.ledger.slotOf(1)) > 400);
+        assertNobodyWasParked();
     }
 
     private List<Reason> refusalsOf(long viewer, int channel) {

@@ -20,8 +20,11 @@ final class TierOptions {
     @Option(names = "--enable-tier", paramLabel = "KBPS", description = "Put a disabled tier back into service.")
     private @Nullable Integer enable;
 
+    @Option(names = "--allow-parking", description = "Disable the tier even if viewers would be parked.")
+    private boolean allowParking;
+
     boolean areGiven() {
-        return disable != null || enable != null;
+        return disable != null || enable != null || allowParking;
     }
 
     /** Null if none of the options was given. */
@@ -37,7 +40,11 @@ final class TierOptions {
                             .setChannel(channel)
                             .setKbps(rate(disable))
                             .setExpiresInS(Durations.seconds(lasts))
+                            .setAllowParking(allowParking)
                             .build());
+        }
+        if (allowParking) {
+            throw new BadInputException("--allow-parking goes with --disable-tier");
         }
         if (lasts != null) {
             throw new BadInputException("--for goes with --disable-tier, --priority or --reserve");

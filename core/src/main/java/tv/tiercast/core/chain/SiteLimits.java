@@ -68,8 +68,10 @@ final class SiteLimits {
         if (known == null
                 || known.ledger != ledger
                 || known.planVersion != ledger.planVersion()
-                || known.settings != settings) {
-            known = new KnownTerms(ledger, ledger.planVersion(), settings, SiteTerms.of(ledger, settings));
+                || known.settings != settings
+                || !known.terms.holdAt(world.wallMs())) {
+            known = new KnownTerms(
+                    ledger, ledger.planVersion(), settings, SiteTerms.of(ledger, settings, world.wallMs()));
         }
         Budget budget = world.withOwnFacts(declared.under(known.terms, ledger.budget()));
         budget = favouredUnder(settings).applyTo(budget);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.ForcedRaise;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -45,6 +46,7 @@ public final class Ledger {
     private SavedHolds holds = new SavedHolds();
     private Departures departures = new Departures(List.of());
     private RecentRefusals refusals = new RecentRefusals(List.of());
+    private ForcedRaises forcedRaises = new ForcedRaises();
     private int unusedSum;
 
     /** An empty ledger at version 0, with a budget of nothing. */
@@ -74,6 +76,7 @@ public final class Ledger {
         holds = new SavedHolds(original.holds.toMessage());
         departures = new Departures(original.departures);
         refusals = new RecentRefusals(original.refusals);
+        forcedRaises = new ForcedRaises(original.forcedRaises);
     }
 
     /** Throws {@link RejectedRecordException} if the snapshot is malformed or over its own budget. */
@@ -111,6 +114,11 @@ public final class Ledger {
                     snapshot.getNumber(i),
                     snapshot.getRequestKey(i));
             ledger.members.tickets.read(snapshot, i);
+        }
+        for (ForcedRaise raise : snapshot.getForcedRaisesList()) {
+            if (ledger.contains(raise.getViewer())) {
+                ledger.forcedRaises.set(raise.getViewer(), raise.getReturnsToKbps());
+            }
         }
         RecordCheck.checkLoad(ledger.site, ledger.version, ledger.loadKbps(), ledger.budgetKbps);
         return ledger;
@@ -178,6 +186,7 @@ public final class Ledger {
                 .setConfigVersion(configVersion)
                 .addAllDeviceNames(deviceNames)
                 .addAllDepartures(departures.all())
+                .addAllForcedRaises(forcedRaises.all())
                 .addAllRefusals(refusals.all());
         if (holds.saved().hasUplink()) {
             header.setHolds(holds.toMessage());
@@ -266,6 +275,11 @@ public final class Ledger {
     /** Whether the viewer was below its goal, at a site short of uplink, when it was last placed or measured. */
     public boolean isRationed(int slot) {
         return Members.isRationed(members.intAt(slot, Members.TRAITS));
+    }
+
+    /** The rate that a viewer goes back to if it has its tier only because the lower ones are unavailable; otherwise 0. */
+    public int returnsToKbps(int slot) {
+        return forcedRaises.returnsToKbps(viewer(slot));
     }
 
     public SavedHolds holds() {
@@ -421,6 +435,7 @@ public final class Ledger {
         int traits = Members.traits(
                 rank(slot), reason.getNumber(), rationed || Members.isForBudget(reason.getNumber()), deviceIndex(slot));
         members.place(slot, channel(slot), kbps, address, source, traits, version, requestKey(slot));
+        forcedRaises.set(viewer(slot), 0);
     }
 
     /** The slot of each change's viewer. In one tight loop the cache misses overlap. */
@@ -444,6 +459,7 @@ public final class Ledger {
         departures.apply(record);
         refusals.apply(record);
         if (record.hasBudget()) {
+            forcedRaises.onTiers(record.getBudget().getTiers(), this);
             setBudget(record.getBudget());
         }
         if (record.hasOwner()) {
@@ -479,6 +495,7 @@ public final class Ledger {
 
     private void applyChange(Change change, long wallMs) {
         int slot = slotOf(change.getViewer());
+        forcedRaises.set(change.getViewer(), change.getGone() ? 0 : change.getReturnsToKbps());
         if (change.getGone()) {
             departures.onGone(change, wallMs);
             if (slot != NONE) {

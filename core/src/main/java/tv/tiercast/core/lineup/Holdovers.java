@@ -1,5 +1,9 @@
 package tv.tiercast.core.lineup;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,10 +15,11 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.DeviceConfig;
+import tv.tiercast.protocol.config.DisabledTier;
 import tv.tiercast.protocol.config.Holdover;
 import tv.tiercast.protocol.config.NetworkConfig;
 
-/** Works out which earlier channels and devices a site must keep, so that a new catalog takes nobody's picture. */
+/** Works out which earlier channels, devices and tiers a site must keep, so that a new catalog takes nobody's picture. */
 final class Holdovers {
     /** The planner's keys have seven bits for a device, or for none. */
     private static final int MOST_DEVICES = 127;
@@ -52,6 +57,30 @@ final class Holdovers {
             held = differing(before.config(), next.config(), channels, watched.devicesOn(channels));
         }
         return held;
+    }
+
+    /** Those of the catalog's disabled tiers that the site must keep, since it has no room for the tiers above them. */
+    static List<DisabledTier> keptInService(WatchedTiers watched, Lineup next, long roomKbps, long wallMs) {
+        List<DisabledTier> disabled =
+                new ArrayList<>(TierFacts.running(next.config().getDisabledTiersList(), wallMs));
+        disabled.sort(Comparator.comparing(tier -> !tier.getAllowParking()));
+        List<DisabledTier> kept = new ArrayList<>(0);
+        Int2IntMap goneByChannel = new Int2IntOpenHashMap(0);
+        long spareKbps = disabled.isEmpty() ? 0 : roomKbps - watched.leastKbps(next);
+        for (DisabledTier tier : disabled) {
+            int channel = tier.getChannel();
+            Ladder ladder = next.ladder(channel);
+            int before = goneByChannel.get(channel);
+            int after = before | (ladder == null ? 0 : ladder.bitOf(tier.getKbps()));
+            long moreKbps = watched.leastKbps(next, channel, after) - watched.leastKbps(next, channel, before);
+            if (tier.getAllowParking() || moreKbps <= Math.max(0, spareKbps)) {
+                goneByChannel.put(channel, after);
+                spareKbps -= moreKbps;
+            } else {
+                kept.add(tier);
+            }
+        }
+        return kept;
     }
 
     private static List<Integer> harmed(WatchedTiers watched, Lineup before, Lineup after, long roomKbps) {

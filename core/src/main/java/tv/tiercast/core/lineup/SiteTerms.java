@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.config.DisabledTier;
 import tv.tiercast.protocol.config.Holdover;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
@@ -84,7 +85,7 @@ public record SiteTerms(
     }
 
     /** Takes constant time, unless the settings have changed or the site is putting something off. */
-    public static SiteTerms of(Ledger ledger, Wanted wanted) {
+    public static SiteTerms of(Ledger ledger, Wanted wanted, long wallMs) {
         SiteConfig entry = wanted.entryOrNone();
         long baseKbps = Budgets.baseKbps(entry);
         boolean hasLeave = ledger.configVersion() < wanted.parkingAllowedIn();
@@ -108,13 +109,26 @@ public record SiteTerms(
         long neededBaseKbps = Math.min(leastKbps, now.getBaseKbps());
         boolean needsShare =
                 Budgets.effectiveKbps(Budgets.withTvShare(now, entry.getTvShare())) < Math.min(leastKbps, roomKbps);
-        return new SiteTerms(
+        SiteTerms terms = new SiteTerms(
                 Math.max(baseKbps, neededBaseKbps),
                 Math.max(entry.getUplinkKbps(), leastKbps),
                 needsShare ? Budgets.tvShare(now) : entry.getTvShare(),
                 held,
                 neededBaseKbps > baseKbps || leastKbps > entry.getUplinkKbps() || needsShare,
                 wanted.entry() == null && leastKbps > 0);
+        long nextRoomKbps = Math.min(roomKbps, Budgets.effectiveKbps(terms.whollyAppliedTo(now)));
+        return terms.keeping(Holdovers.keptInService(watched, next.with(held), nextRoomKbps, wallMs));
+    }
+
+    private SiteTerms keeping(List<DisabledTier> tiers) {
+        Holdover held = holdover.toBuilder().addAllInService(tiers).build();
+        return new SiteTerms(baseKbps, uplinkKbps, tvShare, held, aboveEntry, draining);
+    }
+
+    /** False once a disabling that they put off has run out. */
+    public boolean holdAt(long wallMs) {
+        return holdover.getInServiceCount() == 0
+                || TierFacts.running(holdover.getInServiceList(), wallMs).size() == holdover.getInServiceCount();
     }
 
     /** As far as a site's budget alone tells: what the settings say, unless the site is known to put that off. */
@@ -135,7 +149,11 @@ public record SiteTerms(
                 .filter(site -> site.getId() == ledger.site())
                 .findFirst()
                 .orElse(NO_ENTRY));
-        return Budgets.withUplink(Budgets.withTvShare(terms.applyTo(ledger.budget()), terms.tvShare), terms.uplinkKbps);
+        return terms.whollyAppliedTo(ledger.budget());
+    }
+
+    private Budget whollyAppliedTo(Budget budget) {
+        return Budgets.withUplink(Budgets.withTvShare(applyTo(budget), tvShare), uplinkKbps);
     }
 
     private static SiteTerms inFull(SiteConfig entry) {

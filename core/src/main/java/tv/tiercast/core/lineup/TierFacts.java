@@ -1,7 +1,10 @@
 package tv.tiercast.core.lineup;
 
+import com.google.common.collect.Sets;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.protocol.config.DisabledTier;
 import tv.tiercast.protocol.ledger.Budget;
@@ -32,7 +35,9 @@ public final class TierFacts {
         if (!disabled.isEmpty() || next.getDisabledCount() > 0) {
             next = next.toBuilder()
                     .clearDisabled()
-                    .addAllDisabled(running(disabled, wallMs))
+                    .addAllDisabled(Sets.difference(
+                            new LinkedHashSet<>(running(disabled, wallMs)),
+                            Set.copyOf(budget.getHoldover().getInServiceList())))
                     .build();
         }
         return withTiers(budget, next);

@@ -16,8 +16,10 @@ final class WatchedTiers {
     static final long NO_WAY = Integer.MAX_VALUE;
 
     private record Watching(String device, int kbps, long address) {
-        int optionsIn(Ladder ladder, int deviceIndex) {
-            return ladder.forcesUp(deviceIndex, kbps, address) ? 0 : ladder.options(deviceIndex, kbps);
+        int optionsIn(Ladder ladder, int deviceIndex, int disabledTiers) {
+            int options = ladder.forcesUp(deviceIndex, kbps, address) ? 0 : ladder.options(deviceIndex, kbps);
+            int left = ladder.playable(deviceIndex) & ~disabledTiers;
+            return options == 0 || left == 0 ? options : (options & left) | Integer.lowestOneBit(left);
         }
     }
 
@@ -81,12 +83,17 @@ final class WatchedTiers {
 
     /** Nobody is taken to be measured, so each viewer may have its present tier or any below. */
     long leastKbps(Lineup lineup, int channel) {
+        return leastKbps(lineup, channel, 0);
+    }
+
+    /** The same once these tiers are disabled too, which may send their viewers up. */
+    long leastKbps(Lineup lineup, int channel, int disabledTiers) {
         Ladder ladder = lineup.ladder(channel);
         if (ladder == null) {
             return NO_WAY;
         }
         int[] options = byChannel.get(channel).stream()
-                .mapToInt(each -> each.optionsIn(ladder, lineup.device(each.device())))
+                .mapToInt(each -> each.optionsIn(ladder, lineup.device(each.device()), disabledTiers))
                 .distinct()
                 .toArray();
         return cheapestCover(ladder, options, 0, -1, lineup.maxGroups());

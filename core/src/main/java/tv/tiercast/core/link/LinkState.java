@@ -124,6 +124,11 @@ public final class LinkState {
         return (state & FRESH) != 0;
     }
 
+    /** Whether a fresh report speaks for a tier of this rate. */
+    public static boolean showsRoomFor(int state, int kbps) {
+        return isFresh(state) && !has(state, UNPROVEN) && kbps <= ceilingKbps(state);
+    }
+
     /** Whether the measurement could have shown room for more, and so says what the viewer's goal is. */
     public static boolean showsGoal(int state) {
         return isFresh(state) && !has(state, THIN);

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.ViewerIndex;
@@ -15,6 +16,7 @@ import tv.tiercast.core.plan.draft.LinkSource;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecordOrBuilder;
+import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.Survey;
 
 /** The picture of one site's links, built from surveys. Never logged, never persisted. */
@@ -33,6 +35,7 @@ public final class Measurements {
     private final LongArrayList changed = new LongArrayList();
     private final LongSet ignored = new LongOpenHashSet(0);
     private final LineLimits lines = new LineLimits(this::noteChange);
+    private final AskersLinks askers = new AskersLinks(this::noteChange);
     private boolean allChanged;
     private boolean complete;
     private boolean news;
@@ -64,6 +67,7 @@ public final class Measurements {
 
         oldestMs = listing.getOldestMeasurementMs();
         surveyedVersion = listing.hasSurveyedVersion() ? listing.getSurveyedVersion() : Long.MAX_VALUE;
+        askers.onSurvey(surveyedVersion);
         lines.onSurvey(listing.getLinesList(), surveyedVersion);
         if (!unsurveyedDrops.isEmpty()) {
             unsurveyedDrops.values().removeIf(drop -> drop.version <= surveyedVersion);
@@ -87,6 +91,18 @@ public final class Measurements {
         }
     }
 
+    /** Takes the requests that a record has settled. Their viewers count as measured until a survey has seen it. */
+    void onSettled(Ledger before, SiteRecordOrBuilder record, List<SiteRequest> requests) {
+        if (complete && record.getVersion() > surveyedVersion) {
+            askers.onPlanned(before, record, requests);
+        }
+    }
+
+    /** Ends those of the requests' states that could not be planned with at this site time. */
+    public void expireRequests(long siteMs) {
+        askers.expire(siteMs);
+    }
+
     /** Whether the picture comes from this agent and is young enough to plan with. */
     public boolean isFresh(long ownerClockId, long siteNowMs) {
         return complete && clockId == ownerClockId && isUsable(oldestMs, siteNowMs);
@@ -103,7 +119,7 @@ public final class Measurements {
      * The next survey may vouch for the same state without listing it, so the viewer then counts as changed.
      */
     int asOf(long viewer, long number, int heldKbps) {
-        int link = link(viewer);
+        int link = lines.capped(viewer, askers.linkOr(links.get(viewer), viewer, number));
         Drop drop = number > surveyedVersion ? unsurveyedDrops.get(viewer) : null;
         if (drop != null && number >= drop.version && LinkState.atMost(link, drop.ceilingKbps) != link) {
             ignored.add(viewer);
@@ -153,6 +169,11 @@ public final class Measurements {
             }
 
             @Override
+            public long oldestMsOf(long viewer) {
+                return Math.min(oldestMs(), askers.oldestMsOf(viewer));
+            }
+
+            @Override
             public long surveyedVersion() {
                 return surveyedVersion;
             }
@@ -190,6 +211,9 @@ public final class Measurements {
 
     private void put(long viewer, int link) {
         int before = link == 0 ? links.remove(viewer) : links.put(viewer, link);
+        if (LinkState.isFresh(link)) {
+            askers.onMeasured(viewer);
+        }
         // A state that is listed again is news too: the viewer has changed channel or tier since.
         if (link != 0 || before != 0) {
             noteChange(viewer);

@@ -125,6 +125,7 @@ public final class SitePlanner {
                 lineup = catalog.under(fitted);
             }
         }
+        measurements.expireRequests(siteNowMs);
         LongList listed = measurements.takeChanges();
         LongList changed = asExpected && fresh == wasFresh && !work.upsets(ledger, lineup) ? listed : null;
         wasFresh = fresh;
@@ -158,6 +159,7 @@ public final class SitePlanner {
             holds.save(draft, record);
             roster.noteRecord(ledger, record);
             measurements.onPlanned(ledger, record);
+            measurements.onSettled(ledger, record, done.requests());
         }
         if (survey == null) {
             roster.forgetSmallChannels();

@@ -16,8 +16,10 @@ import tv.tiercast.core.ledger.FallbackOverlay;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
+import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.ChannelConfig;
+import tv.tiercast.protocol.config.DisabledTier;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TierConfig;
@@ -240,6 +242,49 @@ class PutOffChangeTest {
         assertThat(putOff).isGreaterThan(500);
     }
 
+    @Test
+    void aFullSiteKeepsADisabledLowestTierUntilItHasRoomForTheNext() {
+        entry = entry(800);
+        followSettings();
+
+        change(network -> network.addDisabledTiers(disabled(400)).addDisabledTiers(disabled(4500)));
+        assertThat(List.of(site.kbps(1), site.kbps(2))).containsOnly(400);
+        assertThat(site.ledger.budget().getTiers().getDisabledList())
+                .containsExactly(disabled(4500).build());
+
+        site.leave(2);
+        followSettings();
+        assertThat(site.kbps(1)).isEqualTo(800);
+        assertThat(SiteTerms.putsOff(site.ledger.budget())).isFalse();
+    }
+
+    @Test
+    void orUntilTheDisablingRunsOut() {
+        entry = entry(800);
+        followSettings();
+        change(network -> network.addDisabledTiers(disabled(400).setUntilWallMs(site.wallMs() + 5_000)));
+        assertThat(SiteTerms.putsOff(site.ledger.budget())).isTrue();
+
+        site.run(5_000);
+        followSettings();
+
+        assertThat(SiteTerms.putsOff(site.ledger.budget())).isFalse();
+    }
+
+    @Test
+    void aDisablingWithLeaveToParkIsCarriedOut() {
+        entry = entry(800);
+        followSettings();
+
+        change(network -> network.addDisabledTiers(disabled(400).setAllowParking(true)));
+
+        assertThat(site.ledger.parked()).isEqualTo(1);
+    }
+
+    private static DisabledTier.Builder disabled(int kbps) {
+        return DisabledTier.newBuilder().setChannel(1).setKbps(kbps);
+    }
+
     private static void spoil(NetworkConfig.Builder network, Random random) {
         network.clearChannels()
                 .clearDevices()
@@ -268,9 +313,10 @@ class PutOffChangeTest {
     }
 
     private void followSettings() {
-        SiteTerms terms =
-                SiteTerms.of(site.ledger, new SiteTerms.Wanted(site.lineup, entry, parkingAllowedIn, earlier));
-        site.commit(Work.of(Budgets.withTvShare(terms.applyTo(site.ledger.budget()), terms.tvShare())));
+        SiteTerms terms = SiteTerms.of(
+                site.ledger, new SiteTerms.Wanted(site.lineup, entry, parkingAllowedIn, earlier), site.wallMs());
+        Budget budget = Budgets.withTvShare(terms.applyTo(site.ledger.budget()), terms.tvShare());
+        site.commit(Work.of(TierFacts.applyTo(budget, null, site.lineup, site.wallMs())));
     }
 
     private static SiteConfig entry(long uplinkKbps) {

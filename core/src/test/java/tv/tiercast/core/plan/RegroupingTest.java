@@ -9,11 +9,11 @@ import static tv.tiercast.protocol.ledger.Priority.STANDARD;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
-import tv.tiercast.testing.OpenBug;
 
 /** A channel has all the groups that max_groups allows. */
 class RegroupingTest {
@@ -41,6 +41,7 @@ class RegroupingTest {
         site.join(1, 1, BASIC, 400);
         site.join(2, 1, CRITICAL, 800);
         long delivered = site.ledger.version();
+        site.takeSurveyAsOf(delivered);
         site.settle(Work.of(List.of(site.request(3, 1, "tv", STANDARD, LinkState.of(1_500, 0)))));
 
         site.report(2, LinkState.of(1_500, 0));
@@ -48,9 +49,27 @@ class RegroupingTest {
         site.commit(Work.NONE);
 
         assertThat(site.kbps(2)).isEqualTo(1_500);
-        OpenBug.breaks(
-                "A regrouping takes a newcomer for unmeasured until its first survey, and lowers it.",
-                () -> assertThat(site.kbps(3)).isEqualTo(1_500));
+        assertThat(site.kbps(3)).isEqualTo(1_500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 4000"})
+    void butNotOnAReportThatIsUndatedOrHasGrownOld(boolean undated, long waitMs) {
+        TestSite site = new TestSite(SmallLineups.lineup(2, LADDER), 100_000);
+        site.join(1, 1, BASIC, 400);
+        site.join(2, 1, CRITICAL, 800);
+        long delivered = site.ledger.version();
+        site.takeSurveyAsOf(delivered);
+        site.settle(Work.of(List.of(site.request(3, 1, "tv", STANDARD, LinkState.of(1_500, 0)).toBuilder()
+                .setUndated(undated)
+                .build())));
+
+        site.nowMs += waitMs;
+        site.report(2, LinkState.of(1_500, 0));
+        site.takeSurveyAsOf(delivered);
+        site.commit(Work.NONE);
+
+        assertThat(site.kbps(3)).isLessThanOrEqualTo(800);
     }
 
     @ParameterizedTest

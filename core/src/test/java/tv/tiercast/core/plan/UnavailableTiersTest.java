@@ -9,11 +9,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.TierFacts;
+import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.DeadTier;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteTiers;
-import tv.tiercast.testing.OpenBug;
 
 class UnavailableTiersTest {
     private static final int[] LADDER = {400, 1_000, 2_000, 5_000};
@@ -74,12 +74,50 @@ class UnavailableTiersTest {
         assertThat(site.kbps(1)).isEqualTo(400);
         kill(TierFacts.dead(1, 400));
         assertThat(site.kbps(1)).isEqualTo(1_000);
+        site.takeOver(true);
         kill();
-        site.run(30_000);
 
-        OpenBug.breaks(
-                "A viewer that sends no reports stays above its link.",
-                () -> assertThat(site.kbps(1)).isEqualTo(400));
+        assertThat(site.kbps(1)).isEqualTo(400);
+    }
+
+    @Test
+    void eachSilentViewerReturnsOnlyAsFarAsItsOwnTier() {
+        site.join(1, 1, BASIC, 400);
+        site.join(2, 1, BASIC, 1_000);
+        site.join(3, 1, BASIC, 2_000);
+        stopReports();
+        kill(TierFacts.dead(1, 400), TierFacts.dead(1, 1_000));
+
+        kill(TierFacts.dead(1, 400));
+        assertThat(List.of(site.kbps(1), site.kbps(2), site.kbps(3))).containsExactly(1_000, 1_000, 2_000);
+
+        kill();
+        assertThat(List.of(site.kbps(1), site.kbps(2), site.kbps(3))).containsExactly(400, 1_000, 2_000);
+    }
+
+    @Test
+    void soDoesOneThatJoinedOnAWeakLinkMeanwhile() {
+        kill(TierFacts.dead(1, 400));
+        site.join(1, 1, BASIC, 400);
+        stopReports();
+
+        kill();
+
+        assertThat(site.kbps(1)).isEqualTo(400);
+    }
+
+    @Test
+    void oneThatShowsRoomWhenTheTierIsBackKeepsItsPlaceThroughALaterSilence() {
+        site.join(1, 1, BASIC, 400);
+        kill(TierFacts.dead(1, 400));
+        site.report(1, LinkState.of(1_000, 0));
+        site.run(1_000);
+
+        kill();
+        stopReports();
+        kill(TierFacts.dead(1, 5_000));
+
+        assertThat(site.kbps(1)).isEqualTo(1_000);
     }
 
     @Test

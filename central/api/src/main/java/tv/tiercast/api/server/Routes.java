@@ -51,10 +51,10 @@ final class Routes {
         TokenCalls tokens = new TokenCalls(backend, audit);
         PriorityCalls priorities = new PriorityCalls(backend, audit);
         RevocationCalls revocations = new RevocationCalls(backend, audit, credentials);
-        TierCalls tiers = new TierCalls(backend, audit);
         MembershipCalls members = new MembershipCalls(backend, audit, history);
         RestartSafety restarts = new RestartSafety(backend, fleet);
         Replanner replanner = new Replanner(backend, fleet);
+        TierCalls tiers = new TierCalls(backend, replanner, audit);
         ChannelRuleCalls rules = new ChannelRuleCalls(backend, replanner, audit);
         PortsQueries ports = new PortsQueries(backend);
         PortsUploads uploads = new PortsUploads(backend, audit);

@@ -40,6 +40,7 @@ import tv.tiercast.runtime.SiteSet;
 /** The network's configuration: reading it, previewing a change, applying one and rolling back. */
 public final class ConfigCalls {
     private static final int MAX_CONFIG_BYTES = 3 << 20;
+    private static final String LEAVE = "To go ahead, give --allow-parking, which is 'allow_parking' in the API";
 
     private final Backend backend;
     private final FleetQueries fleet;
@@ -156,15 +157,18 @@ public final class ConfigCalls {
         return describe(after.getConfig(), after);
     }
 
-    private static void requireHarmless(SiteImpact total) {
-        String leave = "To go ahead, give --allow-parking, which is 'allow_parking' in the API";
+    static void requireNoParking(SiteImpact total) {
         if (total.getParked() > 0) {
-            throw ApiException.conflict("not applied: it would park " + total.getParked() + " viewers. " + leave);
+            throw ApiException.conflict("not applied: it would park " + total.getParked() + " viewers. " + LEAVE);
         }
+    }
+
+    private static void requireHarmless(SiteImpact total) {
+        requireNoParking(total);
         if (total.getForcedUp() > 0) {
             throw ApiException.conflict("not applied: it would take their lowest tier from " + total.getForcedUp()
                     + " viewers, whose lines may not carry the next. Disable that tier, and remove it once it is empty. "
-                    + leave);
+                    + LEAVE);
         }
     }
 

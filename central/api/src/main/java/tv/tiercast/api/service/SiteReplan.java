@@ -11,7 +11,6 @@ import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.core.fit.ViewerFit;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
-import tv.tiercast.core.lineup.FavouredChannels;
 import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
@@ -43,16 +42,12 @@ final class SiteReplan {
         SiteCopy likely = SiteCalls.withLikelyLinks(copy, ledger);
         // A cut is planned at once with what is fresh. A rise waits until the viewers are measured again.
         SiteCopy planned = rise ? likely : copy;
-        Ledger without = WhatIfPlanner.of(
-                planned,
-                present,
-                FavouredChannels.of(present.config(), site.getRegion(), wallMs),
-                ledger.budgetKbps(),
-                rise);
+        Ledger without = WhatIfPlanner.of(planned, present, site.getRegion(), wallMs, ledger.budgetKbps(), rise);
         Ledger after = WhatIfPlanner.of(
                 nextBudget.keepsHoldover() ? planned : withoutHoldover(planned),
                 next,
-                FavouredChannels.of(next.config(), nextBudget.region(site), wallMs),
+                nextBudget.region(site),
+                wallMs,
                 budgetKbps,
                 rise);
         int[] links = SiteCalls.linksBySlot(likely, ledger);

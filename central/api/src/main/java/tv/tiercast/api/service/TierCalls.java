@@ -1,8 +1,11 @@
 package tv.tiercast.api.service;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.DisabledTiers;
@@ -11,11 +14,15 @@ import tv.tiercast.api.model.TierRequest;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigins;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.lineup.Ladder;
+import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.protocol.config.DisabledTier;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.config.SiteConfig;
 import tv.tiercast.protocol.config.TierConfig;
+import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.SiteSet;
 
@@ -24,9 +31,11 @@ public final class TierCalls {
     private static final long LONGEST_DAYS = 366;
 
     private final Backend backend;
+    private final Replanner replanner;
     private final AuditLog audit;
 
-    public TierCalls(Backend backend, AuditLog audit) {
+    public TierCalls(Backend backend, Replanner replanner, AuditLog audit) {
+        this.replanner = replanner;
         this.backend = backend;
         this.audit = audit;
     }
@@ -42,9 +51,33 @@ public final class TierCalls {
         }
         DisabledTier tier = named(request.getChannel(), request.getKbps())
                 .setUntilWallMs(lastsS == 0 ? 0 : backend.operator().expiryAfter(lastsS * 1_000))
+                .setAllowParking(request.getAllowParking())
                 .build();
-        String detail = describe(tier) + (lastsS == 0 ? "" : ", for " + lastsS + " s");
+        if (!tier.getAllowParking() && isLowestInService(tier)) {
+            requireNoParking(tier);
+        }
+        String detail = describe(tier)
+                + (lastsS == 0 ? "" : ", for " + lastsS + " s")
+                + (tier.getAllowParking() ? ", with leave to park" : "");
         return listOf(audit.change(who, "tier disable", detail, settings -> replace(settings, tier, tier)));
+    }
+
+    private boolean isLowestInService(DisabledTier tier) {
+        Lineup catalog = backend.index().lineup();
+        Ladder ladder = catalog.under(TierFacts.applyTo(Budget.getDefaultInstance(), null, catalog, backend.wallMs()))
+                .ladder(tier.getChannel());
+        return ladder != null && (ladder.lowestTiers() & ladder.bitOf(tier.getKbps())) != 0;
+    }
+
+    /** It spares the operator a disabling that sites would put off. The guarantee is theirs. */
+    private void requireNoParking(DisabledTier tier) {
+        Settings settings = backend.settings();
+        SiteIndex index = new SiteIndex(settings.getConfig());
+        Lineup next = Lineup.of(replace(settings, tier, tier).getConfig());
+        Set<Integer> sites = index.all().stream().map(SiteConfig::getId).collect(toSet());
+        ConfigCalls.requireNoParking(replanner
+                .impact(index, sites, next, (site, budget) -> Budgets.effectiveKbps(budget))
+                .getTotal());
     }
 
     /** Enabling a tier that is in service changes nothing. */

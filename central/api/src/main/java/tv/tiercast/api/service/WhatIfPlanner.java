@@ -5,6 +5,7 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.FavouredChannels;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.core.plan.Work;
@@ -25,16 +26,18 @@ final class WhatIfPlanner {
      *
      * @param patient lets time pass until the planner has nothing left to wait for, as moves up are held back
      */
-    static Ledger of(SiteCopy copy, Lineup lineup, FavouredChannels favoured, long budgetKbps, boolean patient) {
+    static Ledger of(SiteCopy copy, Lineup lineup, String region, long wallMs, long budgetKbps, boolean patient) {
         Budget present = copy.getLedger().getBudget();
-        Budget budget = favoured.applyTo(
-                budgetKbps == Budgets.effectiveKbps(present)
-                        ? present
-                        : Budgets.of(budgetKbps).toBuilder()
-                                .setRealAddressesOnly(present.getRealAddressesOnly())
-                                .setHoldover(present.getHoldover())
-                                .setTiers(present.getTiers())
-                                .build());
+        Budget favoured = FavouredChannels.of(lineup.config(), region, wallMs)
+                .applyTo(
+                        budgetKbps == Budgets.effectiveKbps(present)
+                                ? present
+                                : Budgets.of(budgetKbps).toBuilder()
+                                        .setRealAddressesOnly(present.getRealAddressesOnly())
+                                        .setHoldover(present.getHoldover())
+                                        .setTiers(present.getTiers())
+                                        .build());
+        Budget budget = TierFacts.applyTo(favoured, null, lineup, wallMs);
         SiteSnapshot snapshot = copy.getLedger();
         Ledger ledger = Ledger.fromSnapshot(snapshot);
         Measurements measurements = new Measurements();

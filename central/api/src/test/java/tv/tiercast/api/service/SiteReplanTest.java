@@ -151,6 +151,29 @@ class SiteReplanTest {
     }
 
     @Test
+    void aDisabledLowestTierIsSeenToParkAtAFullSite() {
+        gather(new Random(1));
+        long lowestTiersKbps = 400L * ledger.groups().channels().length;
+        commit(Work.of(Budgets.of(lowestTiersKbps)));
+        NetworkConfig.Builder network = lineup.config().toBuilder().setVersion(9);
+        network.addDisabledTiersBuilder().setChannel(1).setKbps(400);
+        SiteCopy copy = SiteCopy.newBuilder()
+                .setLedger(ledger.snapshot())
+                .addAllLinks(Collections.nCopies(ledger.size(), FAST))
+                .build();
+
+        SiteReplan replan = new SiteReplan(
+                SiteSummary.getDefaultInstance(),
+                copy,
+                lineup,
+                Lineup.of(network.build()),
+                (site, now) -> lowestTiersKbps,
+                0);
+
+        assertThat(replan.impact().getParked()).isPositive();
+    }
+
+    @Test
     void aSiteThatMovesToAnotherRegionIsPlannedUnderItsRules() {
         gather(new Random(1));
         commit(Work.of(Budgets.of(ledger.loadKbps())));

@@ -19,6 +19,7 @@ final class Cohort extends Seat {
         super(0, founder.channel, founder.rank, founder.device, founder.link, founder.heldKbps);
         this.key = key;
         this.viewers = 0;
+        this.ceilingKbps = founder.ceilingKbps;
     }
 
     /**
@@ -30,7 +31,7 @@ final class Cohort extends Seat {
         int heldKbps = ledger.kbps(slot);
         int device = draft.deviceAt(slot);
         long key = (long) heldKbps << 2 | ladder.rankOf(ledger.rank(slot));
-        key = key << 5 | optionCount(ladder, device, LinkState.mostKbps(link, heldKbps));
+        key = key << 5 | optionCount(ladder, device, draft.ceilingAt(slot, link));
         key = key << 5 | LinkState.lossLevel(link);
         key = key << 1 | (LinkState.sharesGroup(link) ? 1 : 0);
         key = key << 8 | (device + 1);

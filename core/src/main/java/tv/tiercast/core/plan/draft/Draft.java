@@ -237,7 +237,17 @@ public final class Draft {
         long viewer = ledger.viewer(slot);
         Seat seat = new Seat(viewer, ledger.channel(slot), lineup.rankAt(ledger, slot), deviceAt(slot), link, heldKbps);
         seat.slot = slot;
+        seat.ceilingKbps = ceilingAt(slot, link);
         return seat;
+    }
+
+    /** A viewer that was forced up has no right to its tier until a report shows room for it. */
+    int ceilingAt(int slot, int link) {
+        int ceilingKbps = LinkState.mostKbps(link, ledger.kbps(slot));
+        int formerKbps = ledger.returnsToKbps(slot);
+        return formerKbps == 0 || LinkState.showsRoomFor(link, ledger.kbps(slot))
+                ? ceilingKbps
+                : Math.min(ceilingKbps, formerKbps);
     }
 
     /** Whether a request only gives a viewer that is already in the site another priority or number. */

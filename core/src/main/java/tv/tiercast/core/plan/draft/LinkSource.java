@@ -14,6 +14,9 @@ public interface LinkSource {
     /** The site time of the oldest measurement behind {@link #linkOf}; {@link Long#MAX_VALUE} if it gives none. */
     long oldestMs();
 
+    /** The same for a move of one viewer, whose state may be its request's. */
+    long oldestMsOf(long viewer);
+
     /** The newest record that the site had installed when it made the states. */
     long surveyedVersion();
 

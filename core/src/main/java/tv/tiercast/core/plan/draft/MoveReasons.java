@@ -35,7 +35,7 @@ public record MoveReasons(int favouredRank, boolean recovering) {
         }
         if (!wish.accepts(seat.heldTier())) {
             return !seat.isMeasured()
-                    ? Reason.HOLD_DOWN
+                    ? Reason.CATALOG
                     : LinkState.has(seat.link, LinkState.LOSSY) ? Reason.LOSS : Reason.OWN_LINK;
         }
         boolean gains = wish.penalty(ladder.tierOf(seat.kbps)) < wish.penalty(seat.heldTier());

@@ -11,6 +11,9 @@ import tv.tiercast.protocol.site.SiteRequest;
 
 /** Writes a draft's changes and refusals as the ledger's next record. */
 public final class RecordWriter {
+    /** As a ceiling, it leaves only the lowest tier. */
+    private static final int LOWEST_TIER_KBPS = 1;
+
     private final Draft draft;
     private final Ledger ledger;
     private final MoveReasons reasons;
@@ -58,7 +61,8 @@ public final class RecordWriter {
                     .setPriority(request.getPriority())
                     .setDevice(request.getDevice()));
             if (seat.isMeasured() || (seat.asks && RequestReports.limitALineOf(request))) {
-                oldestMs = Math.min(oldestMs, seat.asks ? request.getOldestMeasurementMs() : draft.links.oldestMs());
+                oldestMs = Math.min(
+                        oldestMs, seat.asks ? request.getOldestMeasurementMs() : draft.links.oldestMsOf(seat.viewer));
             }
         } else if (ledger.contains(seat.viewer)) {
             record.addChanges(Change.newBuilder()
@@ -85,7 +89,7 @@ public final class RecordWriter {
             // What the budget forces down stays right however late it arrives.
             boolean forced = seat.kbps <= seat.heldKbps && (reason == Reason.BUDGET || reason == Reason.PRIORITY);
             if ((seat.isMeasured() || LinkState.isCrowded(seat.link)) && !forced) {
-                oldestMs = Math.min(oldestMs, draft.links.oldestMs());
+                oldestMs = Math.min(oldestMs, draft.links.oldestMsOf(seat.viewer));
             }
         }
     }
@@ -99,8 +103,25 @@ public final class RecordWriter {
                 .setAddress(ladder == null || tier < 0 ? 0 : ladder.address(tier))
                 .setSource(ladder == null || tier < 0 ? 0 : ladder.source(tier))
                 .setRationed(ladder != null && isRationed(seat, tier))
+                .setReturnsToKbps(ladder == null || tier < 0 ? 0 : returnsToKbps(seat, ladder, tier))
                 .setCeilingKbps(ceilingKbps == LinkState.NO_CEILING ? 0 : ceilingKbps)
                 .setLossPpm(LinkState.lossPpm(seat.link));
+    }
+
+    /** 0 unless the seat has this tier only because the lower ones are unavailable. */
+    private int returnsToKbps(Seat seat, Ladder ladder, int tier) {
+        int lowerTiers = (1 << tier) - 1;
+        if ((ladder.unavailable() & lowerTiers) == 0
+                || (ladder.playable(seat.device) & lowerTiers) != 0
+                || LinkState.showsRoomFor(seat.link, seat.kbps)) {
+            return 0;
+        }
+        int slot = draft.slotOnChannel(seat);
+        if (slot == Ledger.NONE) {
+            return seat.isMeasured() ? LOWEST_TIER_KBPS : 0;
+        }
+        int formerKbps = ledger.returnsToKbps(slot) > 0 ? ledger.returnsToKbps(slot) : ledger.kbps(slot);
+        return formerKbps < seat.kbps ? Math.max(LOWEST_TIER_KBPS, formerKbps) : 0;
     }
 
     private boolean isRationed(Seat seat, int tier) {
@@ -113,7 +134,9 @@ public final class RecordWriter {
                 // Whatever it has lost may be owed to it.
                 return ledger.isRationed(slot)
                         || seat.wish().penalty(tier) > 0
-                        || (seat.ceilingKbps < ledger.kbps(slot) && !LinkState.isCrowded(seat.link));
+                        || (seat.ceilingKbps < ledger.kbps(slot)
+                                && !LinkState.isCrowded(seat.link)
+                                && ledger.returnsToKbps(slot) == 0);
             }
         }
         return scarce && seat.wish().options() != 0 && seat.wish().penalty(tier) > 0;

@@ -212,7 +212,7 @@ public sealed class Seat permits Cohort {
     /** Works the preference out, at first and after the seat was parked or was granted something. */
     void classify(Ladder ladder, MenuCache cache) {
         if (wish == null) {
-            int resortKbps = isMeasured() ? heldKbps : 0;
+            int resortKbps = isMeasured() || !LinkState.isCrowded(link) ? heldKbps : 0;
             wish = cache.preference(ladder, device, ceilingKbps, resortKbps, LinkState.lossPpm(link), rank);
             wish = sharesGroup ? wish.drawnToHighest() : wish;
             heldTier = ladder.tierOf(heldKbps);

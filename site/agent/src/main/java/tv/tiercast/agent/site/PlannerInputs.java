@@ -70,7 +70,12 @@ final class PlannerInputs {
 
     /** Does what is due of each period's survey. A large site's is made in parts, so that requests get between them. */
     void keepSurveying(boolean newPeriod, long version, long nowMs) {
-        if (audience.noticeSleep() || isOutrun(nowMs)) {
+        boolean slept = audience.noticeSleep();
+        measurements.expireRequests(
+                slept
+                        ? Long.MAX_VALUE
+                        : nowMs + LEAST_BETWEEN_SURVEYS_MS + shard.get().storingMs());
+        if (slept || isOutrun(nowMs)) {
             survey(version, nowMs);
         } else if (newPeriod) {
             beginRound(false, version, nowMs);

@@ -220,6 +220,7 @@ final class Surveyor {
                     session.filter(), session.channel(), same, ladder, session.kbps(), nowMs, aheadMs);
             int link = same ? session.withoutUndatedRaise(own, ladder, nowMs) : own;
             request.setLink(link)
+                    .setUndated(session.mayHoldUndated())
                     .addAllLines(lines.limitsFor(session, nowMs + aheadMs))
                     .setOldestMeasurementMs(lines.oldestMeasurementMs(session, nowMs + aheadMs));
         }

@@ -35,6 +35,7 @@ public final class PriorityRule implements PromiseRule {
     private final Refusals refusals;
     private final Raising raising;
     private final Progress progress;
+    private final ForcedPlaces forced;
     private final ArrayDeque<HeardRefusal> heard = new ArrayDeque<>();
 
     /** Null while the catalog is not known. */
@@ -59,6 +60,7 @@ public final class PriorityRule implements PromiseRule {
         this.refusals = new Refusals(site);
         this.raising = new Raising(site, ceilings);
         this.progress = new Progress(site, ceilings);
+        this.forced = new ForcedPlaces(site);
     }
 
     @Override
@@ -103,6 +105,7 @@ public final class PriorityRule implements PromiseRule {
         if (commit.kind() == Commit.Kind.JUMP) {
             refusals.onJump(commit);
             raising.forgetWaits();
+            forced.afterCommit(commit, catalog, sameCatalog);
             return;
         }
         noteLoweredAnyway(commit, after);
@@ -111,6 +114,7 @@ public final class PriorityRule implements PromiseRule {
             site.judge(Check.OPENING);
         }
         checkLowerings(commit, refit ? after.holdingBack() : after);
+        forced.afterCommit(commit, catalog, sameCatalog);
         if (commit.kind().isOneRecord()) {
             refusals.checkRoomWasKept(commit, after);
             if (!refit && commit.kind() == Commit.Kind.RECORD) {
@@ -319,7 +323,9 @@ public final class PriorityRule implements PromiseRule {
                 continue;
             }
             ReplayedViewer viewer = move.viewer();
-            int sureKbps = forgottenUs == History.NEVER_US ? presentKbps : viewer.lowestKbpsSince(forgottenUs);
+            int sureKbps = Math.min(
+                    forced.ownKbps(viewer),
+                    forgottenUs == History.NEVER_US ? presentKbps : viewer.lowestKbpsSince(forgottenUs));
             Ceiling kept = ceilings.toKeep(move, commit).atMost(sureKbps);
             raising.onLowered(move, kept, after);
             boolean measured = site.outages().reportsReachedPlanner(commit.decidedAfterUs(), commit.acceptedUs());

@@ -93,6 +93,12 @@ public final class Catalog {
                         .anyMatch(tier -> tier.getChannel() == channel && tier.getKbps() == kbps);
     }
 
+    public boolean lacksTierBelow(int channel, int kbps) {
+        return tiers.getDeadList().stream().anyMatch(tier -> tier.getChannel() == channel && tier.getKbps() < kbps)
+                || tiers.getDisabledList().stream()
+                        .anyMatch(tier -> tier.getChannel() == channel && tier.getKbps() < kbps);
+    }
+
     public PlayableTiers menu(int channel, String device) {
         return menus.getOrDefault(device, Int2ObjectMaps.emptyMap()).getOrDefault(channel, PlayableTiers.NOTHING);
     }
