@@ -86,6 +86,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [data-folders-are-world-readable](data-folders-are-world-readable.md): Any local user could read the master ticket key.
 - [dead-forwarder-darkens-its-sites](dead-forwarder-darkens-its-sites.md): A dead forwarder darkens its sites.
 - [dead-lowest-tier-keeps-its-viewers](dead-lowest-tier-keeps-its-viewers.md): Viewers stayed on a dead or disabled lowest tier, and were put on one.
+- [dead-tier-passes-its-viewers-over](dead-tier-passes-its-viewers-over.md): A dead tier's viewers were lowered though a higher tier fitted.
 - [dearer-ladder-drops-a-divided-line](dearer-ladder-drops-a-divided-line.md): A slightly dearer ladder dropped every screen of a divided line.
 - [delivered-request-is-refused-after-an-old-disk](delivered-request-is-refused-after-an-old-disk.md): A request that had been delivered was refused after an old disk.
 - [departed-viewers-fill-the-site](departed-viewers-fill-the-site.md): Viewers that had left filled the site.

@@ -121,6 +121,21 @@ class UnavailableTiersTest {
     }
 
     @Test
+    void aViewerWhoseTierDiesIsNotLoweredToKeepRoomForAClaim() {
+        site.budget(800);
+        site.join(1, 1, BASIC, 9_000);
+        site.join(2, 2, PREMIUM, 9_000);
+        site.report(2, LinkState.NONE);
+        site.budget(8_000);
+        site.run(10_000);
+        assertThat(List.of(site.kbps(1), site.kbps(2))).containsExactly(2_000, 400);
+
+        kill(TierFacts.dead(1, 2_000));
+
+        assertThat(site.kbps(1)).isEqualTo(5_000);
+    }
+
+    @Test
     void aCutPutsNobodyOnADeadLowestTier() {
         site.join(1, 1, BASIC, 9_000);
         site.join(2, 2, PREMIUM, 9_000);

@@ -8,6 +8,7 @@ import tv.tiercast.core.lineup.Ladder;
 import tv.tiercast.core.plan.draft.ChannelAudience;
 import tv.tiercast.core.plan.draft.Draft;
 import tv.tiercast.core.plan.draft.Seat;
+import tv.tiercast.core.plan.solve.Preference;
 
 /**
  * Keeps each claim within reach without lowering those whom a draft moves up. A move into an open group spends nothing, but the
@@ -50,8 +51,10 @@ final class Risers {
             ChannelAudience audience = site.audience(channel.ladder);
             for (int i = 0; i < audience.size(); i++) {
                 Seat seat = audience.seat(i);
-                boolean worseOff =
-                        seat.wish().penalty(audience.tierOf(seat)) > seat.wish().penalty(seat.heldTier());
+                Preference wish = seat.wish();
+                boolean worseOff = wish.accepts(seat.heldTier())
+                        ? wish.penalty(audience.tierOf(seat)) > wish.penalty(seat.heldTier())
+                        : seat.kbps() < seat.heldKbps;
                 any |= worseOff && site.draft.barred.exempt(seat);
             }
         }
@@ -67,6 +70,7 @@ final class Risers {
                 Seat seat = audience.seat(i);
                 if (seat.kbps() > seat.heldKbps
                         && site.draft.barred.isExempt(seat)
+                        && seat.wish().accepts(seat.heldTier())
                         && hasRoomFor(channel.ladder, seat.heldKbps, budgetKbps)) {
                     audience.takeBack(seat);
                     site.refresh(audience);
