@@ -6,4 +6,4 @@
 
 **Cause.** [A fix](removal-loses-the-last-minute.md) had made a removal wait for unwritten minutes too. But a minute is written 6 s after its end, and only by a controller that still holds a shard. A quick drain therefore left one that nobody could ever copy.
 
-**Fix.** We undid that fix, so there is nothing to test. The next attempt should have a drained controller write what it has.
+**Fix.** We undid that fix, so there is nothing to test. The next one holds the move and not the removal, and its wait has a bound.

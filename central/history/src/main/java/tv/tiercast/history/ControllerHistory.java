@@ -26,6 +26,7 @@ import tv.tiercast.history.ask.GapFiller;
 import tv.tiercast.history.ask.InquiryDesk;
 import tv.tiercast.history.ask.InquiryExchange;
 import tv.tiercast.history.ask.Investigation;
+import tv.tiercast.history.ask.MoveGate;
 import tv.tiercast.history.follow.FleetFollower;
 import tv.tiercast.history.store.HistoryFolder;
 import tv.tiercast.history.store.HistoryTable;
@@ -83,7 +84,11 @@ public final class ControllerHistory implements AutoCloseable {
         writer = new RowWriter(folder);
         follower = new FleetFollower(writer, settings.namesViewers());
         exchange = new InquiryExchange(new InquiryDesk(folder, this::unwritten)::answer, daemons("history-read-%d"));
-        chronicler = new Hearing(settings.days() == 0 ? Chronicler.NONE : follower.tap(), exchange);
+        MoveGate gate = new MoveGate(
+                () -> newestMinutes(witnesses(), requireNonNull(node).operator().wallMs()),
+                survey -> daemons("history-survey").newThread(survey).start(),
+                () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        chronicler = new Hearing(settings.days() == 0 ? Chronicler.NONE : follower.tap(), exchange, gate);
         housekeeper = new Housekeeper(
                 folder,
                 TimeUnit.DAYS.toMillis(settings.days()),
@@ -128,11 +133,19 @@ public final class ControllerHistory implements AutoCloseable {
                 directory.shardCount());
     }
 
-    /** How many minutes the others have yet to copy from a controller. */
+    /** How many minutes the controllers that are not being drained have yet to copy from this one. */
     public int minutesOnlyAt(int controller) {
-        long fromMs = housekeeper.keepsFromMs(wallMs.getAsLong());
-        long toMs = copiedUntilMs();
-        return fromMs < toMs ? GapFiller.minutesOnlyAt(witnesses(), controller, fromMs, toMs) : 0;
+        long nowMs = requireNonNull(node).operator().wallMs();
+        long fromMs = housekeeper.keepsFromMs(nowMs);
+        Directory directory = requireNonNull(requireNonNull(node).directory());
+        return fromMs < nowMs
+                ? GapFiller.minutesOnlyAt(witnesses(), controller, directory::isActive, fromMs, nowMs)
+                : 0;
+    }
+
+    /** Who has the minutes that cannot be copied yet. */
+    static Investigation newestMinutes(Investigation.Witnesses witnesses, long nowMs) {
+        return new Investigation(witnesses, List.of(), copiedUntilMs(nowMs), nowMs, false);
     }
 
     void fillGaps(Investigation.Witnesses witnesses, int self, List<Integer> shards, long toMs) {
@@ -174,7 +187,7 @@ public final class ControllerHistory implements AutoCloseable {
         }
         int self = joined.cluster().id();
         Map.Entry<Long, List<Integer>> due = Map.entry(
-                copiedUntilMs(),
+                copiedUntilMs(joined.operator().wallMs()),
                 IntStream.range(0, directory.shardCount())
                         .filter(shard -> directory.placement(shard).replicas().contains(self))
                         .boxed()
@@ -197,8 +210,8 @@ public final class ControllerHistory implements AutoCloseable {
         return !copying.isShutdown() && rowsMs >= housekeeper.keepsFromMs(wallMs.getAsLong());
     }
 
-    private long copiedUntilMs() {
-        return (wallMs.getAsLong() - COPY_AFTER_MS) / HistoryTable.MINUTE_MS * HistoryTable.MINUTE_MS;
+    private static long copiedUntilMs(long nowMs) {
+        return (nowMs - COPY_AFTER_MS) / HistoryTable.MINUTE_MS * HistoryTable.MINUTE_MS;
     }
 
     private Future<TableFiles> unwritten(HistoryTable table, long fromMs, long toMs) {
@@ -209,7 +222,7 @@ public final class ControllerHistory implements AutoCloseable {
         return new ThreadFactoryBuilder().setDaemon(true).setNameFormat(name).build();
     }
 
-    private record Hearing(Chronicler tap, InquiryExchange exchange) implements Chronicler {
+    private record Hearing(Chronicler tap, InquiryExchange exchange, MoveGate gate) implements Chronicler {
         @Override
         public void onRecord(SiteRecord record, long loggedWallMs) {
             tap.onRecord(record, loggedWallMs);
@@ -243,6 +256,11 @@ public final class ControllerHistory implements AutoCloseable {
         @Override
         public void onTick(ShardView shard, long wallMs, boolean hasQuorum, boolean leading) {
             tap.onTick(shard, wallMs, hasQuorum, leading);
+        }
+
+        @Override
+        public boolean mayLeave(int shard, int leaving, List<Integer> staying) {
+            return gate.mayLeave(shard, leaving, staying);
         }
 
         @Override

@@ -25,6 +25,7 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.history.ask.EventCursor;
 import tv.tiercast.history.ask.InquiryDesk;
 import tv.tiercast.history.ask.Investigation;
+import tv.tiercast.history.ask.MoveGate;
 import tv.tiercast.history.follow.FleetFollower;
 import tv.tiercast.history.row.AudienceMinute;
 import tv.tiercast.history.row.CoveredSpan;
@@ -37,7 +38,6 @@ import tv.tiercast.history.store.HistoryFolder;
 import tv.tiercast.history.store.Housekeeper;
 import tv.tiercast.history.store.RowWriter;
 import tv.tiercast.protocol.ledger.SiteRecord;
-import tv.tiercast.testing.OpenBug;
 
 /** The history under faults and limits: each event is there once, or a gap says that it may not be. */
 class KeptHistoryTest {
@@ -132,21 +132,71 @@ class KeptHistoryTest {
         }
     }
 
-    @Test
-    void aMinuteThatIsNotYetWrittenWouldBeLostWithItsLastWholeCopy() {
+    @ParameterizedTest
+    @ValueSource(ints = {20, 55, 65})
+    void theLastReplicaWithAWholeMinuteLeavesOnlyOnceThatCanBeCopied(int othersRestartAtS) throws IOException {
         try (ThreeHistories three = new ThreeHistories(root, true)) {
-            joinFor(three, 20);
-            assertThat(three.minutesOnlyAt(2, three.wallMs)).isZero();
+            MoveGate gate = three.gateAt(2);
+            joinFor(three, othersRestartAtS);
+            assertWhole(three);
+            assertThat(gate.mayLeave(0, 2, List.of(0, 1))).isTrue();
             three.stop(0, 1);
+            MoreFiles.deleteRecursively(three.folderOf(0));
             three.start(0);
-            joinFor(three, 20);
-            OpenBug.breaks(
-                    "A removal asks only about written minutes.",
-                    () -> assertThat(three.minutesOnlyAt(2, three.wallMs)).isEqualTo(1));
+            do {
+                joinFor(three, 5);
+            } while (!gate.mayLeave(0, 2, List.of(0, 1)));
+            assertThat((three.wallMs - START_MS) / 1000).isEqualTo(othersRestartAtS / 60 * 60 + 75);
 
-            joinFor(three, 40);
+            three.paused.add(2); // it holds no shard now
+            joinFor(three, 5);
+            assertThat(three.minutesOnlyAt(2)).isEqualTo(othersRestartAtS / 60 + 1);
             three.fillGaps(0);
-            assertThat(three.minutesOnlyAt(2, three.wallMs)).isZero();
+            assertThat(three.minutesOnlyAt(2)).isZero();
+            assertThat(three.minutesOnlyAt(2, 0))
+                    .as("if the copy's holder is leaving too")
+                    .isPositive();
+            three.stop(2);
+            assertWhole(three);
+        }
+    }
+
+    @Test
+    void theLongestPartOfAMinuteThatNobodyHasWholeIsKeptToo() {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            MoveGate gate = three.gateAt(2);
+            three.stop(0, 1);
+            three.paused.add(2);
+            three.pass(10);
+            three.paused.clear();
+            joinFor(three, 30);
+            three.start(0);
+            do {
+                joinFor(three, 5);
+            } while (!gate.mayLeave(0, 2, List.of(0, 1)));
+            three.paused.add(2);
+
+            assertThat(three.minutesOnlyAt(2)).isEqualTo(1);
+            three.fillGaps(0);
+            assertThat(three.minutesOnlyAt(2)).isZero();
+            three.stop(2);
+            assertThat(admitted(three)).isEqualTo(viewers);
+        }
+    }
+
+    @Test
+    void replicasThatCannotRecordHoldUpNoMoveForLong() {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            three.paused.addAll(List.of(0, 1));
+            three.pass(10);
+            MoveGate hung = new MoveGate(three::ask, survey -> {}, () -> three.wallMs);
+            for (MoveGate gate : List.of(three.gateAt(2), hung)) {
+                for (long heldMs = 0; heldMs < MoveGate.LONGEST_HOLD_MS; heldMs += 30_000) {
+                    assertThat(gate.mayLeave(0, 2, List.of(0, 1))).isFalse();
+                    three.pass(30);
+                }
+                assertThat(gate.mayLeave(0, 2, List.of(0, 1))).isTrue();
+            }
         }
     }
 

@@ -24,6 +24,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.history.ask.GapFiller;
 import tv.tiercast.history.ask.Investigation;
+import tv.tiercast.history.ask.MoveGate;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -184,13 +185,15 @@ final class ThreeHistories implements AutoCloseable {
         running.get(id).fillGaps(witnessesOf(id), id, List.of(0, 1), wallMs - wallMs % 60_000);
     }
 
-    int minutesOnlyAt(int id) {
-        return minutesOnlyAt(id, wallMs - wallMs % 60_000);
+    int minutesOnlyAt(int id, Integer... drained) {
+        ask();
+        return GapFiller.minutesOnlyAt(
+                witnessesOf(id), id, other -> !List.of(drained).contains(other), START_MS, wallMs);
     }
 
-    int minutesOnlyAt(int id, long toMs) {
-        ask();
-        return GapFiller.minutesOnlyAt(witnessesOf(id), id, START_MS, toMs);
+    MoveGate gateAt(int id) {
+        return new MoveGate(
+                () -> ControllerHistory.newestMinutes(witnessesOf(id), wallMs), Runnable::run, () -> wallMs);
     }
 
     private Investigation.Witnesses witnessesOf(int id) {

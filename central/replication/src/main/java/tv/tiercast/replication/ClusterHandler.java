@@ -1,6 +1,7 @@
 package tv.tiercast.replication;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 
 /** The layer above replication. */
 public interface ClusterHandler {
@@ -15,6 +16,14 @@ public interface ClusterHandler {
 
     /** Called on {@link Cluster#loop}, after the first directory, when {@link Cluster#recoveryMark} has risen. */
     default void onRecovery() {}
+
+    /**
+     * Whether a running controller's replica of a shard may begin to move now. It is asked on {@link Cluster#loop}, several
+     * times a second until it agrees, which it must do in the end.
+     */
+    default boolean mayLeave(int shard, int leaving, List<Integer> staying) {
+        return true;
+    }
 
     /** Receives what {@link Cluster#send} sent, on {@link Cluster#loopOf} that shard. */
     void onMessage(int from, int shard, ByteString message);

@@ -1,13 +1,14 @@
 package tv.tiercast.controller.operator;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /**
  * Hears what happens at the sites of one controller's replicas, to keep their history. It is called on the shards' loops,
- * where cuts wait for it, so it only takes note. Nothing that a controller decides depends on it.
+ * where cuts wait for it, so it only takes note. Nothing that a controller decides for a site depends on it.
  */
 public interface Chronicler {
     Chronicler NONE = new Chronicler() {};
@@ -38,6 +39,11 @@ public interface Chronicler {
 
     /** Called several times a second for each shard. The view is good only during the call. */
     default void onTick(ShardView shard, long wallMs, boolean hasQuorum, boolean leading) {}
+
+    /** As {@link tv.tiercast.replication.ClusterHandler#mayLeave}. */
+    default boolean mayLeave(int shard, int leaving, List<Integer> staying) {
+        return true;
+    }
 
     /** A message from the chronicler of this or another controller. */
     default void onMessage(int from, ByteString message) {}

@@ -26,6 +26,7 @@ final class BestCopies {
     private final BitSet recorded = new BitSet();
     private final BitSet flawed = new BitSet();
 
+    /** Of equal copies, the first counts. */
     BestCopies(Map<Integer, List<CoveredSpan>> coverage, Set<Integer> shards, int fromMinute, int toMinute) {
         this.fromMinute = fromMinute;
         int[] grades = new int[toMinute - fromMinute];
@@ -49,10 +50,10 @@ final class BestCopies {
         }
     }
 
-    /** The same span, graded so that it loses only if it is a part and the other is whole. */
-    static CoveredSpan favoured(CoveredSpan span) {
+    /** The same span, graded so that it loses only if it is a part, and the other is longer by more than the slack. */
+    static CoveredSpan favoured(CoveredSpan span, int slackS) {
         return span.toBuilder()
-                .setGrade(span.getGrade() < WHOLE ? WHOLE - 1 : Integer.MAX_VALUE)
+                .setGrade(span.getGrade() < WHOLE ? span.getGrade() + slackS : Integer.MAX_VALUE)
                 .build();
     }
 

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,11 +47,23 @@ public final class GapFiller {
         this.wanted = wanted;
     }
 
-    /** Of how many minutes something would be lost with this controller. It is 0 if that cannot say what it has. */
-    public static int minutesOnlyAt(Investigation.Witnesses witnesses, int controller, long fromMs, long toMs) {
+    /**
+     * Of how many written minutes something would be lost with this controller. It is 0 if that cannot say what it has.
+     *
+     * @param stays whether another controller's copies count
+     */
+    public static int minutesOnlyAt(
+            Investigation.Witnesses all, int controller, IntPredicate stays, long fromMs, long toMs) {
+        List<Integer> asked = all.controllers().stream()
+                .filter(other -> other == controller || stays.test(other))
+                .toList();
         BitSet minutes = new BitSet();
         int first = (int) (fromMs / HistoryTable.MINUTE_MS);
-        survey(witnesses, List.of(), fromMs, toMs)
+        survey(
+                        new Investigation.Witnesses(all.exchange(), asked, all.inTouch(), all.shardCount()),
+                        List.of(),
+                        fromMs,
+                        toMs)
                 .lackedBy(other -> other != controller)
                 .getOrDefault(controller, List.of())
                 .forEach(span -> minutes.set(span.getFromMinute() - first, span.getToMinute() - first));

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -39,6 +40,8 @@ public final class Investigation {
     private static final Duration PATIENCE = Duration.ofSeconds(50);
     /** Audiences are read in stretches, so that no answer grows with the period. */
     private static final long STRETCH_MS = 360 * HistoryTable.MINUTE_MS;
+    /** Two replicas that record a minute equally well can differ by so many of its seconds until it has ended. */
+    private static final int LOOKS_APART_S = 2;
 
     /**
      * Whom to ask.
@@ -240,12 +243,27 @@ public final class Investigation {
         return coverage.containsKey(controller);
     }
 
-    /** By holder, the best copies of the minutes that these controllers lack, or have only a part of while another has them whole. */
+    /** By holder, the best copies of the minutes that these controllers lack, or have a smaller part of. */
     Map<Integer, List<CoveredSpan>> lackedBy(IntPredicate lacking) {
-        Map<Integer, List<CoveredSpan>> weighed = new TreeMap<>(coverage);
-        weighed.replaceAll(
-                (controller, spans) -> lacking.test(controller) ? Lists.transform(spans, BestCopies::favoured) : spans);
-        return Maps.filterKeys(copiesAmong(weighed).shares(), controller -> !lacking.test(controller));
+        return Maps.filterKeys(
+                copiesAmong(favouring(lacking, 0), shards).shares(), controller -> !lacking.test(controller));
+    }
+
+    /** Whether those that stay have as much of the shard as the one that leaves. One that has not answered may have it all. */
+    boolean canSpare(int shard, int leaving, List<Integer> staying) {
+        Map<Integer, List<CoveredSpan>> replicas = favouring(staying::contains, LOOKS_APART_S);
+        replicas.keySet().removeIf(controller -> controller != leaving && !staying.contains(controller));
+        BestCopies best = copiesAmong(replicas, Set.of(shard));
+        return hasHeardFrom(leaving)
+                ? !best.shares().containsKey(leaving)
+                : best.gaps().isEmpty();
+    }
+
+    private Map<Integer, List<CoveredSpan>> favouring(IntPredicate favoured, int slackS) {
+        Map<Integer, List<CoveredSpan>> weighed = new LinkedHashMap<>(Maps.filterKeys(coverage, favoured::test));
+        weighed.replaceAll((controller, spans) -> Lists.transform(spans, span -> BestCopies.favoured(span, slackS)));
+        coverage.forEach(weighed::putIfAbsent);
+        return weighed;
     }
 
     private void survey(List<Integer> controllers) {
@@ -353,13 +371,13 @@ public final class Investigation {
         if (coverage.isEmpty()) {
             throw new OperationFailedException("no history could be read; " + failuresInWords());
         }
-        return copiesAmong(coverage);
+        return copiesAmong(coverage, shards);
     }
 
-    private BestCopies copiesAmong(Map<Integer, List<CoveredSpan>> spans) {
+    private BestCopies copiesAmong(Map<Integer, List<CoveredSpan>> spans, Set<Integer> ofShards) {
         return new BestCopies(
                 spans,
-                shards,
+                ofShards,
                 (int) (period.getFromMs() / HistoryTable.MINUTE_MS),
                 (int) (lastMinuteMs() / HistoryTable.MINUTE_MS) + 1);
     }

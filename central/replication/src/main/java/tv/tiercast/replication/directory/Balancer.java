@@ -13,6 +13,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import tv.tiercast.replication.Cluster;
+import tv.tiercast.replication.ClusterHandler;
 import tv.tiercast.replication.ClusterStatus;
 import tv.tiercast.replication.Directory;
 import tv.tiercast.replication.Member;
@@ -35,9 +36,11 @@ public final class Balancer {
     private final Directory directory;
     private final IntToLongFunction downMs;
     private final ClusterStatus status;
+    private final ClusterHandler handler;
     private final List<Integer> active;
 
-    public Balancer(Directory directory, ClusterStatus status, IntToLongFunction downMs) {
+    public Balancer(Directory directory, ClusterStatus status, IntToLongFunction downMs, ClusterHandler handler) {
+        this.handler = handler;
         this.directory = directory;
         this.status = status;
         this.downMs = downMs;
@@ -80,7 +83,7 @@ public final class Balancer {
                 ? Replica.NOBODY
                 : replicas.stream()
                         .filter(id -> !active.contains(id) || isLost(id))
-                        .max(Comparator.comparing(this::isLost))
+                        .max(Comparator.comparing(this::isLost).thenComparing(directory.gone()::contains))
                         .orElse(Replica.NOBODY);
         if ((leaving == Replica.NOBODY && replicas.size() >= REPLICAS) || !canMove(shard, leaving)) {
             return Optional.empty();
@@ -161,7 +164,15 @@ public final class Balancer {
         return !isMoving(shard)
                 && status.isServed(shard, directory.placement(shard))
                 && replicas.stream()
-                        .allMatch(id -> isUp(id) || directory.gone().contains(id) || (id == leaving && isLost(id)));
+                        .allMatch(id -> isUp(id) || directory.gone().contains(id) || (id == leaving && isLost(id)))
+                && mayLeave(shard, leaving);
+    }
+
+    private boolean mayLeave(int shard, int leaving) {
+        List<Integer> staying = directory.placement(shard).replicas().stream()
+                .filter(id -> id != leaving)
+                .toList();
+        return shard == Cluster.NO_SHARD || !isUp(leaving) || handler.mayLeave(shard, leaving, staying);
     }
 
     private boolean isMoving(int shard) {

@@ -432,7 +432,7 @@ public final class ClusterNode implements Cluster {
             if (needsPeerToGrow()) {
                 return;
             }
-            new Balancer(roster.directory(), status(), id -> roster.downMs(id, nowMs))
+            new Balancer(roster.directory(), status(), id -> roster.downMs(id, nowMs), requireNonNull(handler))
                     .next()
                     .ifPresent(editor::suggest);
         }
