@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -124,6 +125,11 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
     }
 
     @Override
+    public boolean mayLeave(int shard, int leaving, List<Integer> staying) {
+        return node.chronicler().mayLeave(shard, leaving, staying);
+    }
+
+    @Override
     public void onMessage(int from, int shard, ByteString message) {
         try {
             deliver(from, shard, PeerMessage.parseFrom(message));
@@ -161,6 +167,9 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
     private void deliver(int from, int shard, PeerMessage message) {
         if (message.hasWallMs()) {
             node.clock().heard(from, message.getWallMs());
+            if (message.hasAgreedWallMs()) {
+                node.clock().heardOfAgreement(from, message.getAgreedWallMs());
+            }
             operator.onVitals(from, message.getVitals());
         } else if (message.hasForChronicler()) {
             node.chronicler().onMessage(from, message.getForChronicler());
@@ -175,13 +184,12 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
     }
 
     private void shareClockAndVitals() {
-        PeerMessage message = PeerMessage.newBuilder()
-                .setWallMs(node.wallMs().getAsLong())
-                .setVitals(operator.ownVitals())
-                .build();
+        PeerMessage.Builder message =
+                PeerMessage.newBuilder().setWallMs(node.wallMs().getAsLong()).setVitals(operator.ownVitals());
+        node.clock().agreedMs().ifPresent(message::setAgreedWallMs);
         for (Member member : node.fleet().directory().members()) {
             if (member.id() != node.id()) {
-                send(member.id(), Cluster.NO_SHARD, message);
+                send(member.id(), Cluster.NO_SHARD, message.build());
             }
         }
     }

@@ -153,6 +153,12 @@ public final class ClusterOperator implements Operator {
     }
 
     @Override
+    public boolean knowsTime() {
+        Running now = running;
+        return now != null && now.vitals.node().clock().isBorneOut();
+    }
+
+    @Override
     public int shardCount() {
         Running now = running;
         return now == null ? 0 : now.vitals.node().fleet().directory().shardCount();

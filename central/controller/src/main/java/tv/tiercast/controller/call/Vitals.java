@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.operator.HealthCheck;
@@ -25,7 +26,6 @@ import tv.tiercast.storage.DiskWatch;
 public record Vitals(
         NodeContext node, Cluster cluster, Map<Integer, ShardStateMachine> shards, IntSupplier agentLinks) {
     public static final long MIN_FREE_DISK_BYTES = 1L << 30;
-    private static final long MAX_CLOCK_OFFSET_MS = 5000;
 
     /** Checks whose subject {@code status} judges for the cluster as a whole. Any other is an alarm while it fails. */
     private static final Set<String> JUDGED_BY_STATUS = Set.of("directory", "shards", "peers", "disk");
@@ -102,7 +102,7 @@ public record Vitals(
                 check(
                         "clock",
                         false,
-                        Math.abs(offsetMs) <= MAX_CLOCK_OFFSET_MS,
+                        Math.abs(offsetMs) <= ClusterClock.TOLERANCE_MS,
                         offsetMs + " ms from the other controllers"),
                 check(
                         "planner",

@@ -15,6 +15,10 @@ import java.util.stream.LongStream;
  */
 public final class ClusterClock {
     public static final long EXCHANGE_MS = 1000;
+
+    /** Healthy controllers' clocks differ by no more. */
+    public static final long TOLERANCE_MS = 5000;
+
     private static final long FORGET_MS = 5 * EXCHANGE_MS;
 
     /** A reading may have waited this long to be read. */
@@ -45,6 +49,9 @@ public final class ClusterClock {
     /** The same, from when the clocks last agreed or had a majority. */
     private OptionalLong agreedOffsetMs = OptionalLong.empty();
 
+    /** The same, as another controller has kept it. It stands in until this one has seen the clocks agree. */
+    private OptionalLong toldOffsetMs = OptionalLong.empty();
+
     public ClusterClock(LongSupplier wallMs, LongSupplier monotonicMs) {
         this.wallMs = wallMs;
         this.monotonicMs = monotonicMs;
@@ -72,6 +79,34 @@ public final class ClusterClock {
                         ? OptionalLong.of(offsets.getMax())
                         : OptionalLong.empty(),
                 offsets.getCount() < 2 ? Long.MIN_VALUE : nowMs + FORGET_MS);
+    }
+
+    /** Takes the {@link #agreedMs} that came with the reading just {@link #heard}. */
+    public synchronized void heardOfAgreement(int controller, long theirAgreedMs) {
+        Reading reading = readings.get(controller);
+        if (reading != null) {
+            long offsetMs = theirAgreedMs - reading.atMs;
+            // One that is not settled may have waited, and so be behind.
+            toldOffsetMs =
+                    OptionalLong.of(reading.settled ? offsetMs : Math.max(offsetMs, toldOffsetMs.orElse(offsetMs)));
+        }
+    }
+
+    /** The time on which the clocks last agreed or had a majority, counted on by the monotonic clock. */
+    public synchronized OptionalLong agreedMs() {
+        return keptOffsetMs().stream()
+                .map(offsetMs -> monotonicMs.getAsLong() + offsetMs)
+                .findAny();
+    }
+
+    /** Whether the common time rests on more than one clock's word. */
+    public synchronized boolean isBorneOut() {
+        long[] all = times();
+        return keptOffsetMs().isPresent() || (all.length > 1 && all[all.length - 1] - all[0] <= TOLERANCE_MS);
+    }
+
+    private OptionalLong keptOffsetMs() {
+        return agreedOffsetMs.isPresent() ? agreedOffsetMs : toldOffsetMs;
     }
 
     /** This controller's time, unless two others say that it is wrong. It takes no lock. */
@@ -114,10 +149,10 @@ public final class ClusterClock {
             return latestMs();
         }
         long[] all = times();
-        if (agreedOffsetMs.isEmpty()) {
+        if (keptOffsetMs().isEmpty()) {
             return all[(all.length - 1) / 2];
         }
-        long keptMs = monotonicMs.getAsLong() + agreedOffsetMs.getAsLong();
+        long keptMs = monotonicMs.getAsLong() + keptOffsetMs().getAsLong();
         return Longs.constrainToRange(keptMs, all[0], all[all.length - 1]);
     }
 

@@ -44,6 +44,9 @@ public interface Operator {
     /** The controllers' common time, which one wrong clock does not upset. */
     long wallMs();
 
+    /** False from a controller's start until it has learnt the time from another, or has found that their clocks agree. */
+    boolean knowsTime();
+
     /** A site's shard is its number modulo this. */
     int shardCount();
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tv.tiercast.testing.OpenBug;
 
 class ClusterClockTest {
     private long nowMs = 100_000;
@@ -89,15 +89,59 @@ class ClusterClockTest {
         assertThat(clock.latestMs()).isEqualTo(nowMs + 7_200_000);
     }
 
-    @Test
-    void aControllerThatStartsSlowBesideOnePeerDatesNothingByItsOwnClock() {
+    @ParameterizedTest
+    @CsvSource({"-120000, 0", "120000, 0", "0, -120000", "0, 120000"})
+    void aControllerThatStartsBesideOnePeerGoesByTheTimeLastAgreed(long ownErrorMs, long peersErrorMs) {
+        ClusterClock peer = new ClusterClock(() -> nowMs + peersErrorMs, () -> nowMs + 77);
         for (int second = 0; second < 3; second++) {
             nowMs += 1_000;
-            clock.heard(2, nowMs + 120_000);
+            peer.heard(0, nowMs);
+            peer.heard(2, nowMs);
         }
-        OpenBug.breaks(
-                "A peer does not pass on the time that was last agreed.",
-                () -> assertThat(clock.commonMs()).isEqualTo(nowMs + 120_000));
+        nowMs += 10_000;
+
+        // Each start has only the one before it to learn from.
+        for (long errorMs : new long[] {ownErrorMs, peersErrorMs}) {
+            long otherErrorMs = ownErrorMs + peersErrorMs - errorMs;
+            ClusterClock starter = new ClusterClock(() -> nowMs + errorMs, () -> nowMs - 5_000);
+            assertThat(starter.isBorneOut()).isFalse();
+            for (int second = 0; second < 10; second++) {
+                nowMs += 1_000;
+                tell(peer, nowMs + otherErrorMs, starter);
+                tell(starter, nowMs + errorMs, peer);
+                assertThat(starter.isBorneOut()).isTrue();
+                assertThat(starter.commonMs()).isEqualTo(peer.commonMs()).isEqualTo(nowMs);
+            }
+            peer = starter;
+        }
+    }
+
+    @Test
+    void anAgreedTimeThatWaitedOnItsLinkSetsNothingBack() {
+        clock.heard(1, nowMs + 120_000);
+        clock.heardOfAgreement(1, nowMs + 120_000);
+        nowMs += 40_000;
+        clock.heard(1, nowMs + 81_000);
+        clock.heardOfAgreement(1, nowMs + 81_000);
+        clock.heard(1, nowMs + 120_000);
+
+        assertThat(clock.commonMs()).isEqualTo(nowMs + 120_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4000, true", "-4000, true", "120000, false", "-120000, false"})
+    void twoThatStartTogetherKnowTheTimeOnlyIfTheirClocksAreClose(long apartMs, boolean known) {
+        for (int second = 0; second < 3; second++) {
+            nowMs += 1_000;
+            clock.heard(2, nowMs + apartMs);
+            assertThat(clock.isBorneOut()).isEqualTo(known);
+            assertThat(clock.agreedMs()).isEmpty();
+        }
+    }
+
+    private static void tell(ClusterClock from, long wallMs, ClusterClock to) {
+        to.heard(1, wallMs);
+        from.agreedMs().ifPresent(agreedMs -> to.heardOfAgreement(1, agreedMs));
     }
 
     private void hearBothForSeconds(int seconds, long offsetMs) {
