@@ -1,6 +1,6 @@
 # After a clock's step, requests got tiers far above their links
 
-**Found by** the `audit` tester, a model (`clock-step-puts-viewers-above-their-links.py`). **The forwarder's half is fixed, and the agent's is open.**
+**Found by** the `audit` tester, a model (`clock-step-puts-viewers-above-their-links.py`).
 
 **How it showed.** The time of day was stepped forward by 1 s. Viewers that had always reported 1,500 kbit/s then changed channel, and were put on 5,000: 29 of 30 after the forwarder's step, and 12 of 30 after the agent's.
 
@@ -14,6 +14,12 @@
 
 **Cause at the agent.** It too takes the step for a sleep. Had it slept, every viewer's clock would be ahead of its own by that much, and could hide as much of a report's age. So it believes no report until the viewer has said Hello and measured again.
 
-**What we looked at there.** Asking for the Hello before taking the request does not help, since the report that comes with the repeated request was still measured before it. The request would have to wait for the viewer's next measurement, or be capped by a report of unknown age, which the promise `fresh` forbids. We built neither.
+**Fix there.** A request that came with a new report, and whose viewer has none that counts, waits up to 1.5 s for the next. It hears `PENDING` meanwhile. That also mends a request which crosses any other new reading of the clock, and one that is under way at the step.
 
-**Tests.** `ClocksTest` has both, the agent's as an expected failure.
+**A wrong guess.** The wait was first 2.2 s, since only a new report drew the Hello. A viewer that had stopped reporting then had no final answer within 2 s. Now any message under a reading from before the sleep draws it.
+
+**Options that lost.** The report that is repeated after the Hello was still measured before it. Capping the request by a report of unknown age breaks `fresh`. The kernel's boot clock would tell a step from a suspension, but not from a virtual machine's.
+
+**Cost there.** Such a request takes up to 1.5 s longer. A viewer that sends no report in that time is placed by a guess, as any unmeasured one is.
+
+**Tests.** `ClocksTest` has both, and puts the request at thirteen times around the agent's step.

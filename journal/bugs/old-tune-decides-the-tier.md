@@ -19,3 +19,13 @@ Such a viewer may start above its link, until its reports lower it. By the two r
 **Tests.** `WebPlayersTest.aTuneThatWasHeldUpIsPlacedWithoutItsBandwidth`, `aTuneFromAMenuIsMeasured` and `UndatedReportsTest.aSocketIsPingedAgainOnceItsPlayerHasLeft` all failed before.
 `WebReportsTest.aTuneOfAWatcherThatHasStoppedReportingIsMeasured` shows what stays, and is expected to fail.
 On a real cluster the tester's script passes in both cases, and so does the earlier script of a tune from a menu.
+
+## It came back, and was fixed again
+
+[The rule for undated reports](../undated-reports.md) took every late tune as new, so that a watcher's tune on an idle connection would not start above its link. A model that listed the promises found that (Y9).
+
+The two bugs had been traded for each other three times, as if the only choices were the figure and a guess. There is a third. A tune whose connection shows that its report may be too old now starts on the lowest tier, unless another report is fresh. That uses no measurement, and fits any link. The closing of connections and the pings after a leave are back, so that a tune from a menu is still measured.
+
+**Cost.** Such a player has the lowest tier until it reports again. A tune that no connection can time, as behind a proxy, is still taken as new, and that is a known issue.
+
+**Tests.** `WebReportsTest.aTuneThatWasHeldUpStartsOnTheLowestTierWhateverItsBandwidth` and `aTuneOfAWatcherThatHasStoppedReportingStartsWithinItsLink` replace two that accepted the old figure, or demanded it.

@@ -300,6 +300,10 @@ public final class LinkFilter extends LossWindow {
         return get(SILENT_MS);
     }
 
+    public boolean hasFreshReport(long nowMs) {
+        return count(nowMs) > 0;
+    }
+
     /** Whether its newest report says what the link could carry. */
     public boolean reportsCapacity() {
         return has(0, CAPACITY);

@@ -57,10 +57,36 @@ class ClocksTest {
 
     @Test
     void soDoesOneJustAfterAStepOfTheAgents() {
-        int kbps = tierOfASlowLinkJustAfterAStepOf(rig.agent);
-        OpenBug.breaks(
-                "The step looks like a sleep, so the request's report is not believed.",
-                () -> assertThat(kbps).isBetween(1, 1_500));
+        assertThat(tierOfASlowLinkJustAfterAStepOf(rig.agent)).isBetween(1, 1_500);
+    }
+
+    /** The request is on its way, is being stored, or crosses the Hello that the step draws. */
+    @ParameterizedTest
+    @ValueSource(ints = {-12, -8, -5, -3, -2, -1, 0, 300, 700, 1_000, 1_300, 1_700, 2_100})
+    void soDoesOneAtAnyOtherTimeNearThatStep(int afterStepMs) {
+        viewer.bandwidthKbps = 1_500;
+        rig.run(20_000);
+        viewer.answers.clear();
+        Runnable step = () -> rig.agent.setWallOffset(Duration.ofSeconds(1));
+        Runnable ask = () -> viewer.ask(6);
+        (afterStepMs < 0 ? ask : step).run();
+        rig.run(Math.abs(afterStepMs));
+        (afterStepMs < 0 ? step : ask).run();
+
+        rig.await("an answer", 1_000, () -> !viewer.answers.isEmpty());
+        rig.await("the channel", 2_000, () -> viewer.assignment.getChannel() == 6);
+        assertThat(viewer.assignment.getKbps()).isBetween(1, 1_500);
+    }
+
+    @Test
+    void aRequestWhoseViewerReportsNoMoreAfterThatStepIsAdmittedAllTheSame() {
+        rig.run(5_000);
+        viewer.reporting = false;
+        rig.agent.setWallOffset(Duration.ofSeconds(1));
+        rig.run(100);
+        viewer.ask(6);
+
+        rig.await("the channel", 2_500, () -> viewer.assignment.getChannel() == 6);
     }
 
     private int tierOfASlowLinkJustAfterAStepOf(Machine machine) {

@@ -238,14 +238,14 @@ class WebReportsTest extends WebPlayerRig {
     }
 
     @Test
-    void aTuneThatWasHeldUpIsPlacedWithinItsBandwidth() throws Exception {
+    void aTuneThatWasHeldUpStartsOnTheLowestTierWhateverItsBandwidth() throws Exception {
         try (Socket player = postSlowly("/v1/tune", "{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 2800}", 5_500)) {
             readThroughJson(player);
             site.await(cluster -> !cluster.settled.isEmpty());
         }
         site.script(cluster -> assertThat(
                         LinkState.ceilingKbps(cluster.settled.get(0).getLink()))
-                .isLessThanOrEqualTo(2800));
+                .isBetween(1, 500));
     }
 
     @Test
@@ -277,11 +277,16 @@ class WebReportsTest extends WebPlayerRig {
     }
 
     @Test
-    void aTuneOfAWatcherThatHasStoppedReportingIsMeasured() throws Exception {
+    void aTuneOfAWatcherThatHasStoppedReportingStartsWithinItsLink() throws Exception {
         watchAndReport();
         Thread.sleep(4_500);
 
-        expectAMeasuredTune();
+        call("/v1/tune", "{'channel': 6, 'device': 'tv', 'bandwidth_kbps': 2800}");
+
+        site.await(cluster -> cluster.settled.size() == 2);
+        site.script(cluster -> assertThat(
+                        LinkState.ceilingKbps(cluster.settled.get(1).getLink()))
+                .isBetween(1, 2800));
     }
 
     /** It reports often enough to keep its connection. */

@@ -134,7 +134,7 @@ final class PlannerInputs {
 
     /** Each is described only when it is read, since under a binding budget a turn gets through few of them. */
     List<SiteRequest> requestsAfter(long seq, long nowMs) {
-        int count = (int) Math.max(0, audience.lastSeq() - seq);
+        int count = audience.plannableAfter(seq, nowMs);
         return new AbstractList<>() {
             @Override
             public SiteRequest get(int index) {

@@ -87,6 +87,15 @@ final class AgentRequestQueue {
         return lastSeq;
     }
 
+    /** The last of the requests after this one that can be planned without passing one that awaits a report. */
+    long lastSeqWithReports(long afterSeq, long nowMs) {
+        long seq = afterSeq;
+        while (seq < lastSeq && !underWay.get(seq + 1).awaitsReport(nowMs)) {
+            seq++;
+        }
+        return seq;
+    }
+
     void add(PendingRequest ask) {
         PendingRequest overtaken = ask.session.requests.waiting;
         if (overtaken != null) {
@@ -253,7 +262,7 @@ final class AgentRequestQueue {
             settle(ask, ask.refused(Reason.NOT_ENTITLED), nowMs);
         } else if (ready && ask.wouldEndAnothersSession()) {
             settle(ask, ask.refused(Reason.SUPERSEDED), nowMs);
-        } else if (ready && lastSeq < site.lastSeqAllowed()) {
+        } else if (ready && lastSeq < site.lastSeqAllowed() && !ask.awaitsReport(nowMs)) {
             history.waiting = null;
             start(ask);
         } else if (ask.isOurs() && !ready) {

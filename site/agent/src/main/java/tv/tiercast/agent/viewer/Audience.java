@@ -258,9 +258,10 @@ public final class Audience {
         sessions.run(elapsedMs, sessions::restartSilence);
     }
 
-    /** The sequence number of the newest request under way. */
-    public long lastSeq() {
-        return queue.lastSeq();
+    /** How many of the requests after this one can be planned now. A sleep may have taken their reports while they were under way. */
+    public int plannableAfter(long seq, long nowMs) {
+        boolean justWoke = nowMs - surveyor.forgottenBeforeMs() < PendingRequest.REPORT_PATIENCE_MS;
+        return (int) Math.max(0, (justWoke ? queue.lastSeqWithReports(seq, nowMs) : queue.lastSeq()) - seq);
     }
 
     /** The request that is under way with this sequence number, from the reports that will still be fresh in {@code aheadMs}. */

@@ -146,7 +146,7 @@ final class ClockSync extends PackedRow {
 
     /** A report may also be a little ahead, or have been on its way since the last reading. */
     boolean admitsReport(long siteClockId, long clockId, long stampMs, long nowMs) {
-        set(NEEDS_HELLO, false);
+        set(NEEDS_HELLO, is(STALE));
         if (clockId != clockId(siteClockId)) {
             if (stampMs > cell(READ_MS) + LATE_MS) {
                 recall(nowMs); // the Hello behind the present reading was not its own

@@ -11,6 +11,9 @@ import tv.tiercast.protocol.viewer.Request;
 
 /** A request that has no final answer yet: a viewer's own, or the agent's for its end or a new priority. */
 final class PendingRequest {
+    /** Time for a Hello, and for the next report after it. */
+    static final long REPORT_PATIENCE_MS = 1_500;
+
     final Session session;
     final long madeUnder;
     final long id;
@@ -22,6 +25,9 @@ final class PendingRequest {
 
     /** Those of the ticket that it came with. */
     List<String> packages = List.of();
+
+    /** It came with a report that seemed to have just been measured. */
+    boolean cameMeasured;
 
     private final long endsKey;
 
@@ -83,6 +89,13 @@ final class PendingRequest {
     /** Whether it is a leave for one player's own session, and another has asked for a channel since. */
     boolean wouldEndAnothersSession() {
         return isLeave() && endsKey != 0 && session.isMember() && session.requestKey != endsKey;
+    }
+
+    /** Whether its report has been put aside for a doubt about the clocks, and the viewer's next is worth waiting for. */
+    boolean awaitsReport(long nowMs) {
+        return cameMeasured
+                && nowMs - arrivedMs < REPORT_PATIENCE_MS
+                && !session.filter().hasFreshReport(nowMs);
     }
 
     /** Whether the agent made it, so that no viewer waits for its answer. */

@@ -6,6 +6,7 @@ import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
+import tv.tiercast.protocol.viewer.Report;
 import tv.tiercast.protocol.viewer.Request;
 import tv.tiercast.protocol.viewer.ToViewer;
 
@@ -19,6 +20,9 @@ final class RequestDesk {
 
     /** No session is forgotten sooner after its last request. It allows for a request that was dated ahead. */
     private static final long FORGOTTEN_AFTER_MS = Sessions.SILENCE_MS - 2_000;
+
+    /** The newest report of a viewer that sends one a second, over a sound path, is no older. */
+    private static final long NEW_REPORT_MS = 1_500;
 
     static final int MAX_DEVICE_CHARS = 64;
 
@@ -91,8 +95,14 @@ final class RequestDesk {
         } else if (!queue.makeRoomFor(ask)) {
             queue.settle(ask, ask.refused(Reason.OVERLOAD), nowMs);
         } else {
+            ask.cameMeasured = seemsNew(request.getReport(), nowMs);
             queue.add(ask);
         }
+    }
+
+    private static boolean seemsNew(Report report, long nowMs) {
+        return (report.hasBandwidthKbps() || report.hasReceivedKbps())
+                && nowMs - report.getMeasuredMs() < NEW_REPORT_MS;
     }
 
     /** Answers a request that is not new. It changes nothing in the ledger. */

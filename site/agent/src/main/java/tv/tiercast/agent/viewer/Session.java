@@ -39,6 +39,9 @@ public final class Session extends SessionRow {
     private @Nullable ReportPace undatedPace;
     private long undatedUntilMs;
 
+    /** When a tune last came with an undated report that its connection could not vouch for. */
+    long doubtfulTuneMs;
+
     /** That of the endpoint that it last moved from; 0 if none. */
     long formerFingerprint;
 
@@ -111,6 +114,10 @@ public final class Session extends SessionRow {
     }
 
     /** Only web players have one. */
+    public void onDoubtfulTune(long nowMs) {
+        doubtfulTuneMs = nowMs;
+    }
+
     public ReportPace undatedPace() {
         undatedPace = undatedPace != null ? undatedPace : new ReportPace();
         return undatedPace;

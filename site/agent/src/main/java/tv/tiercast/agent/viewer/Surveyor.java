@@ -72,6 +72,10 @@ final class Surveyor {
         return true;
     }
 
+    long forgottenBeforeMs() {
+        return forgottenBeforeMs;
+    }
+
     boolean isInRound() {
         return nextPart > 0;
     }
@@ -219,6 +223,10 @@ final class Surveyor {
             int own = survey.forRequest(
                     session.filter(), session.channel(), same, ladder, session.kbps(), nowMs, aheadMs);
             int link = same ? session.withoutUndatedRaise(own, ladder, nowMs) : own;
+            if (!same && !LinkState.isFresh(link) && ask.arrivedMs == session.doubtfulTuneMs) {
+                // Whether its report is new or old, the lowest tier is within its link.
+                link = LinkState.of(ladder[0], 0, LinkState.THIN);
+            }
             request.setLink(link)
                     .setUndated(session.mayHoldUndated())
                     .addAllLines(lines.limitsFor(session, nowMs + aheadMs))

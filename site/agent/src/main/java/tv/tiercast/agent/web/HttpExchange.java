@@ -207,7 +207,18 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
         if (assignment != null && !over) {
             door.onResponded(visit, assignment.getNumber());
         }
+        keepsConnection = keepsConnection && !precedesSilence();
         finish(Responses.json(status, body));
+    }
+
+    /** A player that neither watches nor reports may tune at any time, and that would be dated from this response. */
+    private boolean precedesSilence() {
+        if (call.wish() != null) {
+            return call.leaves();
+        }
+        return call.reading() == null
+                && call.unmeasured() == null
+                && (assignment == null || assignment.getChannel() == 0);
     }
 
     private void finish(FullHttpResponse response) {

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.web;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds a socket's messages' time on the way: one that comes after a pong was sent after that pong's ping. It pings every
- * second, unless the player has shown that it needs no such bound.
+ * second, unless the player has shown that it needs no such bound. That ends when it leaves, since its next tune may be undated.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write closes the connection
 final class SocketPings extends SimpleChannelInboundHandler<PongWebSocketFrame> {
@@ -56,12 +57,16 @@ final class SocketPings extends SimpleChannelInboundHandler<PongWebSocketFrame> 
     }
 
     Call date(Call call) {
-        if (call.hasUndatedReading()) {
+        if (call.hasUndatedReading() || call.leaves()) {
             ping();
         } else if (call.reading() != null || call.checksIn()) {
             stop();
         }
-        return call.sentAfter(openedNanos + answeredNanos);
+        boolean answersNone = answeredNanos == 0 && System.nanoTime() - openedNanos > SECONDS.toNanos(1);
+        return call.sentAfter(
+                answersNone && call.wish() != null
+                        ? openedNanos - MILLISECONDS.toNanos(Call.Reading.LONGEST_WAIT_MS)
+                        : openedNanos + answeredNanos);
     }
 
     void ping() {

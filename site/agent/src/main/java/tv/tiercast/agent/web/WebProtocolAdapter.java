@@ -254,8 +254,8 @@ final class WebProtocolAdapter {
     }
 
     /**
-     * Returns the call as it is to be taken. An undated report that may have come too late does not count. But a tune is a guess
-     * in any case, so its report is taken as new, and then raises nobody.
+     * Returns the call as it is to be taken. An undated report that may have come too late does not count. But a tune that no
+     * connection can time is taken as new, and then raises nobody, since its player would otherwise stay on the lowest tier.
      */
     private static Call reviewDating(Visit visit, Call call, Session session, long nowMs) {
         ReportPace pace = session.undatedPace();
@@ -282,6 +282,11 @@ final class WebProtocolAdapter {
                     reading.waitedMs() < Call.Reading.LONGEST_WAIT_MS ? reading.ageNowMs() + " ms old" : "of any age";
             tellUnmeasured(visit, "the report may be " + age + ";" + HOW_TO_DATE);
             return Call.PING;
+        }
+        if (reading.waitedMs() < Call.Reading.LONGEST_WAIT_MS) {
+            tellUnmeasured(visit, "the report may be " + reading.ageNowMs() + " ms old;" + HOW_TO_DATE);
+            session.onDoubtfulTune(nowMs);
+            return call;
         }
         session.onReportOfUnknownAge(nowMs);
         return call.sentAfter(System.nanoTime());

@@ -72,6 +72,15 @@ class UndatedReportsTest {
     }
 
     @Test
+    void aSocketIsPingedAgainOnceItsPlayerHasLeft() {
+        pings.date(PlayerJson.report(PlayerJson.parse("{\"clock\": \"1\", \"measured_ms\": 5}")));
+        pings.date(PlayerJson.leave(PlayerJson.object()));
+        passSecond();
+
+        assertThat(channel.outboundMessages()).hasSize(2);
+    }
+
+    @Test
     void aConnectionHasBeenOpenForAsLongAsItWaitedToBeAccepted() throws Exception {
         assumeThat(Epoll.isAvailable()).isTrue();
         EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, Transport.ioHandlers());
