@@ -11,6 +11,7 @@ Read these first. They shaped the product most.
 - [the-switch-over](the-switch-over.md): Both ways of planning were measured from one build, and where the winner is worse.
 - [planner](planner.md): A knapsack is solved level by level, and an exact search checks each cut.
 - [entitlement-and-fit](entitlement-and-fit.md): What a viewer is entitled to is decided apart from who gets it, so no pass edits a finished plan.
+- [promises-that-were-weakened](promises-that-were-weakened.md): A verdict on each place where the manual promised less, or its pages disagreed.
 - [promise-conflicts](promise-conflicts.md): How the planner settles promises that pull against each other.
 - [site-fallback](site-fallback.md): A site refits a link cut by itself; the options that lost, and where its time goes.
 - [damping](damping.md): A viewer's link is damped with four reports and its past moves, since averages would break the 5 s rule.
