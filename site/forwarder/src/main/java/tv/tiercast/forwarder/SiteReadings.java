@@ -2,10 +2,10 @@ package tv.tiercast.forwarder;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.MonitorReadings;
@@ -49,7 +49,7 @@ final class SiteReadings {
     /** Lowest readings that the controllers may have committed, though the table has not had them yet. */
     private final List<Long> uncommitted;
 
-    private final Set<String> spoken = new HashSet<>(0);
+    private final Set<String> spoken = new TreeSet<>();
     private OptionalLong tableKbps;
     private double share;
     private long changedWallMs;
@@ -266,7 +266,8 @@ final class SiteReadings {
 
     /** What agents are told. */
     LinkCapacity capacity() {
-        return lowest().toBuilder().setAll(standing()).build();
+        LinkCapacity.Builder capacity = lowest().toBuilder().setAll(standing());
+        return (capacity.getAssumed() ? capacity.addAllSpoken(spoken) : capacity).build();
     }
 
     private LinkCapacity lowest() {

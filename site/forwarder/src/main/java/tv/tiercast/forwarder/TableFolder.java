@@ -2,6 +2,7 @@ package tv.tiercast.forwarder;
 
 import com.google.common.base.Suppliers;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -46,7 +47,8 @@ final class TableFolder {
         try {
             log.open(loops, disk, tables);
         } catch (IOException e) {
-            if (e instanceof UnknownFormatException || disk.freeBytes() >= ROOM_BYTES) {
+            // These are mistakes of the set-up, and no faults of the disk.
+            if (e instanceof UnknownFormatException || e instanceof AccessDeniedException) {
                 throw e;
             }
             log.onFailure(e);

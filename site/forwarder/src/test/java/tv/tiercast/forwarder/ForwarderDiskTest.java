@@ -146,6 +146,29 @@ class ForwarderDiskTest {
     }
 
     @Test
+    void itStartsOnAFailingDiskWithItsTablesAndSavesAgainWhenThatIsMended() {
+        ForwarderRig rig = new ForwarderRig(1);
+        ForwarderRig.Peer first = rig.connect(Role.AGENT, "all");
+        IntStream.range(0, 80).forEach(round -> sendRound(rig, first, round));
+        rig.world.runFor(ofMillis(50));
+        rig.forwarder.disk().failSyncs(true);
+
+        rig.restart();
+        ForwarderRig.Peer agent = rig.connect(Role.AGENT, "all");
+        assertThat(agent.open(3).getSnapshot().getVersion()).isEqualTo(10);
+        IntStream.range(80, 1_600).forEach(round -> sendRound(rig, agent, round));
+        assertThat(concerns(agent)).singleElement().asString().contains("Input/output error");
+
+        rig.forwarder.disk().failSyncs(false);
+        rig.world.runFor(ofSeconds(7));
+        rig.forwarder.powerLoss();
+        rig.forwarder.restart();
+        Table table = rig.connect(Role.AGENT, "all").open(3);
+        assertThat(table.getSnapshot().getVersion()).isEqualTo(200);
+        assertIsATrueTable(table, 3);
+    }
+
+    @Test
     void aCrashWhileTheDiskIsFullOrJustAfterLeavesATrueTableThatItServes() {
         for (int seed = 0; seed < 20; seed++) {
             ForwarderRig rig = new ForwarderRig(seed);

@@ -1,5 +1,6 @@
 package tv.tiercast.simulator;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class SimDisk {
     private final Map<Path, Cached<Map<String, Cached<Content>>>> folders = new TreeMap<>();
     private long syncNanos = 500_000;
     private long capacityBytes = AMPLE_BYTES;
+    private boolean syncsFail;
 
     SimDisk(SimEventQueue timeline, SplittableRandom random) {
         this.timeline = timeline;
@@ -40,6 +42,10 @@ public final class SimDisk {
     /** Leaves only this much free; a write past it is cut short and throws. */
     public void fill(long freeBytes) {
         capacityBytes = usedBytes() + freeBytes;
+    }
+
+    public void failSyncs(boolean fail) {
+        syncsFail = fail;
     }
 
     public void unfill() {
@@ -116,7 +122,10 @@ public final class SimDisk {
         return capacityBytes == AMPLE_BYTES ? AMPLE_BYTES : Math.max(0, capacityBytes - usedBytes());
     }
 
-    void awaitSync(SimProcess process) {
+    void awaitSync(SimProcess process) throws IOException {
+        if (syncsFail) {
+            throw new IOException("Input/output error");
+        }
         timeline.block(process, syncNanos / 2 + random.nextLong(syncNanos + 1));
     }
 

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.runtime.Disk;
@@ -34,38 +37,70 @@ final class RealDisk implements Disk, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RealDisk.class);
     private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rw-------");
     private static final String LOCK = ".lock";
+    private static final String IN_USE = " is in use by another node";
     private static final int SCRATCH_BYTES = 64 << 10;
 
     private final Path folder;
-    private final FileChannel lock;
     private final Set<FileChannel> open = ConcurrentHashMap.newKeySet();
+    private FileChannel lock;
+
+    /** The file system is read-only, so the lock is a shared one, and files can only be read. */
+    private boolean readOnly;
 
     RealDisk(Path folder) throws IOException {
         this.folder = folder;
         Folders.createDurably(folder);
-        this.lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
-        if (!tryLock(lock)) {
+        try {
+            lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
+        } catch (FileSystemException e) {
+            if (e instanceof AccessDeniedException || !Files.isRegularFile(folder.resolve(LOCK))) {
+                throw e;
+            }
+            lock = FileChannel.open(folder.resolve(LOCK), READ);
+            readOnly = true;
+        }
+        if (!tryLock(lock, readOnly)) {
             lock.close();
-            throw new OperationFailedException(folder + " is in use by another node");
+            throw new OperationFailedException(folder + IN_USE);
         }
     }
 
-    private static boolean tryLock(FileChannel file) throws IOException {
+    private static boolean tryLock(FileChannel file, boolean shared) throws IOException {
         try {
-            return file.tryLock() != null;
+            return file.tryLock(0, Long.MAX_VALUE, shared) != null;
         } catch (OverlappingFileLockException heldInThisProcess) {
             return false;
+        }
+    }
+
+    /** Takes the whole lock, once a read-only file system has become writable. */
+    private synchronized void lockForWriting() throws IOException {
+        if (readOnly) {
+            FileChannel writable = FileChannel.open(folder.resolve(LOCK), WRITE);
+            lock.close();
+            lock = writable;
+            if (!tryLock(lock, false)) {
+                throw new IOException(folder + IN_USE);
+            }
+            readOnly = false;
         }
     }
 
     @Override
     public DiskFile open(String name) throws IOException {
         Path file = folder.resolve(name);
+        try {
+            lockForWriting();
+        } catch (IOException unwritable) {
+            if (!Files.exists(file)) {
+                throw unwritable;
+            }
+            return new OpenFile(name, FileChannel.open(file, READ), unwritable);
+        }
         FileChannel channel =
                 FileChannel.open(file, Set.of(CREATE, READ, WRITE), PosixFilePermissions.asFileAttribute(OWNER_ONLY));
-        open.add(channel);
         closeToOthers(file);
-        return new OpenFile(name, channel);
+        return new OpenFile(name, channel, null);
     }
 
     /** For a file that was copied here, or that an earlier release made. */
@@ -92,12 +127,14 @@ final class RealDisk implements Disk, Closeable {
 
     @Override
     public void rename(String from, String to) throws IOException {
+        lockForWriting();
         Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
         closeToOthers(folder.resolve(to)); // a file may be set aside unread
     }
 
     @Override
     public void delete(String name) throws IOException {
+        lockForWriting();
         Files.deleteIfExists(folder.resolve(name));
     }
 
@@ -112,7 +149,7 @@ final class RealDisk implements Disk, Closeable {
     }
 
     @Override
-    public void close() throws IOException {
+    public synchronized void close() throws IOException {
         for (FileChannel channel : open) {
             channel.close();
         }
@@ -122,8 +159,11 @@ final class RealDisk implements Disk, Closeable {
     private final class OpenFile implements DiskFile {
         private final String name;
         private final FileChannel channel;
+        private final @Nullable IOException unwritable;
 
-        OpenFile(String name, FileChannel channel) {
+        OpenFile(String name, FileChannel channel, @Nullable IOException unwritable) {
+            open.add(channel);
+            this.unwritable = unwritable;
             this.name = name;
             this.channel = channel;
         }
@@ -158,13 +198,20 @@ final class RealDisk implements Disk, Closeable {
         @Override
         public void write(long position, ByteBuffer from) throws IOException {
             for (long at = position; from.hasRemaining(); ) {
-                at += channel.write(from, at);
+                at += writable().write(from, at);
             }
         }
 
         @Override
         public void truncate(long size) throws IOException {
-            channel.truncate(size);
+            writable().truncate(size);
+        }
+
+        private FileChannel writable() throws IOException {
+            if (unwritable != null) {
+                throw unwritable;
+            }
+            return channel;
         }
 
         @Override

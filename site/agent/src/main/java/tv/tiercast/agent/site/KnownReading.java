@@ -21,6 +21,7 @@ import tv.tiercast.protocol.ledger.TableReading;
 final class KnownReading {
     private LinkCapacity reading = LinkCapacity.newBuilder().setAssumed(true).build();
 
+    private boolean assumed = true;
     private Budget unseen = Budget.getDefaultInstance();
 
     /**
@@ -35,15 +36,27 @@ final class KnownReading {
         return news;
     }
 
-    /** An assumed reading replaces a measured one only if a monitor has changed it since. */
+    /**
+     * An assumed reading replaces a measured one only if it is later. If it is no lower, it only says how far a dip has ended,
+     * and so counts as measured too.
+     */
     void take(LinkCapacity next) {
-        if (!next.getAssumed() || reading.getAssumed() || next.getChangedWallMs() > reading.getChangedWallMs()) {
+        if (!next.getAssumed() || assumed || supersedes(next)) {
+            assumed = next.getAssumed() && (assumed || (next.hasKbps() && next.getKbps() < ownKbps()));
             reading = next;
         }
     }
 
+    /** A restarted forwarder may never have had the measured reading, so its stamp alone cannot tell. */
+    private boolean supersedes(LinkCapacity next) {
+        long laterByMs = next.getChangedWallMs() - reading.getChangedWallMs();
+        return laterByMs > 0
+                || (laterByMs == 0 && reading.getAssumed())
+                || next.getSpokenList().contains(reading.getMonitor());
+    }
+
     boolean isAssumed() {
-        return reading.getAssumed();
+        return assumed;
     }
 
     /** {@link Long#MAX_VALUE} unless a monitor has measured a limit. */
