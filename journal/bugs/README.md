@@ -233,6 +233,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [new-port-is-unguarded](new-port-is-unguarded.md): A new port is unguarded until the next survey.
 - [no-cut-after-a-forwarders-restart](no-cut-after-a-forwarders-restart.md): A site with two running agents could not cut after its forwarder's restart.
 - [nobody-stands-in](nobody-stands-in.md): Nobody stood in when the forwarder died just before the owner.
+- [null-passes-for-a-port](null-passes-for-a-port.md): An export's `NULL` passed for a port.
 - [odd-address-kills-every-controller](odd-address-kills-every-controller.md): An odd address stopped the controllers for good.
 - [offloaded-bridge-goes-unnoticed](offloaded-bridge-goes-unnoticed.md): An offloaded bridge was not detected.
 - [old-agent-counts-as-the-report](old-agent-counts-as-the-report.md): A moved site's old agent counted as the site's report.
@@ -556,6 +557,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [web-players-use-up-the-descriptors](web-players-use-up-the-descriptors.md): Two lanes of web players took all the files.
 - [weeks-peak-below-the-hours](weeks-peak-below-the-hours.md): A channel's peak over a week was below its peak over an hour.
 - [what-players-still-suffer](what-players-still-suffer.md): Faults of players and their clocks that stay.
+- [whatif-at-ignores-due-rules](whatif-at-ignores-due-rules.md): `whatif --at` ignored the rules that were due by then.
 - [why-blames-a-line-without-evidence](why-blames-a-line-without-evidence.md): `why` blamed a viewer's line where the site could not know.
 - [why-blames-the-player-for-a-full-port](why-blames-the-player-for-a-full-port.md): `why` blamed the player for a full port.
 - [why-calls-web-viewer-untold](why-calls-web-viewer-untold.md): `why` called a web player untold, though every answer told it.

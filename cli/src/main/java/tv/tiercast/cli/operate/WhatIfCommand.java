@@ -35,7 +35,7 @@ public final class WhatIfCommand extends ClientCommand {
     @Option(
             names = "--at",
             paramLabel = "WHEN",
-            description = "Take the budgets that will stand then, such as 02:30, with the present audience.")
+            description = "Take the budgets and rules that will stand then, such as 02:30, with the present audience.")
     private @Nullable String at;
 
     @Override

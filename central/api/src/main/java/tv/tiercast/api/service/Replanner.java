@@ -52,9 +52,27 @@ public final class Replanner {
             return site.getRegion();
         }
 
+        /** The time whose rules and disabled tiers hold under the change. */
+        default long wallMs(long nowWallMs) {
+            return nowWallMs;
+        }
+
         /** Whether the site goes on with the earlier channels and devices that it has kept for its viewers. */
         default boolean keepsHoldover() {
             return true;
+        }
+    }
+
+    /** A budget at a time to come. */
+    record Later(NextBudget budget, long atWallMs) implements NextBudget {
+        @Override
+        public long kbps(int site, Budget present) {
+            return budget.kbps(site, present);
+        }
+
+        @Override
+        public long wallMs(long nowWallMs) {
+            return Math.max(nowWallMs, atWallMs);
         }
     }
 
@@ -96,7 +114,7 @@ public final class Replanner {
                     ? declaredKbps
                     : Math.min(declaredKbps, index.site(site).getUplinkKbps());
         };
-        Impact impact = impact(index, figures.keySet(), index.lineup(), budget);
+        Impact impact = impact(index, figures.keySet(), index.lineup(), new Later(budget, atMs));
         SiteSet aboveNormal = SiteSet.of(impact.getBySiteList().stream()
                 .filter(site -> site.getBudgetKbps() > Budgets.baseKbps(index.site(site.getSite())))
                 .mapToInt(SiteImpact::getSite));

@@ -47,7 +47,7 @@ final class SiteReplan {
                 nextBudget.keepsHoldover() ? planned : withoutHoldover(planned),
                 next,
                 nextBudget.region(site),
-                wallMs,
+                nextBudget.wallMs(wallMs),
                 budgetKbps,
                 rise);
         int[] links = SiteCalls.linksBySlot(likely, ledger);

@@ -126,6 +126,29 @@ class SiteReplanTest {
     }
 
     @Test
+    void aPreviewOfALaterTimeHasTheRulesThatWillHoldThen() {
+        gather(new Random(1));
+        NetworkConfig.Builder network = lineup.config().toBuilder();
+        for (int channel = 381; channel <= 400; channel++) {
+            network.addChannelRulesBuilder()
+                    .setChannel(channel)
+                    .setReserveKbps(800)
+                    .setFromWallMs(5_000);
+        }
+        Lineup ruled = Lineup.of(network.build());
+        SiteCopy copy = SiteCopy.newBuilder()
+                .setLedger(ledger.snapshot())
+                .addAllLinks(Collections.nCopies(ledger.size(), FAST))
+                .build();
+
+        assertThat(List.of(4_999, 5_000))
+                .map(atMs -> new Replanner.Later((site, now) -> BUDGET_KBPS, atMs))
+                .map(later -> new SiteReplan(SiteSummary.getDefaultInstance(), copy, ruled, ruled, later, 0))
+                .map(replan -> replan.impact().getLowered() > 0)
+                .containsExactly(false, true);
+    }
+
+    @Test
     void thoseWhoseLowestTierGoesAreCountedAsForcedUp() {
         gather(new Random(1));
         commit(Work.of(Budgets.of(BUDGET_KBPS / 2)));

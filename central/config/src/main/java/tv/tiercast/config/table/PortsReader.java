@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -37,6 +38,12 @@ public final class PortsReader {
     private static final String IGMP_DEVICE = "igmp_device";
     private static final String PACKAGES = "line_packages";
     private static final int MAX_ROWS = 6_000_000;
+
+    /** What databases write for an empty cell. */
+    private static final Set<String> NULLS = Set.of("NULL", "\\N");
+
+    /** What else stands for a missing port. In the other columns, these may mean something. */
+    private static final Set<String> NO_PORTS = Set.of("null", "N/A", "n/a", "#N/A", "-");
 
     private final Path file;
     private final String text;
@@ -68,11 +75,14 @@ public final class PortsReader {
 
     private List<PortRow> rows(Predicate<Row> taken) {
         SiteRows all = new SiteRows();
-        forEachLine(open(List.of(VIEWER, PORT), List.of()), row -> {
-            if (taken.test(row)) {
-                all.add(row, parse(row));
-            }
-        });
+        forEachLine(
+                open(List.of(VIEWER, PORT), List.of()),
+                row -> {
+                    if (taken.test(row)) {
+                        all.add(row, parse(row));
+                    }
+                },
+                halfEmpty -> {});
         return List.copyOf(all.byViewer.values());
     }
 
@@ -101,9 +111,6 @@ public final class PortsReader {
                         throw new BadInputException(file + ": site " + site + ": " + e.getMessage(), e);
                     }
                 });
-        if (packed.isEmpty()) {
-            throw new BadInputException(file + " gives no viewer a port; to empty a site's table, name that site");
-        }
         return packed;
     }
 
@@ -115,19 +122,31 @@ public final class PortsReader {
         if (chosen != null) {
             bySite.put(chosen, new SiteRows());
         }
-        forEachLine(table, row -> {
-            if (row.line() > MAX_ROWS) {
-                throw row.error("an upload may have " + MAX_ROWS + " lines; send some of the sites in another");
-            }
-            int site = chosen == null || table.columns().contains(SITE) ? siteIn(row, numbers) : chosen;
-            if (chosen == null || site == chosen) {
-                SiteRows rows = bySite.computeIfAbsent(site, first -> new SiteRows());
-                rows.add(row, parse(row));
-                if (rows.byViewer.size() > PackedPorts.MAX_ROWS) {
-                    throw row.error("site " + site + " has more than " + PackedPorts.MAX_ROWS + " viewers");
-                }
-            }
-        });
+        forEachLine(
+                table,
+                row -> {
+                    if (row.line() > MAX_ROWS) {
+                        throw row.error("an upload may have " + MAX_ROWS + " lines; send some of the sites in another");
+                    }
+                    int site = chosen == null || table.columns().contains(SITE) ? siteIn(row, numbers) : chosen;
+                    if (chosen == null || site == chosen) {
+                        SiteRows rows = bySite.computeIfAbsent(site, first -> new SiteRows());
+                        rows.add(row, parse(row));
+                        if (rows.byViewer.size() > PackedPorts.MAX_ROWS) {
+                            throw row.error("site " + site + " has more than " + PackedPorts.MAX_ROWS + " viewers");
+                        }
+                    }
+                },
+                halfEmpty -> {
+                    // The file names that site, so its viewers lose their ports even if no row is left.
+                    Integer site = chosen == null && halfEmpty.has(SITE) ? numbers.get(halfEmpty.text(SITE)) : null;
+                    if (site != null) {
+                        bySite.computeIfAbsent(site, first -> new SiteRows());
+                    }
+                });
+        if (chosen == null && bySite.values().stream().allMatch(rows -> rows.byViewer.isEmpty())) {
+            throw new BadInputException(file + " gives no viewer a port; to empty a site's table, name that site");
+        }
         return bySite;
     }
 
@@ -156,13 +175,14 @@ public final class PortsReader {
         return Table.parse(file, text, new Headings(required, optional), notes);
     }
 
-    private void forEachLine(Table table, Consumer<Row> whole) {
+    private void forEachLine(Table table, Consumer<Row> whole, Consumer<Row> leftOut) {
         LongList halfEmpty = new LongArrayList();
         table.forEach(row -> {
-            if (row.has(VIEWER) && row.has(PORT)) {
+            if (isGiven(row, VIEWER) && isGiven(row, PORT) && !NO_PORTS.contains(row.text(PORT))) {
                 whole.accept(row);
             } else {
                 halfEmpty.add(row.line());
+                leftOut.accept(row);
             }
         });
         if (!halfEmpty.isEmpty()) {
@@ -177,16 +197,20 @@ public final class PortsReader {
         if (parsed.getViewer() > Ticket.MAX_VIEWER) {
             throw row.error("a viewer is a number from 1 to " + Ticket.MAX_VIEWER + ", not " + row.quoted(VIEWER));
         }
-        if (row.has(IGMP_DEVICE)) {
+        if (isGiven(row, IGMP_DEVICE)) {
             parsed.setIgmpDevice(row.parse(IGMP_DEVICE, name -> devices.computeIfAbsent(name, PortsReader::device)))
                     .setPriority(row.has("priority") ? ViewerTable.priorityIn(row) : Priority.STANDARD)
                     .setLineKbps((int) Math.round(1_000 * row.number("line_mbps", 0, 0.1, 100_000)));
         }
-        if (row.has(PACKAGES)) {
+        if (isGiven(row, PACKAGES)) {
             PortRow named = row.parse(PACKAGES, cell -> packages.computeIfAbsent(cell, PortsReader::withPackages));
             parsed.mergeFrom(named);
         }
         return parsed.build();
+    }
+
+    private static boolean isGiven(Row row, String column) {
+        return row.has(column) && !NULLS.contains(row.text(column));
     }
 
     private static PortRow withPackages(String cell) {

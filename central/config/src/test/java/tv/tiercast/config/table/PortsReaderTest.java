@@ -79,6 +79,18 @@ class PortsReaderTest {
     }
 
     @Test
+    void aDatabasesNullsAreEmptyCells() {
+        String table = "site,viewer,port,line_packages,igmp_device\n7,1,p1,?,?\n7,2,?,?,?\n7,?,p3,?,?\n";
+
+        assertThat(pack(table.replace("?", "NULL"), "")).isEqualTo(pack(table.replace("?", ""), ""));
+    }
+
+    @Test
+    void aSiteWhoseRowsAllLackAPortGetsAnEmptyTable() {
+        assertThat(pack("site,viewer,port\n7,1,\n8,2,p2\n", "")).containsEntry(7, PackedPorts.pack(List.of()));
+    }
+
+    @Test
     void theLargestSiteFitsWhateverItsViewersNumbers() {
         StringBuilder text = new StringBuilder("viewer,port\n");
         Random random = new Random(1);
