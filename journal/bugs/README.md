@@ -155,6 +155,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [holds-stand-still](holds-stand-still.md): Room was kept for over 10 s after an agent's clock stood still.
 - [hung-disk-stops-moving-shard](hung-disk-stops-moving-shard.md): A leader with a hung disk stops its shards.
 - [hung-forwarder-disk-looks-healthy](hung-forwarder-disk-looks-healthy.md): A forwarder with a hung disk freezes its sites unseen.
+- [hung-relay-survives-a-forwarders-restart](hung-relay-survives-a-forwarders-restart.md): A hung relay was not ended if the forwarder restarted just then.
 - [init-awaits-no-site](init-awaits-no-site.md): `init` in place of a restore awaits no site.
 - [init-drops-standing-orders](init-drops-standing-orders.md): `init` in place of a restore dropped disabled tiers and channels' rules.
 - [interrupted-add-cannot-be-repeated](interrupted-add-cannot-be-repeated.md): A repeated `cluster add` handed out half a key folder.
@@ -186,6 +187,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [leaver-rejoins-a-full-site](leaver-rejoins-a-full-site.md): A viewer that had just left could join a full site again.
 - [left-above-its-link](left-above-its-link.md): A viewer stayed above its link though a lower tier had room.
 - [lent-room-is-overfilled](lent-room-is-overfilled.md): A silent group that returns while its room is lent overfills the uplink.
+- [list-calls-keep-a-closed-phone](list-calls-keep-a-closed-phone.md): Calls for the list kept a closed phone's session and its expired ticket alive.
 - [listed-controller-stops-expiries](listed-controller-stops-expiries.md): Nothing expired between `cluster add` and the newcomer's start.
 - [listener-throw-hangs-every-viewer](listener-throw-hangs-every-viewer.md): One throw in a Java listener hung every viewer.
 - [locale-named-but-not-installed](locale-named-but-not-installed.md): Arguments were garbled under a locale that is not installed.
@@ -479,6 +481,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [standby-leaves-the-cut-to-an-unheard-owner](standby-leaves-the-cut-to-an-unheard-owner.md): A standby left the cut to an owner that could not make it.
 - [standby-lost-after-partition](standby-lost-after-partition.md): After a short partition, a healthy standby dropped off the roster for good.
 - [standby-never-names-the-owner-to-a-browser](standby-never-names-the-owner-to-a-browser.md): A standby never named the owner to a web player.
+- [standby-relay-waits-for-the-forwarder](standby-relay-waits-for-the-forwarder.md): No relay takes over while the forwarder is down.
 - [starved-controllers](starved-controllers.md): Starved controllers are slow, and agents made that worse.
 - [step-to-an-unplayable-tier](step-to-an-unplayable-tier.md): A viewer with sparse reports stayed below a tier that it cannot play.
 - [stop-after-restore-misses-a-machine](stop-after-restore-misses-a-machine.md): `enrolment stop` after a restore misses a machine.
@@ -572,3 +575,4 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [wrong-agent-clock-judges-tickets](wrong-agent-clock-judges-tickets.md): Tickets expired by the agent's own clock.
 - [wrong-clock-blocks-cuts](wrong-clock-blocks-cuts.md): One fast clock silenced a source.
 - [wrong-cursor-fills-heap](wrong-cursor-fills-heap.md): A wrong cursor ran the controller out of memory.
+- [zap-to-a-better-row-loses-the-place](zap-to-a-better-row-loses-the-place.md): A channel change onto a better row gave the box's place away.

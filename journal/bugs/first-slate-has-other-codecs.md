@@ -11,3 +11,12 @@
 **Still open.** The second script still shows its bug. Until a channel has once arrived, a site where it has AC-3 looks the same as one where it has AAC, since the catalog names only the picture's codec. By reasoning, listing every sound in the slate does not help, as ffmpeg then picks one for good. It takes a new field in the catalog.
 
 **Test.** `UnusualBoxesTest.aFirstSlateHasTheProgramThatItsChannelLastHad` and the two after it, of which the last is an expected failure.
+
+**Two fixes that failed.** The `wire` fixer, a model, made each slate with ffmpeg, followed it by a programme, and had ffmpeg decode the whole from a pipe.
+
+| The slate has | A channel in AAC | A channel in AC-3 |
+|---|---|---|
+| Both sounds, each on the PID that such a channel would get | Has sound | Has none after the slate |
+| No sound at all | Has none | Has none |
+
+**No slate can do it.** Two sites that differ only in the sound of a channel which neither has had room to receive send the same slate, and ffmpeg picks its one decoder from that. What remains are new features: a field for the sound in the catalog, or transcoding in the relay.

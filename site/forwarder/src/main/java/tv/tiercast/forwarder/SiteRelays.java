@@ -74,6 +74,8 @@ final class SiteRelays {
     private final Map<Long, KnownRelay> byRun = new HashMap<>();
     private final long openedUs;
     private @Nullable KnownRelay serving;
+    /** It served phones under the last forwarder, and has not dialled this one. */
+    private @Nullable RelayProcess earlierHolder;
     /** As the last relay that served has said. */
     private boolean takesPhones;
 
@@ -93,6 +95,10 @@ final class SiteRelays {
             SitesFile<SavedRelayNotes> saved,
             long nowUs) {
         this.saved = saved;
+        earlierHolder = saved.of(site)
+                .map(SavedRelayNotes::getHolder)
+                .filter(holder -> holder.getId() != 0)
+                .orElse(null);
         notes = saved.of(site).map(SavedRelayNotes::getNotes).orElse(ByteString.EMPTY);
         this.site = site;
         this.table = table;
@@ -135,12 +141,14 @@ final class SiteRelays {
                 saved.save(SavedRelayNotes.newBuilder()
                         .setSite(site)
                         .setNotes(beat.getLastingNotes())
+                        .setHolder(beat.getProcess())
                         .build());
             }
         } else {
             orders.setNotes(notes);
         }
         if (beat.hasProcess()) {
+            earlierHolder = Objects.equals(beat.getProcess(), earlierHolder) ? null : earlierHolder;
             relay.holder = orders.getServe() || beat.getServing() ? beat.getProcess() : null;
         }
         if (orders.getServe()) {
@@ -205,6 +213,10 @@ final class SiteRelays {
     }
 
     private void nameHung(KnownRelay successor, RelayOrders.Builder orders, long nowUs) {
+        if (earlierHolder != null && nowUs - Math.max(openedUs, successor.steadySinceUs) >= HUNG_US) {
+            orders.addHung(earlierHolder);
+            earlierHolder = null;
+        }
         for (KnownRelay other : byRun.values()) {
             if (other.holder != null && silenceUs(other, successor, nowUs) >= HUNG_US) {
                 orders.addHung(other.holder);

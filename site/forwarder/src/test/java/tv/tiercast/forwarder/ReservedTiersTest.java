@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastPlane;
+import tv.tiercast.protocol.config.ChannelConfig;
+import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
@@ -54,6 +57,32 @@ class ReservedTiersTest {
         runFiveSeconds();
         assertThat(device.loadKbps()).isEqualTo(800);
         assertThat(device.gets("p1")).containsExactly(800);
+    }
+
+    @Test
+    void theyStayJoinedWhileNoVideoComesAndTheForwarderIsHeldUp() {
+        NetworkConfig.Builder network = NetworkConfig.newBuilder();
+        for (int number : List.of(7, 8)) {
+            ChannelConfig.Builder channel = network.addChannelsBuilder().setNumber(number);
+            List.of(800, 2_500, 4_500)
+                    .forEach(kbps ->
+                            channel.addTiersBuilder().setKbps(kbps).setAddress(FakeSwitch.address(number, kbps)));
+        }
+        agent.giveCatalog(network.build());
+        device.mutedUntilMs = Long.MAX_VALUE;
+        for (Change change : List.of(place(2, 8, 2_500), place(1, 7, 800), place(1, 7, 4_500), place(1, 8, 2_500))) {
+            commit(change);
+            rig.forwarder.pause();
+            rig.world.runFor(ofMillis(1_500));
+            rig.forwarder.resume();
+            runFiveSeconds();
+        }
+
+        assertThat(device.loadKbps()).isEqualTo(BUDGET_KBPS);
+        assertThat(device.spared.keySet())
+                .as("the groups that were left")
+                .map(Flow::group)
+                .doesNotContain((int) (FakeSwitch.address(7, 800) >>> 16), (int) (FakeSwitch.address(7, 4_500) >>> 16));
     }
 
     private void commit(Change... changes) {

@@ -145,6 +145,22 @@ class SiteRelaysTest {
     }
 
     @Test
+    void soIsOneThatHasHungSinceBeforeTheForwardersRestart() {
+        beatBothFor(15);
+        RelayBeat.Builder last =
+                RelayBeat.newBuilder().setRun(1).setServing(true).setLastingNotes(NOTES);
+        last.getProcessBuilder().setId(1);
+        first.call(0, ForwarderCall.newBuilder().setRelayBeat(last));
+        rig.world.runFor(ofMillis(100));
+        rig.restart();
+        second = rig.connect(Role.RELAY, "second", "0");
+        beat(second, false);
+
+        assertThat(hungNamedTo(second, 20)).isEmpty();
+        assertThat(hungNamedTo(second, 40)).containsExactly(1L);
+    }
+
+    @Test
     void aSilentStandbyHoldsNoPhoneAndIsLeftAlone() {
         beatBothFor(15);
 

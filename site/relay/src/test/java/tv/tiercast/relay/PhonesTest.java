@@ -506,6 +506,19 @@ class PhonesTest {
         assertThat(stream.open).isTrue();
     }
 
+    @Test
+    void callsForTheListKeepNeitherASessionNorAnExpiredTicketAlive() {
+        call(TS, 2, TICKET).open = false;
+        rig.agent.lapsedClaims = TICKET.claimBytes();
+        for (int round = 0; round < 5; round++) {
+            rig.run(4_000);
+            call(LIST_OF_TS, 0, TICKET);
+        }
+
+        assertThat(rig.agent.channelOf(7)).isZero();
+        assertThat(call(LIST_OF_TS, 0, TICKET).status).isEqualTo(403);
+    }
+
     private void loseTheRelayDuringAChange() {
         call(TS, 2, TICKET);
         rig.startRelay("second");

@@ -39,6 +39,7 @@ final class ScriptedAgent {
     final Map<Long, ByteString> claims = new HashMap<>();
     final Machine machine;
     Reason refusal;
+    boolean refusesOnlyJoins;
     ByteString lapsedClaims;
     boolean keyRetired;
     boolean shutsOut;
@@ -117,7 +118,7 @@ final class ScriptedAgent {
             long endsKey = message.getRequest().getEndsKey();
             if (endsKey != 0 && endsKey != requestKeys.get(viewer)) {
                 answer.setOutcome(Answer.Outcome.REFUSED).setReason(Reason.SUPERSEDED);
-            } else if (refusal == null || channel == 0) {
+            } else if (refusal == null || channel == 0 || (refusesOnlyJoins && channelOf(viewer) != 0)) {
                 requestKeys.put(viewer, answer.getMadeUnder() ^ answer.getId());
                 devices.put(viewer, message.getRequest().getDevice());
                 place(viewer, channel, channel == 0 ? 0 : 1_000);

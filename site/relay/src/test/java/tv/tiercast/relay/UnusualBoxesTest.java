@@ -122,6 +122,40 @@ class UnusualBoxesTest {
         assertThat(rig.seenOn(LINE)).containsExactly(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2_500})
+    void aChannelChangeWhoseBetterRowIsRefusedKeepsItsSession(int answerMs) {
+        rig.join(LINE, OTHER_BOX, 1);
+        rig.join(LINE, BOX, 2);
+        rig.run(1_000);
+        rig.leave(LINE, OTHER_BOX, 1);
+        rig.run(5_000);
+        rig.agent.refusal = Reason.BUDGET;
+        rig.agent.refusesOnlyJoins = true;
+        rig.agent.machine.pause();
+        rig.leave(LINE, BOX, 2);
+        rig.join(LINE, BOX, 3);
+        rig.run(answerMs);
+        rig.agent.machine.resume();
+        rig.run(15_000);
+
+        assertThat(rig.seenOn(LINE)).containsExactly(3);
+        assertThat(rig.agent.requests).doesNotContain("2:0");
+    }
+
+    @Test
+    void aStandbyTakesOverWhileTheForwarderIsSilent() {
+        rig.join(LINE, BOX, 1);
+        rig.startRelay("second");
+        rig.answersBeats = false;
+        first.kill();
+        rig.run(15_000);
+
+        OpenBug.breaks(
+                "Only the forwarder can tell a relay to serve.",
+                () -> assertThat(rig.seenOn(LINE)).containsExactly(1));
+    }
+
     @Test
     void aReplacedRelayThatWakesAsksForNothing() {
         rig.join(LINE, BOX, 1);

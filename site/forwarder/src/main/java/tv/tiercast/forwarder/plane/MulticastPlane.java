@@ -268,16 +268,22 @@ public final class MulticastPlane implements DataPlane {
         reserved.yieldRoom();
         tiers.probes.yieldRoom();
         switcher.advance(roomKbps, nowUs);
-        reserved.takeRoom(feeds, wholeKbps + tiers.probes.takeRoom(roomKbps));
+        shareSpareRoom(feeds, wholeKbps);
         upstream.leaveUnwanted(nowUs);
         List<Flow> admitted = upstream.admit(wholeKbps, nowUs);
         reserved.yieldRoom();
         tiers.probes.yieldRoom();
         long nextUs = switcher.finishOpenings(roomKbps);
-        reserved.takeRoom(feeds, wholeKbps + tiers.probes.takeRoom(roomKbps));
+        shareSpareRoom(feeds, wholeKbps);
         deadlines.flushEntries(clockUs.getAsLong());
         device.join(admitted);
         wakeAt(upstream.hasJoinsWaiting() ? Math.min(nextUs, nowUs + DRAIN_POLL_US) : nextUs);
+    }
+
+    /** Probes get only what the reserved groups leave, and what they borrow costs those nothing. */
+    private void shareSpareRoom(List<Feed> feeds, long wholeKbps) {
+        long borrowedKbps = tiers.probes.takeRoom(wholeKbps - reserved.unwatchedKbps(feeds));
+        reserved.takeRoom(feeds, wholeKbps + borrowedKbps);
     }
 
     private void wakeAt(long atUs) {

@@ -18,6 +18,14 @@ final class ReservedFeeds {
         held.clear();
     }
 
+    /** Call it after {@link #yieldRoom}. */
+    long unwatchedKbps(List<Feed> feeds) {
+        return feeds.stream()
+                .filter(feed -> upstream.viewers(feed.flow()) == 0)
+                .mapToLong(Feed::kbps)
+                .sum();
+    }
+
     void takeRoom(List<Feed> feeds, long roomKbps) {
         for (Feed feed : feeds) {
             if (upstream.viewers(feed.flow()) == 0 && upstream.wantedKbps() + feed.kbps() <= roomKbps) {

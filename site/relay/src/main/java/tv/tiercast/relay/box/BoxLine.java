@@ -10,6 +10,7 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.protocol.BoxAddress;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.relay.RelayNotes;
 import tv.tiercast.protocol.relay.StreamNote;
 import tv.tiercast.relay.play.ProxyViewer;
@@ -27,6 +28,7 @@ final class BoxLine {
 
     private static final Logger LOG = LoggerFactory.getLogger(BoxLine.class);
     private static final int ANSWER_WITHIN_MS = 2_000;
+    private static final long KEEP_FOR_JOIN_MS = 300;
     private static final int QUICK_ANSWER_MS = 200;
     /** Boxes that were watching before this relay served have answered its two first queries by then. */
     private static final long FIRST_ANSWERS_MS = 1_500;
@@ -180,7 +182,11 @@ final class BoxLine {
 
     /** Another row may hold its channel and have no use for that, as when the agent has read its table late. */
     private void reseatIfRefused(LineMembership stream, ProxyViewer own) {
+        boolean joins = own.assignment().getChannel() == 0;
         if (!isDenied(stream)) {
+            if (joins) {
+                lingering().ifPresent(screen -> screen.keepPlaceFor(KEEP_FOR_JOIN_MS));
+            }
             return;
         }
         for (ProxyViewer screen : screens) {
@@ -195,6 +201,28 @@ final class BoxLine {
                 return;
             }
         }
+        if (joins && (own.refusal() == Reason.BUDGET || own.refusal() == Reason.PRIORITY)) {
+            // A row that has just been left has room, which a change of its channel can use. Without that, the first is
+            // best.
+            lingering()
+                    .or(() -> free().stream()
+                            .limit(1)
+                            .filter(first -> screens.indexOf(first) < screens.indexOf(own))
+                            .findFirst())
+                    .ifPresent(stream.showing::setViewer);
+        }
+    }
+
+    private Optional<ProxyViewer> lingering() {
+        return free().stream()
+                .filter(screen -> screen.assignment().getKbps() > 0)
+                .findFirst();
+    }
+
+    private List<ProxyViewer> free() {
+        List<ProxyViewer> free = new ArrayList<>(screens);
+        byGroup.values().forEach(each -> free.remove(each.showing.viewer()));
+        return free;
     }
 
     private static boolean isDenied(LineMembership stream) {
@@ -282,8 +310,7 @@ final class BoxLine {
      * may stand in for that.
      */
     private Optional<ProxyViewer> freeScreenFor(int channel) {
-        List<ProxyViewer> free = new ArrayList<>(screens);
-        byGroup.values().forEach(each -> free.remove(each.showing.viewer()));
+        List<ProxyViewer> free = free();
         return free.stream()
                 .min(Comparator.comparing(
                                 (ProxyViewer screen) -> screen.assignment().getChannel() != channel)

@@ -44,7 +44,7 @@ final class RelayProcesses {
                     "Has ended the last relay, process {}, which hung with its phones' connections open", hung.getId());
         } else {
             LOG.warn(
-                    "The last relay, process {}, hangs with its phones' connections open. To have it ended, run both relays as one user, in one container",
+                    "The last relay, process {}, has ended, or else hangs with its phones' connections open. To have a hung one ended, run both relays as one user, in one container",
                     hung.getId());
         }
     }

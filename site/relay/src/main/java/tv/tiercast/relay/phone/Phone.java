@@ -55,7 +55,10 @@ final class Phone {
     /** The one with which its player has begun the stream. The viewer may have shown a newer one since. */
     private @Nullable Ticket streamsTicket;
 
+    /** When its stream was last read or called for. */
     private long heardMs;
+    /** The same for any stream, even one that it is refused. */
+    private long calledMs;
 
     private final class Playing implements StreamSink {
         final int channel;
@@ -106,12 +109,16 @@ final class Phone {
         this.loop = loop;
         createdMs = loop.nowMs();
         heardMs = createdMs;
+        calledMs = createdMs;
         gauge = new TcpGauge(createdMs);
     }
 
     /** Returns false, and refuses the call, if it is one too many. */
     boolean hear(PhoneCall call) {
-        heardMs = loop.nowMs();
+        if (call.channel() != 0) {
+            calledMs = loop.nowMs();
+            heardMs = call.channel() == channel() ? calledMs : heardMs;
+        }
         connections.removeIf(each -> !each.isOpen() || each.equals(call.connection()));
         connections.add(call.connection());
         if (connections.size() > MOST_CONNECTIONS) {
@@ -122,7 +129,7 @@ final class Phone {
         if (call.ticket().claims().getIssuedUs() >= viewer.ticket().claims().getIssuedUs()) {
             viewer.renew(call.ticket(), viewer.device());
         }
-        if (!calls.draw(1, heardMs - createdMs)) {
+        if (!calls.draw(1, loop.nowMs() - createdMs)) {
             call.refuse(PhoneConnection.TOO_MANY_REQUESTS, "a viewer may make " + CALLS_PER_S + " requests a second");
             return false;
         }
@@ -157,6 +164,7 @@ final class Phone {
     Showing play(int channel, Ticket ticket, PhoneOutlet outlet) {
         stop();
         streamsTicket = ticket;
+        heardMs = loop.nowMs();
         playing = new Playing(channel, outlet);
         return playing.showing;
     }
@@ -224,7 +232,7 @@ final class Phone {
 
     /** Whether it has left, and can be forgotten. */
     boolean hasGone() {
-        return isSilent() && viewer.isIdle();
+        return isSilent() && loop.nowMs() - calledMs >= LINGER_MS && viewer.isIdle();
     }
 
     /** Leaves its session, if it has one, to the next relay. */

@@ -249,7 +249,7 @@ public final class ProxyViewer implements ViewerListener {
 
     /** Puts off the leave that {@link #wantNothing} has begun. */
     public void keepPlaceFor(long ms) {
-        askAtMs = loop.nowMs() + ms;
+        askAtMs = Math.max(askAtMs, loop.nowMs() + ms);
     }
 
     /** Takes a new priority or key at once. For a new device it asks for its channel again. */
