@@ -50,6 +50,24 @@ class RatedPortTest {
     }
 
     @Test
+    void aJoinRidesNoRaiseOfAMateThatLeavesItInTheSameRecord() {
+        LineLimit narrow = PORT.toBuilder().setKbps(3_000).build();
+        site.join(1, 1, BASIC, 400);
+        site.report(1, TestSite.FAST);
+        site.takeSurvey();
+
+        site.settle(Work.of(List.of(
+                site.request(2, 1, "tv", BASIC, TestSite.FAST).toBuilder()
+                        .addLines(narrow)
+                        .build(),
+                site.request(1, 2, "tv", BASIC, TestSite.FAST).toBuilder()
+                        .addLines(narrow)
+                        .build())));
+
+        assertThat(site.ledger.loadKbps()).isLessThanOrEqualTo(3_000);
+    }
+
+    @Test
     void aStreamAboveItsRateCountsAsWhatItBrings() {
         site.join(1, 1, BASIC, 1_000);
         site.find(SiteTiers.newBuilder()

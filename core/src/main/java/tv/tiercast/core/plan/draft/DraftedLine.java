@@ -60,12 +60,16 @@ final class DraftedLine {
     }
 
     /**
-     * The tiers that the others leave an asker room for, and those that the line carries anyway. */
+     * The tiers that the others leave an asker room for, and those that the line carries anyway. A mate's new group that overfills
+     * the line is not among those, since that move has yet to be checked.
+     */
     int tiersFor(Seat asker, Ladder ladder) {
         long roomKbps = mostKbps() - loadKbps(seat -> seat.viewer == asker.viewer ? 0 : groupOf(seat));
         int tiers = ladder.upTo(ladder.ceilingWithinKbps(roomKbps));
         for (Seat seat : seats) {
-            tiers |= groupOf(seat) == group(asker, asker.channel, seat.kbps) ? ladder.bitOf(seat.kbps) : 0;
+            boolean carried = groupOf(seat) == group(asker, asker.channel, seat.kbps)
+                    && (roomKbps >= 0 || groupOf(seat) == formerGroupOf(seat));
+            tiers |= carried ? ladder.bitOf(seat.kbps) : 0;
         }
         return tiers;
     }
