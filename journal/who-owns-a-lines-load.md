@@ -25,3 +25,15 @@ An earlier fix had given the planner the requests of ports with a rate. That had
 ## What came later
 
 Three bugs stayed open at first: [a rate on a home's own port](bugs/rate-switches-off-the-reports.md), [silent screens](bugs/silent-screen-never-gives-way.md) and [streams above their rate](bugs/ports-ignore-a-streams-real-rate.md).
+
+## What the fixes cost
+
+These are from `tiercast compare scenarios/quality/three-screens.yaml --sites 2 --seed 4711`, each with its own release's lab. The second figure is for viewers that report only what they receive.
+
+| | Lost picture, % | Reversals an hour | Moves an hour | At goal, % |
+|---|---|---|---|---|
+| 0.6.0 | 5.88; 6.13 | 2.68; 3.80 | 25.8; 27.4 | 87.1; 86.3 |
+| This design, and all else up to `98b43b4c` | 6.25; 6.72 | 2.17; 3.42 | 21.9; 22.3 | 87.9; 87.7 |
+| And the fixes for narrow homes, seldom screens and newcomers | 6.24; 6.72 | 2.16; 3.42 | 21.9; 22.3 | 87.9; 87.7 |
+
+So screens move less, and starve for 0.4 to 0.6% more of the time. We did not find out which fix costs that. `compare` knows no ports with rates, so it says nothing of `JointOverflow`.
