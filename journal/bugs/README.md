@@ -166,6 +166,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [join-after-a-pause-ignores-report](join-after-a-pause-ignores-report.md): A join after a minute's pause ignored its own report.
 - [join-beside-a-raise-overfills-a-line](join-beside-a-raise-overfills-a-line.md): A join and a neighbour's raise together overfilled their line.
 - [join-commits-an-invalid-network](join-commits-an-invalid-network.md): A join commits a network that no operator could apply.
+- [join-rides-a-raise-that-is-not-made](join-rides-a-raise-that-is-not-made.md): A join rode a mate's raise that was never made.
 - [labs-box-begins-on-another-codec](labs-box-begins-on-another-codec.md): The lab's box showed nothing after a slow start.
 - [lapsed-socket-hears-later-sessions](lapsed-socket-hears-later-sessions.md): A socket whose ticket has ended is told all that its viewer watches.
 - [large-agent-on-the-default-heap](large-agent-on-the-default-heap.md): An agent with many sites and the default heap stalls.
@@ -498,6 +499,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [takeover-calls-old-address](takeover-calls-old-address.md): A new owner called a viewer at its old address.
 - [takeover-crowns-the-old-ticket](takeover-crowns-the-old-ticket.md): A takeover or a lull made a viewer's old ticket win for good.
 - [takeover-undoes-renewal](takeover-undoes-renewal.md): A takeover undid a ticket's renewal.
+- [takeover-wastes-the-wave](takeover-wastes-the-wave.md): A takeover wasted the wave of recovery.
 - [third-waiting-box-gets-no-slate](third-waiting-box-gets-no-slate.md): The third box that waited for a row got no slate.
 - [ticket-secret-in-the-clear](ticket-secret-in-the-clear.md): A ticket's secret travelled in the clear by default.
 - [timely-readings-dropped-as-late](timely-readings-dropped-as-late.md): Timely readings were dropped as late.

@@ -69,6 +69,23 @@ class UplinkDampingTest {
     }
 
     @Test
+    void aViewerThatMissesItsWaveInATakeoverIsRaisedAsSoonAsItIsMeasured() {
+        TestSite small = new TestSite(SmallLineups.lineup(4, new int[] {400, 5_000}), 100_000);
+        small.join(1, 1, Priority.STANDARD, 9_000);
+        small.budget(1_000);
+        small.run(2_000);
+        small.budget(100_000);
+        small.report(1, LinkState.NONE);
+        small.takeOver(true);
+        small.run(11_000);
+
+        small.report(1, TestSite.FAST);
+        small.run(500);
+
+        assertThat(small.kbps(1)).isEqualTo(5_000);
+    }
+
+    @Test
     void anOwnersCutStartsTheHold() {
         TestSite site = new TestSite(LINEUP, AMPLE_KBPS);
         site.tune(1, 1, "tv", Priority.CRITICAL);

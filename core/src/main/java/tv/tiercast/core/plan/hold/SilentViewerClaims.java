@@ -1,6 +1,8 @@
 package tv.tiercast.core.plan.hold;
 
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,9 @@ public final class SilentViewerClaims {
     /** The marks that the record being planned must change. */
     private Map<Long, Boolean> corrections = new LinkedHashMap<>();
 
+    /** The claimants that could not be raised when their room was given out. */
+    private LongSet missed = LongSet.of();
+
     SilentViewerClaims() {}
 
     /** Whether a seat's goal is unknown, and it may still be owed whatever its link can carry. */
@@ -45,6 +50,29 @@ public final class SilentViewerClaims {
             }
         }
         return false;
+    }
+
+    /** After a review. One that {@code gaveRoomOut} was the turn of all who have a claim. */
+    void noteMissed(Draft draft, boolean gaveRoomOut) {
+        Ledger ledger = draft.ledger;
+        LongSet earlier = missed;
+        missed = new LongOpenHashSet(0);
+        for (int slot = 0; slot < ledger.size() && (gaveRoomOut || !earlier.isEmpty()); slot++) {
+            if (ledger.isRationed(slot)
+                    && (gaveRoomOut || earlier.contains(ledger.viewer(slot)))
+                    && keepsClaim(draft, draft.standInAt(slot))) {
+                missed.add(ledger.viewer(slot));
+            }
+        }
+    }
+
+    /** Whether one of those is now measured. It says so once for each. */
+    boolean takeMeasured(Draft draft) {
+        return !missed.isEmpty()
+                && missed.removeIf((long viewer) -> {
+                    int slot = draft.ledger.slotOf(viewer);
+                    return slot != Ledger.NONE && LinkState.showsGoal(draft.linkAt(slot));
+                });
     }
 
     void startRecord() {

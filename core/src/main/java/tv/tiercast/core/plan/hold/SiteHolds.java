@@ -38,6 +38,9 @@ public final class SiteHolds {
     private boolean scarce;
     private boolean wave;
     private boolean restless;
+    private boolean hasReviewed;
+    /** In this record, a claimant that has missed its turn is measured again. */
+    private boolean claimantIsBack;
 
     public SiteHolds(Ledger ledger) {
         Holds saved = ledger.holds().saved();
@@ -89,6 +92,7 @@ public final class SiteHolds {
         reviews.startAt(nowMs);
 
         fresh = nowFresh;
+        claimantIsBack = false;
         scarce |= ledger.holds().nextLapseMs(nowMs) != Long.MAX_VALUE;
         if (damper.observe(budgetKbps, ledger.loadKbps(), scarce, nowMs)) {
             wave = true;
@@ -114,6 +118,7 @@ public final class SiteHolds {
     public void followLinks(Draft draft, @Nullable LongList changed) {
         if (changed == null || !changed.isEmpty()) {
             reviews.noteLinkChanges();
+            claimantIsBack |= silent.takeMeasured(draft);
         }
         silent.startRecord();
         if (scarce || draft.ledger.parked() > 0) {
@@ -177,9 +182,9 @@ public final class SiteHolds {
         return !isRestless() || wave || timers[rank].isDue(channel, nowMs);
     }
 
-    /** Whether someone at a restless site has been passed over for as long as it may be. */
+    /** Whether someone at a restless site has been passed over for as long as it may be, or has missed a wave unmeasured. */
     public boolean isRaiseDue() {
-        return fresh && nowMs >= nextRaiseMs();
+        return fresh && (claimantIsBack || nowMs >= nextRaiseMs());
     }
 
     private long nextRaiseMs() {
@@ -213,6 +218,9 @@ public final class SiteHolds {
         if (wasRestless && denied && !restless) {
             reviews.hurry(); // this review left some to their timers, which now stop
         }
+        // A wave may have come while the site had no planner.
+        silent.noteMissed(draft, wave || !hasReviewed);
+        hasReviewed = true;
         wave = false;
         boolean roomIsKept =
                 SilentViewerClaims.anyKeepsClaim(draft) || !reservations(ledger).isEmpty();
