@@ -10,4 +10,6 @@
 
 **Cost.** A refused HLS player is admitted at its next call, which is up to a segment later.
 
-**Tests.** `PhonesTest.aPhoneThatWasOnlyRefusedLeavesAnotherPlayersSessionAlone` and the one after it.
+**A regression on the way.** The `rewire` tester, a model, found that a relay which had given up a refused phone's last channel still counted as the owner, without a key, and so ended any later session. It now owns a phone's session only while it has a key.
+
+**Tests.** `PhonesTest.aPhoneThatWasOnlyRefusedLeavesAnotherPlayersSessionAlone` and the two after it.

@@ -427,6 +427,20 @@ class PhonesTest {
     }
 
     @Test
+    void soDoesOneWhoseLastChannelHasBeenGivenUp() {
+        call(TS, 1, TICKET);
+        rig.agent.refusal = Reason.BUDGET;
+        Reply refused = call(TS, 2, TICKET);
+        rig.run(20_000);
+        assertThat(rig.agent.channelOf(7)).isZero();
+        refused.open = false;
+        rig.agent.tune(7, 2);
+        rig.run(30_000);
+
+        assertThat(rig.agent.channelOf(7)).isEqualTo(2);
+    }
+
+    @Test
     void nothingIsAskedForAPhoneThatHasBeenClosed() {
         rig.agent.refusal = Reason.BUDGET;
         call(TS, 2, TICKET).open = false;
@@ -442,6 +456,7 @@ class PhonesTest {
     void aPlaylistThatWasOpenedJustBeforeATakeoverPlaysOn(int channel) {
         call(TS, 2, TICKET);
         rig.startRelay("second");
+        rig.run(250); // between two regular notes
         send(HLS_START, channel, 0, TICKET);
         rig.run(10);
         first.kill();

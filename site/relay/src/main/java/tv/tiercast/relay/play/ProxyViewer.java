@@ -397,7 +397,7 @@ public final class ProxyViewer implements ViewerListener {
         if (admitted) {
             termsChanged = false;
             replaced = false;
-            owner = true;
+            owner = beforeRequest == null || !requestKeys.isEmpty();
             refusal = channel == wanted ? null : refusal;
             held = channel == 0 ? Assignment.getDefaultInstance() : held;
         } else if (channel == 0 && beforeRequest != null && answer.getReason() == Reason.SUPERSEDED) {
