@@ -15,14 +15,18 @@ final class JointOverflow {
 
     private JointOverflow() {}
 
-    /** The rate of the line that these screens overflow together, or null. With a rate, it takes their loss off their own links. */
-    static @Nullable LineRate read(List<LineScreen> screens, long nowMs) {
-        List<LineScreen> witnesses = screens.stream()
-                .filter(screen -> screen.isMeasured() && screen.heldKbps > 0)
+    /** Those of a port's screens that can show it. A silent one may be in any home, and could never be raised again. */
+    static List<LineScreen> witnessesAmong(List<LineScreen> screens) {
+        return screens.stream()
+                .filter(screen -> !screen.onInnerLine && screen.isMeasured() && screen.heldKbps > 0)
                 .toList();
+    }
+
+    /** The rate of the line that they overflow together, or null. With a rate, it takes their loss off their own links. */
+    static @Nullable LineRate read(List<LineScreen> witnesses, long nowMs) {
         // As for one viewer, a lone second of loss counts only against a tier that is not yet known to fit.
         int reports = witnesses.stream().anyMatch(screen -> screen.filter.isOnUntriedTier(nowMs)) ? 1 : 2;
-        long movedMs = screens.stream()
+        long movedMs = witnesses.stream()
                 .mapToLong(screen -> screen.filter.movedMs())
                 .max()
                 .orElse(0);
@@ -30,7 +34,7 @@ final class JointOverflow {
                 || !witnesses.stream().allMatch(screen -> losesSince(movedMs, screen.filter, reports, nowMs))) {
             return null;
         }
-        long kbps = agreedKbps(witnesses, reports, LineDivision.loadKbps(screens, screen -> screen.heldKbps));
+        long kbps = agreedKbps(witnesses, reports, LineDivision.loadKbps(witnesses, screen -> screen.heldKbps));
         if (kbps < LineDivision.loadKbps(witnesses, screen -> screen.kbpsUpTo(0))) {
             return null; // they disagree, or it is an outage, in which no tiers would help
         }

@@ -51,9 +51,10 @@ public final class SharedLine {
      * @param ratedKbps 0 if only reports say what the line carries
      */
     public static void divide(List<LineScreen> screens, int ratedKbps, long nowMs, Consumer<LineLimit> limits) {
-        LineRate reported = ratedKbps > 0 ? JointOverflow.read(screens, nowMs) : new LineReports(screens, nowMs).read();
+        List<LineScreen> mates = ratedKbps > 0 ? JointOverflow.witnessesAmong(screens) : screens;
+        LineRate reported = ratedKbps > 0 ? JointOverflow.read(mates, nowMs) : new LineReports(mates, nowMs).read();
         if (reported != null) {
-            new SharedLine(screens, 0, nowMs).divide(reported, limits);
+            new SharedLine(mates, 0, nowMs).divide(reported, limits);
         }
         if (ratedKbps > 0) {
             new SharedLine(screens, ratedKbps, nowMs).divide(LineRate.declared(ratedKbps), limits);

@@ -243,6 +243,21 @@ class LinePriorityTest {
     }
 
     @Test
+    void aHomesOverflowLowersNoSilentScreenThatMayBeInAnother() {
+        site.ratedKbps = 2_300_000;
+        Tv silent = site.join(3, BASIC, SILENT);
+        Line home =
+                (second, tier) -> Reading.paced(tier * 14_000 / Math.max(14_000, site.loadKbps() - silent.kbps), tier);
+        Tv critical = site.join(1, CRITICAL, home);
+        site.runUntil(5);
+        Tv premium = site.join(2, PREMIUM, home);
+
+        site.runUntil(8);
+
+        assertThat(List.of(critical.kbps, premium.kbps, silent.kbps)).containsExactly(10_000, 3_000, 10_000);
+    }
+
+    @Test
     void aSecondOfLossThatTwoHomesShareLowersNeither() {
         site.ratedKbps = 2_300_000;
         Line ownLine = (second, tier) -> Reading.of(18_000, second == 10 ? 3 : 0);

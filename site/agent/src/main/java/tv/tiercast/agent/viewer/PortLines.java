@@ -191,6 +191,9 @@ final class PortLines {
                 if (session.mayHoldUndated()) {
                     screen.doubtReports();
                 }
+                if (!line.port.equals(session.port)) {
+                    screen.placeOnInnerLine();
+                }
                 if (session.relayed) {
                     screen.sendOwnCopy(screens.size());
                 }
