@@ -84,4 +84,4 @@ On real processes, `shortage-zapping.yaml` gave 4 findings in 1.4 million cases 
 priority's admission opened a lowest tier, after which a waiting viewer's tier no longer fitted. Overload was the first guess, but
 the second run had none. Seven simulated runs of four such sites showed nothing. In the one case worked through, the viewer's tier
 had fitted by less than 400 kbit/s of 525,750, so planner and checker may differ slightly on how far lower priorities can fall. Which
-of them is wrong is not known.
+of them is wrong is not known. [Today's planner does not show it](bugs/admission-takes-a-waiting-viewers-room.md).

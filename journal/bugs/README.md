@@ -6,6 +6,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [a-request-unshares-a-loss](a-request-unshares-a-loss.md): A neighbour's slow request made a shared loss count as the others' own.
 - [add-takes-anothers-port](add-takes-anothers-port.md): `cluster add` took a port of another controller.
 - [address-text-ignored](address-text-ignored.md): A changed `address_text` was ignored with 200.
+- [admission-takes-a-waiting-viewers-room](admission-takes-a-waiting-viewers-room.md): An admission took a waiting viewer's room.
 - [agent-crashes-as-it-binds](agent-crashes-as-it-binds.md): An agent that restarted under load could crash as it bound its port.
 - [agent-restart-clears-alarms](agent-restart-clears-alarms.md): An agent's restart cleared `agent_takeover`, and turned `no_standby` into advice.
 - [alarms-missing-from-history](alarms-missing-from-history.md): Most of the controllers' own alarms were missing from the history.
@@ -254,6 +255,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [older-ticket-takes-the-port-away](older-ticket-takes-the-port-away.md): A call under an older ticket takes the viewer off its line.
 - [one-datagram-expires-an-audience](one-datagram-expires-an-audience.md): One datagram in an outage made a whole audience expire.
 - [one-fast-controller-expires-tickets](one-fast-controller-expires-tickets.md): One fast controller had valid tickets refused everywhere.
+- [one-homes-overflow-lowers-another](one-homes-overflow-lowers-another.md): One home's overflow lowered a silent screen of another home.
 - [one-list-numbers-channels-two-ways](one-list-numbers-channels-two-ways.md): Boxes got the wrong programme, as one list was numbered in two ways.
 - [one-lossy-second-ties-two-homes](one-lossy-second-ties-two-homes.md): One lossy second tied two homes together for good.
 - [one-lost-report-behind-a-slow-path](one-lost-report-behind-a-slow-path.md): Behind a slow path, one lost report got a viewer lowered.

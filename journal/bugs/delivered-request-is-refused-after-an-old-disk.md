@@ -9,6 +9,8 @@ The opening put the viewer back on its former channel, and the request was then 
 
 **Likely cause.** The confirmation never reached the owner. An owner [plans again what it never answered](opening-carries-out-what-nobody-was-told.md), even if the forwarder had delivered it. `OpeningTest.aJoinThatAnOldDiskLostBeforeItWasConfirmedIsPlannedAgainOrRefusedForGood` accepts that, and the checker does not.
 
+**The trace.** At `98b43b4c` the same plot passes if the forwarder keeps its own disk, and also without the partition, so it takes both faults. It still fails without the later cut. A delivered request that is admitted again fails the checker too, as `durable`, since the opening undoes it for about 100 ms first.
+
 **What is undecided.** The owner cannot tell a lost install from a lost confirmation. Carrying the request out can park someone for a join that was never delivered, and refusing it takes back a delivery that nobody had heard of. No fix was tried, and the checker was given no excuse.
 
 **How it ended.** By [the argument for any protocol](../what-no-opening-can-know.md), no further message lets the owner tell the two apart. Judging the request again admits it whenever that is right in both histories, so only the case in which they need different answers is left.

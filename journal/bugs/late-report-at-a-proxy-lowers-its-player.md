@@ -16,4 +16,6 @@
 
 A report that has waited inside its player, or at a proxy that adds no header, arrives as the same bytes at the same times as a prompt one. So an agent either acts on both or on neither, and the only fix is to ignore every undated report.
 
+**We built that, and took it back.** It is one condition in `WebProtocolAdapter.reviewDating`. On real processes, a prompt player that made the calls of the manual's table stayed on 2,000 kbit/s after a cut had ended, and later on 7,800 with a link of 2,500. Today it gets 7,800 and 2,000. So the fix passes over every such player after every cut, with no fault at all, where the bug needs a stalled player or a proxy that ignores the manual.
+
 `WebReportsTest.norDoesOneFromAProxyThatAddsNoHeader` is the expected failure.
