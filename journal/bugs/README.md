@@ -6,6 +6,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [a-request-unshares-a-loss](a-request-unshares-a-loss.md): A neighbour's slow request made a shared loss count as the others' own.
 - [add-takes-anothers-port](add-takes-anothers-port.md): `cluster add` took a port of another controller.
 - [address-text-ignored](address-text-ignored.md): A changed `address_text` was ignored with 200.
+- [admission-takes-a-waiting-viewers-room](admission-takes-a-waiting-viewers-room.md): An admission took a waiting viewer's room.
 - [agent-crashes-as-it-binds](agent-crashes-as-it-binds.md): An agent that restarted under load could crash as it bound its port.
 - [agent-restart-clears-alarms](agent-restart-clears-alarms.md): An agent's restart cleared `agent_takeover`, and turned `no_standby` into advice.
 - [alarms-missing-from-history](alarms-missing-from-history.md): Most of the controllers' own alarms were missing from the history.
@@ -155,6 +156,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [holds-stand-still](holds-stand-still.md): Room was kept for over 10 s after an agent's clock stood still.
 - [hung-disk-stops-moving-shard](hung-disk-stops-moving-shard.md): A leader with a hung disk stops its shards.
 - [hung-forwarder-disk-looks-healthy](hung-forwarder-disk-looks-healthy.md): A forwarder with a hung disk freezes its sites unseen.
+- [hung-relay-survives-a-forwarders-restart](hung-relay-survives-a-forwarders-restart.md): A hung relay was not ended if the forwarder restarted just then.
 - [init-awaits-no-site](init-awaits-no-site.md): `init` in place of a restore awaits no site.
 - [init-drops-standing-orders](init-drops-standing-orders.md): `init` in place of a restore dropped disabled tiers and channels' rules.
 - [interrupted-add-cannot-be-repeated](interrupted-add-cannot-be-repeated.md): A repeated `cluster add` handed out half a key folder.
@@ -165,6 +167,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [join-after-a-pause-ignores-report](join-after-a-pause-ignores-report.md): A join after a minute's pause ignored its own report.
 - [join-beside-a-raise-overfills-a-line](join-beside-a-raise-overfills-a-line.md): A join and a neighbour's raise together overfilled their line.
 - [join-commits-an-invalid-network](join-commits-an-invalid-network.md): A join commits a network that no operator could apply.
+- [join-rides-a-raise-that-is-not-made](join-rides-a-raise-that-is-not-made.md): A join rode a mate's raise that was never made.
 - [labs-box-begins-on-another-codec](labs-box-begins-on-another-codec.md): The lab's box showed nothing after a slow start.
 - [lapsed-socket-hears-later-sessions](lapsed-socket-hears-later-sessions.md): A socket whose ticket has ended is told all that its viewer watches.
 - [large-agent-on-the-default-heap](large-agent-on-the-default-heap.md): An agent with many sites and the default heap stalls.
@@ -186,6 +189,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [leaver-rejoins-a-full-site](leaver-rejoins-a-full-site.md): A viewer that had just left could join a full site again.
 - [left-above-its-link](left-above-its-link.md): A viewer stayed above its link though a lower tier had room.
 - [lent-room-is-overfilled](lent-room-is-overfilled.md): A silent group that returns while its room is lent overfills the uplink.
+- [list-calls-keep-a-closed-phone](list-calls-keep-a-closed-phone.md): Calls for the list kept a closed phone's session and its expired ticket alive.
 - [listed-controller-stops-expiries](listed-controller-stops-expiries.md): Nothing expired between `cluster add` and the newcomer's start.
 - [listener-throw-hangs-every-viewer](listener-throw-hangs-every-viewer.md): One throw in a Java listener hung every viewer.
 - [locale-named-but-not-installed](locale-named-but-not-installed.md): Arguments were garbled under a locale that is not installed.
@@ -233,6 +237,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [new-port-is-unguarded](new-port-is-unguarded.md): A new port is unguarded until the next survey.
 - [no-cut-after-a-forwarders-restart](no-cut-after-a-forwarders-restart.md): A site with two running agents could not cut after its forwarder's restart.
 - [nobody-stands-in](nobody-stands-in.md): Nobody stood in when the forwarder died just before the owner.
+- [null-passes-for-a-port](null-passes-for-a-port.md): An export's `NULL` passed for a port.
 - [odd-address-kills-every-controller](odd-address-kills-every-controller.md): An odd address stopped the controllers for good.
 - [offloaded-bridge-goes-unnoticed](offloaded-bridge-goes-unnoticed.md): An offloaded bridge was not detected.
 - [old-agent-counts-as-the-report](old-agent-counts-as-the-report.md): A moved site's old agent counted as the site's report.
@@ -250,6 +255,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [older-ticket-takes-the-port-away](older-ticket-takes-the-port-away.md): A call under an older ticket takes the viewer off its line.
 - [one-datagram-expires-an-audience](one-datagram-expires-an-audience.md): One datagram in an outage made a whole audience expire.
 - [one-fast-controller-expires-tickets](one-fast-controller-expires-tickets.md): One fast controller had valid tickets refused everywhere.
+- [one-homes-overflow-lowers-another](one-homes-overflow-lowers-another.md): One home's overflow lowered a silent screen of another home.
 - [one-list-numbers-channels-two-ways](one-list-numbers-channels-two-ways.md): Boxes got the wrong programme, as one list was numbered in two ways.
 - [one-lossy-second-ties-two-homes](one-lossy-second-ties-two-homes.md): One lossy second tied two homes together for good.
 - [one-lost-report-behind-a-slow-path](one-lost-report-behind-a-slow-path.md): Behind a slow path, one lost report got a viewer lowered.
@@ -478,6 +484,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [standby-leaves-the-cut-to-an-unheard-owner](standby-leaves-the-cut-to-an-unheard-owner.md): A standby left the cut to an owner that could not make it.
 - [standby-lost-after-partition](standby-lost-after-partition.md): After a short partition, a healthy standby dropped off the roster for good.
 - [standby-never-names-the-owner-to-a-browser](standby-never-names-the-owner-to-a-browser.md): A standby never named the owner to a web player.
+- [standby-relay-waits-for-the-forwarder](standby-relay-waits-for-the-forwarder.md): No relay takes over while the forwarder is down.
 - [starved-controllers](starved-controllers.md): Starved controllers are slow, and agents made that worse.
 - [step-to-an-unplayable-tier](step-to-an-unplayable-tier.md): A viewer with sparse reports stayed below a tier that it cannot play.
 - [stop-after-restore-misses-a-machine](stop-after-restore-misses-a-machine.md): `enrolment stop` after a restore misses a machine.
@@ -494,6 +501,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [takeover-calls-old-address](takeover-calls-old-address.md): A new owner called a viewer at its old address.
 - [takeover-crowns-the-old-ticket](takeover-crowns-the-old-ticket.md): A takeover or a lull made a viewer's old ticket win for good.
 - [takeover-undoes-renewal](takeover-undoes-renewal.md): A takeover undid a ticket's renewal.
+- [takeover-wastes-the-wave](takeover-wastes-the-wave.md): A takeover wasted the wave of recovery.
 - [third-waiting-box-gets-no-slate](third-waiting-box-gets-no-slate.md): The third box that waited for a row got no slate.
 - [ticket-secret-in-the-clear](ticket-secret-in-the-clear.md): A ticket's secret travelled in the clear by default.
 - [timely-readings-dropped-as-late](timely-readings-dropped-as-late.md): Timely readings were dropped as late.
@@ -556,6 +564,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [web-players-use-up-the-descriptors](web-players-use-up-the-descriptors.md): Two lanes of web players took all the files.
 - [weeks-peak-below-the-hours](weeks-peak-below-the-hours.md): A channel's peak over a week was below its peak over an hour.
 - [what-players-still-suffer](what-players-still-suffer.md): Faults of players and their clocks that stay.
+- [whatif-at-ignores-due-rules](whatif-at-ignores-due-rules.md): `whatif --at` ignored the rules that were due by then.
 - [why-blames-a-line-without-evidence](why-blames-a-line-without-evidence.md): `why` blamed a viewer's line where the site could not know.
 - [why-blames-the-player-for-a-full-port](why-blames-the-player-for-a-full-port.md): `why` blamed the player for a full port.
 - [why-calls-web-viewer-untold](why-calls-web-viewer-untold.md): `why` called a web player untold, though every answer told it.
@@ -570,3 +579,4 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [wrong-agent-clock-judges-tickets](wrong-agent-clock-judges-tickets.md): Tickets expired by the agent's own clock.
 - [wrong-clock-blocks-cuts](wrong-clock-blocks-cuts.md): One fast clock silenced a source.
 - [wrong-cursor-fills-heap](wrong-cursor-fills-heap.md): A wrong cursor ran the controller out of memory.
+- [zap-to-a-better-row-loses-the-place](zap-to-a-better-row-loses-the-place.md): A channel change onto a better row gave the box's place away.

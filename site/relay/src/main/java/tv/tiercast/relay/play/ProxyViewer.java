@@ -249,7 +249,7 @@ public final class ProxyViewer implements ViewerListener {
 
     /** Puts off the leave that {@link #wantNothing} has begun. */
     public void keepPlaceFor(long ms) {
-        askAtMs = loop.nowMs() + ms;
+        askAtMs = Math.max(askAtMs, loop.nowMs() + ms);
     }
 
     /** Takes a new priority or key at once. For a new device it asks for its channel again. */
@@ -397,7 +397,7 @@ public final class ProxyViewer implements ViewerListener {
         if (admitted) {
             termsChanged = false;
             replaced = false;
-            owner = true;
+            owner = beforeRequest == null || !requestKeys.isEmpty();
             refusal = channel == wanted ? null : refusal;
             held = channel == 0 ? Assignment.getDefaultInstance() : held;
         } else if (channel == 0 && beforeRequest != null && answer.getReason() == Reason.SUPERSEDED) {
