@@ -16,3 +16,5 @@ A removal asks about all written minutes, and counts only the copies of controll
 **Cost.** The last of a shard's old replicas leaves up to 75 s later. In a minute that is a gap already, a part that is at most 2 s longer than the others' does not hold a move, since replicas look at different moments.
 
 **Tests.** `KeptHistoryTest.theLastReplicaWithAWholeMinuteLeavesOnlyOnceThatCanBeCopied`, `theLongestPartOfAMinuteThatNobodyHasWholeIsKeptToo` and `replicasThatCannotRecordHoldUpNoMoveForLong`. They replace an expected failure that demanded the undone fix.
+
+On real processes, three controllers were added and the first three removed, once with each build. The old build left two minutes incomplete, and the new one none.
