@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +45,9 @@ public final class SimulatedBrowser {
         channel.runPendingTasks();
         List<JsonNode> heard = new ArrayList<>();
         for (ByteBufHolder sent = channel.readOutbound(); sent != null; sent = channel.readOutbound()) {
-            heard.add(PlayerJson.parse(sent.content().toString(UTF_8)));
+            if (!(sent instanceof PingWebSocketFrame)) {
+                heard.add(PlayerJson.parse(sent.content().toString(UTF_8)));
+            }
             sent.release();
         }
         return heard;
