@@ -3,10 +3,12 @@ package tv.tiercast.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A dip ends, and the lowest reading is then a stopped monitor's, which the forwarder has only from its disk. */
+/** The lower of two readings is a stopped monitor's, which a restarted forwarder has only from its disk. */
 class StoppedMonitorTest extends SiteThatPlans {
     private static final long STOPPED_KBPS = 100_000;
     private static final long RUNNING_KBPS = 150_000;
@@ -38,6 +40,50 @@ class StoppedMonitorTest extends SiteThatPlans {
 
         assertThat(controllers.linkKbps()).isEqualTo(STOPPED_KBPS);
         assertThat(viewer.assignment.getKbps()).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void theOtherMonitorsLastReadingOutlastsARestartOnTheDiskOrInTheLedger(boolean cutOff, boolean losesDisk) {
+        restartTheSite();
+        Runnable heal = cutOff ? rig.cutOff()::heal : () -> {};
+        rig.run(700);
+        rig.setCapacity(120_000);
+        rig.run(2_000);
+        rig.agent.kill();
+        rig.forwarder.kill();
+        if (losesDisk) {
+            rig.forwarder.disk().erase();
+        }
+        heal.run();
+        restartTheSite();
+
+        rig.setCapacityOnce("stopped", 200_000);
+        rig.run(1_000);
+
+        assertThat(controllers.linkKbps()).isEqualTo(120_000);
+    }
+
+    @Test
+    void soDoesThatOfAMonitorThatRanOnlyInACutOff() {
+        var cutOff = rig.cutOff();
+        rig.run(700);
+        rig.setCapacityOnce("brief", 120_000);
+        rig.run(2_000);
+        rig.agent.kill();
+        cutOff.heal();
+        restartTheSite();
+
+        rig.setCapacityOnce("stopped", 200_000);
+        rig.run(1_000);
+
+        assertThat(controllers.linkKbps()).isEqualTo(120_000);
+    }
+
+    private void restartTheSite() {
+        rig.forwarder.restart();
+        rig.agent.restart();
+        rig.run(4_000);
     }
 
     @ParameterizedTest

@@ -51,6 +51,7 @@ final class SiteReadings {
 
     private final Set<String> spoken = new TreeSet<>();
     private OptionalLong tableKbps;
+    private List<MonitorReading> tablesHigher = List.of();
     private double share;
     private long changedWallMs;
     private long withdrawnWallMs;
@@ -109,6 +110,7 @@ final class SiteReadings {
     void onTable(Budget table) {
         OptionalLong before = kbpsOf(lowest());
         share = Budgets.tvShare(table);
+        tablesHigher = table.getHigherReadingsList();
         if (changedWallMs != 0 && !kbpsOf(lowest()).equals(before)) {
             changedWallMs++; // so that an agent prefers it to the figure that it heard before a restart
         }
@@ -187,7 +189,7 @@ final class SiteReadings {
     }
 
     /**
-     * The disk may be an old one, so a saved reading may have been withdrawn since, unless this table has it.
+     * The disk may be an old one, so a saved reading may have been withdrawn since, unless this table has it or an earlier one.
      *
      * @param delivered whether the table is one that the disk has lost
      */
@@ -198,12 +200,25 @@ final class SiteReadings {
         }
         if (delivered) {
             uncommitted.clear();
+        } else if (Budgets.link(table).equals(tableKbps)
+                && table.getHigherReadingsList().equals(tablesHigher)
+                && kbpsOf(lowest()).equals(tableKbps)) {
+            return; // the ledger has had no news of the readings, so what it lacks has yet to reach it
         }
         sources.removeIf(source -> source.link == null
                 && !source.name.equals(TABLE)
                 && !Budgets.link(table).equals(OptionalLong.of(tvKbps(source.reading)))
-                && !MonitorReadings.keepsAsHigher(table, source.name, source.reading.getKbps()));
+                && !MonitorReadings.keepsAsHigher(table, source.name, source.reading.getKbps())
+                && !isLaterThanIn(table, source));
         takeHigherReadings(table);
+    }
+
+    /** Whether the table still has an earlier reading of that monitor. */
+    private static boolean isLaterThanIn(Budget table, Source source) {
+        return table.getHigherReadingsList().stream()
+                .anyMatch(kept -> kept.getMonitor().equals(source.name)
+                        && kept.getWallMs() != 0
+                        && kept.getWallMs() < source.reading.getChangedWallMs());
     }
 
     /** A monitor that names no run withdraws by giving no figure. */

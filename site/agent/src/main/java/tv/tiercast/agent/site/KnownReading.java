@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
@@ -132,10 +133,22 @@ final class KnownReading {
         return budget.toBuilder().setLinkWallMs(wallMs).build();
     }
 
+    /** Beside an assumed reading, a budget takes only those of the monitors that have spoken since the forwarder's start. */
+    private Budget withSpoken(Budget budget) {
+        Predicate<MonitorReading> spoken = one -> reading.getSpokenList().contains(one.getMonitor());
+        return MonitorReadings.withHigher(
+                budget,
+                Stream.concat(
+                                budget.getHigherReadingsList().stream().filter(spoken.negate()),
+                                readingsBeside(budget.getLinkMonitor()).stream().filter(spoken))
+                        .sorted(Comparator.comparing(MonitorReading::getMonitor))
+                        .toList());
+    }
+
     /** A budget with this reading. One from a disk counts only if the budget still has the one that it followed. */
     Budget into(Budget budget, long countedKbps) {
         if (isAssumed() && !(reading.hasReplaces() && reading.getReplaces().equals(readingOf(budget)))) {
-            return budget;
+            return reading.getSpokenCount() == 0 ? budget : withSpoken(budget);
         }
         long kbps = isAssumed() && reading.hasKbps() ? reading.getKbps() : countedKbps;
         if (kbps == Long.MAX_VALUE) {
