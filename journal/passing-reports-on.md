@@ -8,7 +8,7 @@ A new owner had no measurements. That made [a move down late](bugs/move-for-a-li
 | Any agent, twice a second while the site has no living owner | All new ones |
 | An agent that learns that another has been granted the site | The same |
 
-They wait beside the filters until their receiver opens the site, and count only for a viewer that is still in the same group. Nothing waits for them, and without them all is as before.
+They wait beside the filters until their receiver opens the site, and count only for a viewer that is still in the same group, [as are its mates](bugs/inherited-reports-lower-a-mate.md). Nothing waits for them, and without them all is as before.
 
 **Their age** was the hard part, since agents share no clock and a briefing can wait anywhere.
 

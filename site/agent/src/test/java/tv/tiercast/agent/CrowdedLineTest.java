@@ -63,6 +63,33 @@ class CrowdedLineTest {
                 .hasSize(64);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 400})
+    void anOverflowLowersOnlyTheLowestPriorityThroughATakeover(int afterStoringMs) {
+        rig.startStandby("standby", SiteThatPlans.STANDBY);
+        List<Player> screens = List.of(watching(1, Priority.CRITICAL, 50_000), watching(2, Priority.BASIC, 50_000));
+        receive(screens, 0);
+        rig.run(8_000);
+        receive(screens, 250_000);
+        rig.await("the move to be stored", 8_000, () -> rig.controllers.kbpsOf(2) < JOIN_KBPS);
+        receive(screens, 0);
+        rig.run(afterStoringMs);
+
+        rig.agent.kill();
+        rig.run(1_000);
+
+        assertThat(rig.ratesHeld.get(1L)).containsExactly(JOIN_KBPS);
+        assertThat(rig.holdings.get(2L).getKbps()).isLessThan(JOIN_KBPS);
+    }
+
+    private static void receive(List<Player> screens, int lossPpm) {
+        for (Player screen : screens) {
+            screen.bandwidthKbps = -1;
+            screen.receivedKbps = (int) (JOIN_KBPS * (1 - lossPpm / 1e6));
+            screen.lossPpm = lossPpm;
+        }
+    }
+
     @Test
     void aScreenThatWaitsForAnAnswerHasNoBetterMateLoweredInItsPlace() {
         Player critical = watching(1, Priority.CRITICAL, 50_000);

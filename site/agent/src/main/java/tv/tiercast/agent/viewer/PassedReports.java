@@ -4,7 +4,9 @@ import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.protocol.standby.ViewerReports;
 import tv.tiercast.runtime.Allowance;
@@ -16,6 +18,9 @@ import tv.tiercast.runtime.Allowance;
 public final class PassedReports {
     private static final int PER_BRIEFING = 256;
 
+    /** A report is of the second or so before its date. */
+    private static final long SETTLING_MS = LinkFilter.WINDOW_MS + 1_500;
+
     /** {@code savedUs} is on the forwarder's clock, and no later than the moment that the reports' ages count from. */
     private record Kept(ViewerReports reports, long savedUs, long arrivedMs) {}
 
@@ -26,9 +31,17 @@ public final class PassedReports {
     /** In the order of their arrival. */
     private final Long2ObjectLinkedOpenHashMap<Kept> kept = new Long2ObjectLinkedOpenHashMap<>(0);
 
+    /** Ports whose reports may be of another load, or lack a screen's, each with since when. A mate's loss would pass for its own. */
+    private final Map<String, Long> unsettledLines = new HashMap<>(0);
+
     PassedReports(Sessions sessions, Allowance allowance) {
         this.sessions = sessions;
         this.allowance = allowance;
+        sessions.onLeavingGroup((session, nowMs) -> {
+            if (session.port != null) {
+                unsettledLines.put(session.port, nowMs);
+            }
+        });
     }
 
     void passOn(Session session) {
@@ -62,14 +75,14 @@ public final class PassedReports {
         List<ViewerReports> passed = new ArrayList<>(count);
         for (int i = 0; i < count; i++) {
             Session session = due.removeFirst();
+            ViewerReports.Builder reports = ViewerReports.newBuilder()
+                    .setViewer(session.viewer)
+                    .setChannel(session.channel())
+                    .setKbps(session.kbps());
             if (!session.mayHoldUndated()) {
-                passed.add(ViewerReports.newBuilder()
-                        .setViewer(session.viewer)
-                        .setChannel(session.channel())
-                        .setKbps(session.kbps())
-                        .addAllWindow(Longs.asList(session.filter().saveReports(sinceMs, nowMs)))
-                        .build());
+                reports.addAllWindow(Longs.asList(session.filter().saveReports(sinceMs, nowMs)));
             }
+            passed.add(reports.build());
         }
         return passed;
     }
@@ -79,6 +92,7 @@ public final class PassedReports {
     }
 
     public void dropExpired(long nowMs) {
+        unsettledLines.values().removeIf(sinceMs -> nowMs - sinceMs > SETTLING_MS);
         while (!kept.isEmpty() && nowMs - kept.get(kept.firstLongKey()).arrivedMs > LinkFilter.WINDOW_MS) {
             kept.removeFirst();
         }
@@ -90,7 +104,7 @@ public final class PassedReports {
     }
 
     /**
-     * For a new owner: gives the filters the reports of those who are still where they were. The briefing may have waited on its
+     * For a new owner: gives the filters the reports of those who are still where they were, as are their mates. The briefing may have waited on its
      * way, and the forwarder's clock may have stood still, so the earlier of the two dates counts.
      *
      * @param forwarderUs the forwarder's clock showed no more than this at {@code siteMs}
@@ -98,7 +112,14 @@ public final class PassedReports {
     public void inherit(long siteMs, long forwarderUs) {
         for (Kept one : kept.values()) {
             Session session = sessions.find(one.reports.getViewer());
+            if (session != null && session.port != null && one.reports.getWindowCount() == 0) {
+                unsettledLines.put(session.port, siteMs);
+            }
+        }
+        for (Kept one : kept.values()) {
+            Session session = sessions.find(one.reports.getViewer());
             if (session != null
+                    && !unsettledLines.containsKey(session.port)
                     && session.channel() == one.reports.getChannel()
                     && session.kbps() == one.reports.getKbps()) {
                 long savedMs = siteMs + Math.floorDiv(one.savedUs - forwarderUs, 1_000);

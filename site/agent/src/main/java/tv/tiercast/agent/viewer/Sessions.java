@@ -51,6 +51,7 @@ final class Sessions {
     private Consumer<Session> onHeardAgain = session -> {};
     private Consumer<Session> onHeardHereAlone = session -> {};
     private Runnable onExpiry = () -> {};
+    private ObjLongConsumer<Session> onLeavingGroup = (session, nowMs) -> {};
     private ObjLongConsumer<Session> onMove = (session, nowMs) -> {};
 
     /** Time for which the site has been running. It stands still in an outage, an overload or a pause. */
@@ -83,6 +84,11 @@ final class Sessions {
 
     void onMove(ObjLongConsumer<Session> listener) {
         onMove = listener;
+    }
+
+    /** The listener hears of a move or an end just before it. */
+    void onLeavingGroup(ObjLongConsumer<Session> listener) {
+        onLeavingGroup = listener;
     }
 
     void onExpiry(Runnable listener) {
@@ -272,7 +278,7 @@ final class Sessions {
                     noteTicket(ledger, change.getPriorityValue() != 0 ? slot : Ledger.NONE);
                 } else if (change.getGone() && !record.getWithdrawnList().contains(change.getViewer())) {
                     // It may have heard a fallback's number, which is above this record's.
-                    end(findOrAdd(change.getViewer()), ledger.version(), change.getReason());
+                    end(findOrAdd(change.getViewer()), ledger.version(), change.getReason(), nowMs);
                 }
             }
         }
@@ -284,7 +290,7 @@ final class Sessions {
             for (Session session : all()) {
                 if (session.isMember() && !ledger.contains(session.viewer)) {
                     PendingRequest asked = session.requests.underWay;
-                    end(session, ledger.version(), asked == null ? Reason.LEFT : asked.end());
+                    end(session, ledger.version(), asked == null ? Reason.LEFT : asked.end(), nowMs);
                 }
             }
         }
@@ -319,6 +325,7 @@ final class Sessions {
             }
             return;
         }
+        onLeavingGroup.accept(session, nowMs);
         // Only a move from a tier of this channel that the viewer really had can be a try, or start a hold-down.
         boolean arrives = session.channel() != ledger.channel(slot);
         int fromKbps = arrives || fromDisk ? ledger.kbps(slot) : session.kbps();
@@ -337,7 +344,8 @@ final class Sessions {
         announcer.owe(session);
     }
 
-    private void end(Session session, long number, Reason reason) {
+    private void end(Session session, long number, Reason reason, long nowMs) {
+        onLeavingGroup.accept(session, nowMs);
         int channel = session.channel();
         ended.add(session.viewer);
         session.setTier(0, 0);
