@@ -29,6 +29,8 @@ The first version demanded that answer always, and the random test hung: a switc
 An owner took a switch's refusal of a join for a refusal of the early cut behind it, and counted its forwarder as unfit for early cuts. It no longer does.
 While one resumption waited, even for a refused port, every request for a new group was refused. Such a request is now tried if it fits the budget.
 
+The search at first ran to its end on the table that it had begun with. The `rewire` tester, a model, shrank the link meanwhile, and saw the switch raised to six times that link. The search now adds nothing beyond the site's limit, and starts anew at a cut (`DrivenPlaneTest.aSearchForRoomAddsNothingThatHasCeasedToFitTheLink`).
+
 ## Cost
 
 A cut that the switch refuses takes a second longer, and its viewers are dark for an order or more. A stored join that has no room after the loss of both forwarder and owner is admitted and then parked.

@@ -373,6 +373,31 @@ class DrivenPlaneTest {
         assertThat(orders).flatMap(Order::join).doesNotContain(new Flow(3, 0));
     }
 
+    @Test
+    void aSearchForRoomAddsNothingThatHasCeasedToFitTheLink() {
+        mostGroups = 1;
+        move(1);
+        delayMs = 500;
+        send(2, Reason.CATALOG, 15_000);
+        rig.world.runUntil(
+                "the search begins",
+                ofSeconds(10),
+                () -> orders.size() > 2 && orders.get(orders.size() - 1).join().equals(Set.of(new Flow(1, 0))));
+        rig.connect(Role.MONITOR, "monitor", "0")
+                .call(
+                        0,
+                        ForwarderCall.newBuilder()
+                                .setSetCapacity(LinkCapacity.newBuilder().setKbps(3_500)));
+        mostGroups = 2;
+        orders.clear();
+        rig.world.runFor(ofSeconds(10));
+
+        assertThat(orders).flatMap(Order::join).doesNotContain(new Flow(2, 0));
+        assertThat(agent.last(ForwarderEvent::hasInstalled, ForwarderEvent::getLeftOut)
+                        .getViewersList())
+                .containsExactly(2L);
+    }
+
     /** An order that fails is done in part. An empty one never fails. */
     private void drive(Order order, Consumer<Result> then) {
         orders.add(order);

@@ -346,6 +346,12 @@ public final class DrivenPlane implements DataPlane {
     }
 
     private void advance(SwitchFitting fitting, Layout whole, long ofChanges) {
+        if (fitting.hasBegun()
+                && whole.loadKbps() > limitKbps
+                && seats.wholeLayout().loadKbps() < whole.loadKbps()) {
+            fit(done.entries(), true); // a cut has come meanwhile
+            return;
+        }
         Set<Entry> next = fitting.next();
         if (next == null) {
             seats.withhold(
@@ -354,6 +360,11 @@ public final class DrivenPlane implements DataPlane {
             doneChanges = ofChanges;
             fittedUs = clockUs.getAsLong();
             noteError(null);
+            return;
+        }
+        if (fitting.hasBegun() && whole.confinedTo(next).loadKbps() > Math.max(limitKbps, done.loadKbps())) {
+            fitting.onRefused();
+            advance(fitting, whole, ofChanges);
             return;
         }
         Runnable onDone = () -> {

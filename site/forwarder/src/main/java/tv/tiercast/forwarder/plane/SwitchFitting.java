@@ -48,6 +48,11 @@ final class SwitchFitting {
         return Set.copyOf(Sets.union(taken, Set.copyOf(untried.element())));
     }
 
+    /** Whether the switch has taken the first order. */
+    boolean hasBegun() {
+        return taken != null;
+    }
+
     void onTaken(Set<Entry> ordered) {
         if (taken != null) {
             untried.poll();
