@@ -355,6 +355,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [replacing-controllers-loses-history](replacing-controllers-loses-history.md): Replacing controllers in turn lost the history.
 - [report-blames-a-sound-link](report-blames-a-sound-link.md): The report blamed a cut of a link that had never changed.
 - [report-pass-reads-the-channel](report-pass-reads-the-channel.md): A pass from a log reads the channel and lowers the picture.
+- [report-takes-unreported-site-for-empty](report-takes-unreported-site-for-empty.md): After a restore, the report took an unreported site for empty and well.
 - [request-hears-nothing-in-a-burst](request-hears-nothing-in-a-burst.md): In a burst, requests heard nothing for seconds.
 - [request-shields-a-basic-screen](request-shields-a-basic-screen.md): A basic screen that waited for an answer had its critical mate lowered.
 - [request-that-fits-expires-an-audience](request-that-fits-expires-an-audience.md): A request that fitted ended an absent audience's sessions.
@@ -565,6 +566,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [weeks-peak-below-the-hours](weeks-peak-below-the-hours.md): A channel's peak over a week was below its peak over an hour.
 - [what-players-still-suffer](what-players-still-suffer.md): Faults of players and their clocks that stay.
 - [whatif-at-ignores-due-rules](whatif-at-ignores-due-rules.md): `whatif --at` ignored the rules that were due by then.
+- [why-at-forgets-a-readdressed-viewer](why-at-forgets-a-readdressed-viewer.md): `why --at` lost a viewer whose tier had had a new address.
 - [why-blames-a-line-without-evidence](why-blames-a-line-without-evidence.md): `why` blamed a viewer's line where the site could not know.
 - [why-blames-the-player-for-a-full-port](why-blames-the-player-for-a-full-port.md): `why` blamed the player for a full port.
 - [why-calls-web-viewer-untold](why-calls-web-viewer-untold.md): `why` called a web player untold, though every answer told it.

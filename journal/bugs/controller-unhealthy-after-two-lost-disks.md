@@ -9,3 +9,11 @@
 **What changed.** The rig now prints the end of each node's log when a set-up fails, so the next failure will name its cause.
 
 **A likely cause.** A node could [crash if a datagram came just as it bound its port](agent-crashes-as-it-binds.md). The agent of this script runs throughout, and probes the starting controllers over UDP. That crash is mended. We could not make the old build's controller show it, in eight starts under 100 probes a second, so this stays unproven.
+
+**A second attempt found no cause either.**
+
+- I read the start of an empty and of a lagging controller, and found no wait that needs a quorum before the API listens.
+- Several threads load classes and native libraries at once, which could deadlock. I started the three controllers so 25 times, with random pauses of up to 400 ms in their class loading. All answered.
+- With the mend of the port taken out, and a pause of 20 ms after each bind, no controller crashed in one run.
+
+That run did fail with the same message, since I had cut the wait to 30 s and two clusters shared three crowded cores. All three controllers voted, and none had its API up. So a start that was merely starved is a second candidate.

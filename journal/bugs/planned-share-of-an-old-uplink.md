@@ -12,6 +12,8 @@
 
 **A fix that failed.** My first one passed its test and not the tester's script, since the client turned each share into a rate when it took its turn. A dry run now names the share, and the client passes that on.
 
+**A gap in the fix.** The `refound` tester, a model, restored a backup from before the uplink grew. The restored cluster started the share under the old figure before the site had reported, and that copy then won the join. A share now stays due until its site is granted, so the site's copy is further on, or else ours is reckoned anew (`PlannedCutTest.aRestoreDoesNotStartAShareUnderTheBackupsUplink`).
+
 **Cost.** One revision for each such site and change.
 
 **Tests.** `PlannedCutTest.aShareIsOfTheUplinkThatTheSiteHasAtItsStart`, and `PlannedShareTest` through the client.

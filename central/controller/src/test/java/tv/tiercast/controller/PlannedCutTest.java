@@ -1,5 +1,7 @@
 package tv.tiercast.controller;
 
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.restore.Generations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.controller.TestCluster.BASE_KBPS;
 import static tv.tiercast.controller.TestCluster.declaration;
@@ -78,6 +80,25 @@ class PlannedCutTest {
                 network -> network.setSites(0, TestCluster.site(0).toBuilder().setUplinkKbps(uplinkKbps)));
 
         assertThat(budgetKbpsAt(1_000)).isEqualTo(uplinkKbps / 2);
+    }
+
+    @Test
+    void aRestoreDoesNotStartAShareUnderTheBackupsUplink() {
+        agent.keepsKeys = true;
+        Declaration half = declaration(1, BASE_KBPS / 2).setShare(0.5).build();
+        cluster.declare(0, 0, PlannedBudgets.startingAt(startMs, half).toBuilder());
+        Settings.Builder backup = Generations.backedUp(cluster.operator(0).settings()).toBuilder();
+        backup.addRestoredDeclarationsBuilder().setDeclaration(cluster.read(0, 0, SiteView::dueBudget).getDeclarations(0));
+        cluster.configure(network -> network.setSites(0, TestCluster.site(0).toBuilder().setUplinkKbps(10 * BASE_KBPS)));
+        assertThat(budgetKbpsAt(1_000)).isEqualTo(5 * BASE_KBPS);
+
+        var away = cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
+        cluster.found(Generations.restored(backup.build()));
+        cluster.run(5_000);
+        away.heal();
+
+        assertThat(budgetKbpsAt(30_000)).isEqualTo(5 * BASE_KBPS);
+        assertThat(cluster.read(0, 0, SiteView::isUnreported)).isFalse();
     }
 
     private void plan() {

@@ -20,7 +20,7 @@ import tv.tiercast.protocol.vitals.NodeVitals;
 record OneSiteShard(
         Lineup lineup,
         Ledger ledger,
-        boolean connected,
+        boolean connected, boolean isUnreported,
         @Nullable Budget fittedEarly) implements ShardView, SiteView {
     @Override
     public Budget dueBudget() {

@@ -1,5 +1,6 @@
 package tv.tiercast.history;
 
+import tv.tiercast.core.lineup.BuiltIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static tv.tiercast.history.ThreeHistories.NORMAL_KBPS;
@@ -203,6 +204,29 @@ class RecordedEventsTest {
         SiteMinute site = three.ask(List.of(0), START_MS, false).siteTotals().get(0);
         assertThat(site.getRefused()).isEqualTo(3);
         assertThat(site.getShutOutS()).isEqualTo(4 + 10).isEqualTo(site.getUplinkLostS());
+    }
+
+    @Test
+    void aSiteThatHasYetToReportAfterALossIsAGapOfItsShard() {
+        three.ledgers[0] = Ledger.fromSnapshot(three.ledgers[0].snapshot().toBuilder()
+                .setOwner(Owner.newBuilder().setEpoch(1).setClockId(5))
+                .build());
+        three.unreported.add(0);
+        three.pass(5);
+        three.unreported.clear();
+        three.pass(65);
+
+        assertThat(three.ask(List.of(0), START_MS, false).gaps()).hasSize(1);
+        assertThat(three.ask(List.of(0), START_MS, false).siteTotals().get(0).getCutOffS()).isEqualTo(5);
+        assertThat(three.ask(List.of(1), START_MS, false).gaps()).isEmpty();
+    }
+
+    @Test
+    void aViewerWhoseTierGetsANewAddressIsListedAgain() {
+        three.commit(0, SiteRecord.newBuilder().addChanges(move(7, 1, 2500, Reason.CATALOG).setAddress(BuiltIn.address(9, 9))));
+        three.pass(1);
+
+        assertThat(storyOf(7)).extracting(PastEvent::getKind).containsExactly(Kind.JOINED, Kind.STAYED);
     }
 
     @Test

@@ -44,6 +44,7 @@ final class ThreeHistories implements AutoCloseable {
     final Set<Integer> paused = new HashSet<>();
 
     final Set<Integer> cutOff = new HashSet<>();
+    final Set<Integer> unreported = new HashSet<>();
     long wallMs = START_MS - 2000;
     /** A budget that the sites have parked one viewer for, in a cut that is not yet stored. */
     @Nullable
@@ -149,7 +150,7 @@ final class ThreeHistories implements AutoCloseable {
     void pass(int seconds) {
         for (int second = 0; second < seconds; second++) {
             for (int site = 0; site < 2; site++) {
-                OneSiteShard shard = new OneSiteShard(lineup, ledgers[site], !cutOff.contains(site), fittedEarly);
+                OneSiteShard shard = new OneSiteShard(lineup, ledgers[site], !cutOff.contains(site), unreported.contains(site), fittedEarly);
                 logAlarms(shard);
                 Maps.filterKeys(running, id -> !paused.contains(id))
                         .forEach((id, history) -> history.chronicler()

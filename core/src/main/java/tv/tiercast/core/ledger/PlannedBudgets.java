@@ -59,10 +59,15 @@ public final class PlannedBudgets {
 
     /** The budget once that time has come, with all its starts and expiries. One whose whole time has passed never binds. */
     public static Budget at(long wallMs, Budget budget) {
+        return at(wallMs, budget, false);
+    }
+
+    /** @param unreported shares then stay due, since the site may have another uplink, or have started them under one */
+    public static Budget at(long wallMs, Budget budget, boolean unreported) {
         Budget next = budget;
         for (int i = 0; i < budget.getDeclarationsCount(); i++) {
             Declaration one = budget.getDeclarations(i);
-            if (nextStageWallMs(one) <= wallMs) {
+            if (nextStageWallMs(one, unreported) <= wallMs) {
                 Stage stage = one.getStart().getWallMs() <= wallMs ? Stage.STARTED : Stage.FITTING;
                 next = next.toBuilder().setDeclarations(i, in(stage, one)).build();
             }
@@ -86,10 +91,10 @@ public final class PlannedBudgets {
     }
 
     /** When time will next change the budget; {@link Long#MAX_VALUE} if it never will. */
-    public static long nextChangeWallMs(Budget budget) {
+    public static long nextChangeWallMs(Budget budget, boolean unreported) {
         long firstMs = Budgets.nextExpiryWallMs(budget);
         for (Declaration one : budget.getDeclarationsList()) {
-            firstMs = Math.min(firstMs, nextStageWallMs(one));
+            firstMs = Math.min(firstMs, nextStageWallMs(one, unreported));
         }
         return firstMs;
     }
@@ -121,9 +126,9 @@ public final class PlannedBudgets {
                 .build();
     }
 
-    private static long nextStageWallMs(Declaration declaration) {
+    private static long nextStageWallMs(Declaration declaration, boolean unreported) {
         return switch (stageOf(declaration)) {
-            case DUE -> declaration.getStart().getWallMs() - LEAD_MS;
+            case DUE -> unreported && declaration.getShare() > 0 ? Long.MAX_VALUE : declaration.getStart().getWallMs() - LEAD_MS;
             case FITTING -> declaration.getStart().getWallMs();
             default -> Long.MAX_VALUE;
         };

@@ -21,7 +21,7 @@ class PlannedBudgetsTest {
         assertThat(kbpsAt(FITS_MS, planned)).isEqualTo(300);
         assertThat(kbpsAt(END_MS - 1, planned)).isEqualTo(300);
         assertThat(kbpsAt(END_MS, planned)).isEqualTo(1_000);
-        assertThat(PlannedBudgets.nextChangeWallMs(PlannedBudgets.at(END_MS, planned)))
+        assertThat(PlannedBudgets.nextChangeWallMs(PlannedBudgets.at(END_MS, planned), false))
                 .isEqualTo(Long.MAX_VALUE);
     }
 

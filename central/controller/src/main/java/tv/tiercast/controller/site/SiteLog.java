@@ -195,7 +195,7 @@ public final class SiteLog {
                 DeclarationSeals.replaceIn(before, write.getResealed().getDeclarationsList());
             case NORMAL_KBPS -> PlannedBudgets.under(write.getNormalKbps(), before);
             case SEALING_KEY -> before;
-            default -> PlannedBudgets.at(write.getExpireWallMs(), before);
+            default -> PlannedBudgets.at(write.getExpireWallMs(), before, write.getGeneration() != 0);
         };
         keeper().revise(declared -> declared.revised(after));
         audit.add(before, after, wallMs);

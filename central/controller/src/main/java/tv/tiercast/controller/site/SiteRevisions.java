@@ -68,10 +68,10 @@ final class SiteRevisions {
             next = propose(queue, next, host.node().fleet().restoredDeclarations(log.site()), 0);
         }
         proposeShares(queue);
-        long changeMs = PlannedBudgets.nextChangeWallMs(
-                propose(queue, next, held.all(), log.awaitedIn(host.node().fleet())));
+        long awaitedIn = log.awaitedIn(host.node().fleet());
+ long changeMs = PlannedBudgets.nextChangeWallMs(propose(queue, next, held.all(), awaitedIn), awaitedIn != 0);
         if (changeMs <= wallMs) {
-            queue.addRevision(SiteWrite.newBuilder().setExpireWallMs(wallMs));
+            queue.addRevision(SiteWrite.newBuilder().setExpireWallMs(wallMs).setGeneration(awaitedIn));
         }
         proposeSeals(queue);
     }

@@ -54,6 +54,13 @@ final class LedgerEvents {
 
         Set<Long> remarked = new LinkedHashSet<>(record.getNewClaimsList());
         remarked.addAll(record.getLapsedClaimsList());
+        // A roll call leaves out whoever has a new number, so each of those needs an event.
+        for (Change change : record.getChangesList()) {
+            int slot = after.slotOf(change.getViewer());
+            if (slot != Ledger.NONE && after.number(slot) == record.getVersion()) {
+                remarked.add(change.getViewer());
+            }
+        }
         for (PastEvent.Builder move : moves) {
             remarked.remove(move.getViewer());
             int slot = after.slotOf(move.getViewer());

@@ -131,7 +131,8 @@ final class ShardMinute {
         ledS += look.leading() ? passedS : 0;
         for (SiteSecond second : look.sites()) {
             SiteFollower site = followers.apply(second.state().getSite());
-            sites.add(site);
+            spoiled |= second.unknown();
+ sites.add(site);
             site.onSecond(second, look, passedS);
         }
     }

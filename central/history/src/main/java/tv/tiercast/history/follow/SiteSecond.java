@@ -7,15 +7,20 @@ import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Budget;
 
-/** A look at one site, which makes no pass over its viewers. It tells what they really hold, as far as that is known. */
-record SiteSecond(SiteState state, int parked, int lowered, Budget dueBudget) {
+/**
+ * A look at one site, which makes no pass over its viewers. It tells what they really hold, as far as that is known.
+ *
+ * @param unknown it was in service before a loss of history, and has not reported since
+ */
+record SiteSecond(SiteState state, int parked, int lowered, Budget dueBudget, boolean unknown) {
     static SiteSecond of(ShardView shard, SiteView site) {
         SiteState state = Queries.state(shard, site);
         Ledger ledger = site.ledger();
         int parked = state.hasFallback() ? state.getFallback().getParked() : ledger.parked();
         int belowGoal = Math.max(
                 ledger.rationed() + ledger.parked(), state.getFallback().getMoved());
-        return new SiteSecond(state, parked, Math.max(0, belowGoal - parked), site.dueBudget());
+        boolean unknown = site.isUnreported() && site.lastOpener().getOwner().getClockId() != 0;
+ return new SiteSecond(state, parked, Math.max(0, belowGoal - parked), site.dueBudget(), unknown);
     }
 
     long budgetKbps() {
