@@ -1,7 +1,5 @@
 package tv.tiercast.controller;
 
-import tv.tiercast.controller.operator.Settings;
-import tv.tiercast.controller.restore.Generations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.controller.TestCluster.BASE_KBPS;
 import static tv.tiercast.controller.TestCluster.declaration;
@@ -12,7 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.ledger.Declaration;
 
@@ -88,8 +88,10 @@ class PlannedCutTest {
         Declaration half = declaration(1, BASE_KBPS / 2).setShare(0.5).build();
         cluster.declare(0, 0, PlannedBudgets.startingAt(startMs, half).toBuilder());
         Settings.Builder backup = Generations.backedUp(cluster.operator(0).settings()).toBuilder();
-        backup.addRestoredDeclarationsBuilder().setDeclaration(cluster.read(0, 0, SiteView::dueBudget).getDeclarations(0));
-        cluster.configure(network -> network.setSites(0, TestCluster.site(0).toBuilder().setUplinkKbps(10 * BASE_KBPS)));
+        backup.addRestoredDeclarationsBuilder()
+                .setDeclaration(cluster.read(0, 0, SiteView::dueBudget).getDeclarations(0));
+        cluster.configure(
+                network -> network.setSites(0, TestCluster.site(0).toBuilder().setUplinkKbps(10 * BASE_KBPS)));
         assertThat(budgetKbpsAt(1_000)).isEqualTo(5 * BASE_KBPS);
 
         var away = cluster.world.network().partition(List.of(agent.machine), cluster.controllers);

@@ -281,7 +281,7 @@ class KeptHistoryTest {
         RowWriter writer = new RowWriter(folder);
         FleetFollower stalled = new FleetFollower(writer, true);
         Ledger ledger = new Ledger(0);
-        OneSiteShard shard = new OneSiteShard(Lineup.builtIn(), ledger, true, null);
+        OneSiteShard shard = new OneSiteShard(Lineup.builtIn(), ledger, true, false, null);
         SiteRecord.Builder idle = SiteRecord.newBuilder();
         IntStream.range(0, 300_000)
                 .forEach(viewer -> idle.addChangesBuilder().setViewer(viewer).setGone(true));

@@ -20,7 +20,8 @@ import tv.tiercast.protocol.vitals.NodeVitals;
 record OneSiteShard(
         Lineup lineup,
         Ledger ledger,
-        boolean connected, boolean isUnreported,
+        boolean connected,
+        boolean isUnreported,
         @Nullable Budget fittedEarly) implements ShardView, SiteView {
     @Override
     public Budget dueBudget() {

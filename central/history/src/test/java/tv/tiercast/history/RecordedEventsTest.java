@@ -1,6 +1,5 @@
 package tv.tiercast.history;
 
-import tv.tiercast.core.lineup.BuiltIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static tv.tiercast.history.ThreeHistories.NORMAL_KBPS;
@@ -22,6 +21,7 @@ import tv.tiercast.core.chain.Chain;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.history.ask.AudienceTotal;
 import tv.tiercast.history.row.AudienceMinute;
 import tv.tiercast.history.row.HarmMinute;
@@ -217,13 +217,17 @@ class RecordedEventsTest {
         three.pass(65);
 
         assertThat(three.ask(List.of(0), START_MS, false).gaps()).hasSize(1);
-        assertThat(three.ask(List.of(0), START_MS, false).siteTotals().get(0).getCutOffS()).isEqualTo(5);
+        assertThat(three.ask(List.of(0), START_MS, false).siteTotals().get(0).getCutOffS())
+                .isEqualTo(5);
         assertThat(three.ask(List.of(1), START_MS, false).gaps()).isEmpty();
     }
 
     @Test
     void aViewerWhoseTierGetsANewAddressIsListedAgain() {
-        three.commit(0, SiteRecord.newBuilder().addChanges(move(7, 1, 2500, Reason.CATALOG).setAddress(BuiltIn.address(9, 9))));
+        three.commit(
+                0,
+                SiteRecord.newBuilder()
+                        .addChanges(move(7, 1, 2500, Reason.CATALOG).setAddress(BuiltIn.address(9, 9))));
         three.pass(1);
 
         assertThat(storyOf(7)).extracting(PastEvent::getKind).containsExactly(Kind.JOINED, Kind.STAYED);

@@ -150,7 +150,8 @@ final class ThreeHistories implements AutoCloseable {
     void pass(int seconds) {
         for (int second = 0; second < seconds; second++) {
             for (int site = 0; site < 2; site++) {
-                OneSiteShard shard = new OneSiteShard(lineup, ledgers[site], !cutOff.contains(site), unreported.contains(site), fittedEarly);
+                OneSiteShard shard = new OneSiteShard(
+                        lineup, ledgers[site], !cutOff.contains(site), unreported.contains(site), fittedEarly);
                 logAlarms(shard);
                 Maps.filterKeys(running, id -> !paused.contains(id))
                         .forEach((id, history) -> history.chronicler()

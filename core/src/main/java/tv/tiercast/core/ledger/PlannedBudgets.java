@@ -128,7 +128,10 @@ public final class PlannedBudgets {
 
     private static long nextStageWallMs(Declaration declaration, boolean unreported) {
         return switch (stageOf(declaration)) {
-            case DUE -> unreported && declaration.getShare() > 0 ? Long.MAX_VALUE : declaration.getStart().getWallMs() - LEAD_MS;
+            case DUE ->
+                unreported && declaration.getShare() > 0
+                        ? Long.MAX_VALUE
+                        : declaration.getStart().getWallMs() - LEAD_MS;
             case FITTING -> declaration.getStart().getWallMs();
             default -> Long.MAX_VALUE;
         };

@@ -69,7 +69,7 @@ final class SiteRevisions {
         }
         proposeShares(queue);
         long awaitedIn = log.awaitedIn(host.node().fleet());
- long changeMs = PlannedBudgets.nextChangeWallMs(propose(queue, next, held.all(), awaitedIn), awaitedIn != 0);
+        long changeMs = PlannedBudgets.nextChangeWallMs(propose(queue, next, held.all(), awaitedIn), awaitedIn != 0);
         if (changeMs <= wallMs) {
             queue.addRevision(SiteWrite.newBuilder().setExpireWallMs(wallMs).setGeneration(awaitedIn));
         }

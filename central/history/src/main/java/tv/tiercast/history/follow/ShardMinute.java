@@ -132,7 +132,7 @@ final class ShardMinute {
         for (SiteSecond second : look.sites()) {
             SiteFollower site = followers.apply(second.state().getSite());
             spoiled |= second.unknown();
- sites.add(site);
+            sites.add(site);
             site.onSecond(second, look, passedS);
         }
     }

@@ -20,7 +20,7 @@ record SiteSecond(SiteState state, int parked, int lowered, Budget dueBudget, bo
         int belowGoal = Math.max(
                 ledger.rationed() + ledger.parked(), state.getFallback().getMoved());
         boolean unknown = site.isUnreported() && site.lastOpener().getOwner().getClockId() != 0;
- return new SiteSecond(state, parked, Math.max(0, belowGoal - parked), site.dueBudget(), unknown);
+        return new SiteSecond(state, parked, Math.max(0, belowGoal - parked), site.dueBudget(), unknown);
     }
 
     long budgetKbps() {

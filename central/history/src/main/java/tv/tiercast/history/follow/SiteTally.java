@@ -77,7 +77,8 @@ final class SiteTally {
         darkUntilMs = second.isBlackedOut() ? look.wallMs() + 1000 : darkUntilMs;
         endedWaitsMs.forEach((viewer, admittedMs) -> endWait(minute, viewer, admittedMs));
         endedWaitsMs.clear();
-        boolean cutOff = second.state().getUnreported() || (!second.state().getConnected() && ledger.owner().getEpoch() != 0);
+        boolean cutOff = second.state().getUnreported()
+                || (!second.state().getConnected() && ledger.owner().getEpoch() != 0);
         sums.setSeconds(sums.getSeconds() + seconds)
                 .setShortS(sums.getShortS() + (need.isShort() ? seconds : 0))
                 .setCutOffS(sums.getCutOffS() + (cutOff ? seconds : 0))
