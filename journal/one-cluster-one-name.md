@@ -30,7 +30,7 @@ These lost on reading.
 
 - Whoever runs `init` again must empty the forwarders' folders, or restore. A refused site makes no fallback, like any that is cut off.
 - A new cluster makes one more commit before its first site, and agents that came before it dial again.
-- A restore without a backup goes on with whichever cluster's site reports first. If that is a trial's, the real sites are refused and keep everything, and the restore must be repeated without it.
+- A restore without a backup goes on with the cluster of whichever site of its file reports first. If that is a trial's, the real sites are refused and keep everything, and the restore must be repeated without it.
 - Two clusters that 0.5.0 or 0.6.0 made from one file and one set of keys still have one name. Nothing that they stored tells them from one cluster and its restore.
 
 ## Tests

@@ -14,6 +14,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [aligned-row-is-swallowed](aligned-row-is-swallowed.md): Stray quotation marks swallow a row that alone has a space.
 - [an-agent-fills-a-controllers-memory](an-agent-fills-a-controllers-memory.md): An agent could make a controller buffer 64 MiB on each link.
 - [appender-swallows-lost-rows](appender-swallows-lost-rows.md): Rows could vanish from a minute that counted as whole.
+- [apply-leaves-only-disabled-tiers](apply-leaves-only-disabled-tiers.md): A change of the network left a channel with only disabled tiers.
 - [arguments-garbled-without-locale](arguments-garbled-without-locale.md): Without a locale, a name with an accent was garbled.
 - [asking-again-lowers-the-asker](asking-again-lowers-the-asker.md): A viewer that asked for the channel that it had was lowered.
 - [asking-again-undoes-a-move-down](asking-again-undoes-a-move-down.md): A request for the same channel undid a move down that it crossed.
@@ -374,6 +375,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [restore-drops-repeated-revocation](restore-drops-repeated-revocation.md): A revocation after a restore was dropped when the site returned.
 - [restore-gives-a-moved-site-back](restore-gives-a-moved-site-back.md): A restore gave a moved site back to its old forwarder.
 - [restore-loses-confirmed-withdrawal](restore-loses-confirmed-withdrawal.md): A restored cluster dropped a withdrawal that it had confirmed.
+- [restore-plans-by-the-files-catalog](restore-plans-by-the-files-catalog.md): A restore without a backup planned for a moment by its file's catalog.
 - [restore-reorders-two-tokens-readings](restore-reorders-two-tokens-readings.md): A restore brings back an older reading if two tokens have pushed for one source.
 - [restore-replays-declarations](restore-replays-declarations.md): A restore ended a later reading, or revived a withdrawn one.
 - [restore-revives-keys-and-viewers](restore-revives-keys-and-viewers.md): A restore brought back retired ticket keys and revoked viewers.
@@ -506,6 +508,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [third-waiting-box-gets-no-slate](third-waiting-box-gets-no-slate.md): The third box that waited for a row got no slate.
 - [ticket-secret-in-the-clear](ticket-secret-in-the-clear.md): A ticket's secret travelled in the clear by default.
 - [timely-readings-dropped-as-late](timely-readings-dropped-as-late.md): Timely readings were dropped as late.
+- [trial-site-names-the-restored-cluster](trial-site-names-the-restored-cluster.md): A trial's leftover site named a cluster that was restored without a backup.
 - [ts-av1-spliced-at-any-picture](ts-av1-spliced-at-any-picture.md): AV1 was spliced at any picture.
 - [ts-listed-video-never-sent](ts-listed-video-never-sent.md): A listed picture that was not sent silenced the program.
 - [ts-one-bad-dts-sticks](ts-one-bad-dts-sticks.md): One wrong DTS spoiled every later picture's.

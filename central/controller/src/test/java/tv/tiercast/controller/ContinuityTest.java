@@ -1,5 +1,6 @@
 package tv.tiercast.controller;
 
+import tv.tiercast.controller.restore.Generations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tv.tiercast.controller.TestCluster.declaration;
@@ -96,6 +97,20 @@ class ContinuityTest {
                 .addRestoredDeclarations(SiteDeclaration.newBuilder().setSite(1).setDeclaration(declaration(1, 1000)))
                 .build());
         cluster.await("the budget", () -> fresh.ledger.budgetKbps() == 1000);
+    }
+
+    @Test
+    void afterARestoreWithoutABackupAClaimWaitsForTheCatalogThatItHasOvertaken() {
+        TestAgent keeper = agent.restarted();
+        keeper.keepsKeys = true;
+        keeper.keepsCatalog = true;
+        cluster.await("the opening", keeper::owns);
+
+        cluster.found(Generations.restoredFromFile(TestCluster.firstSettings()));
+        cluster.run(1_500);
+
+        assertThat(cluster.operator(0).settings().getFoundingDue()).isFalse();
+        assertThat(cluster.read(0, 0, SiteView::isUnreported)).isTrue();
     }
 
     @Test

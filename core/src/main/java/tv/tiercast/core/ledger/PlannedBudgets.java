@@ -62,7 +62,7 @@ public final class PlannedBudgets {
         return at(wallMs, budget, false);
     }
 
-    /** @param unreported shares then stay due, since the site may have another uplink, or have started them under one */
+    /** The same. At an unreported site shares stay due, since it may have another uplink, or have started them under one. */
     public static Budget at(long wallMs, Budget budget, boolean unreported) {
         Budget next = budget;
         for (int i = 0; i < budget.getDeclarationsCount(); i++) {

@@ -116,12 +116,25 @@ public final class TierCalls {
         }
     }
 
+    /** Throws if a change of the network would leave a channel with only disabled tiers. */
+    static void requireOneInService(NetworkConfig network, long wallMs) {
+        List<DisabledTier> tiers = TierFacts.running(network.getDisabledTiersList(), wallMs);
+        tiers.stream().mapToInt(DisabledTier::getChannel).distinct().forEach(channel -> {
+            if (areAllOf(tiers, network, channel)) {
+                throw ApiException.conflict("this would leave channel " + channel + " with only disabled tiers. Enable one first");
+            }
+        });
+    }
+
+    private static boolean areAllOf(List<DisabledTier> tiers, NetworkConfig network, int channel) {
+        return tiers.stream().filter(tier -> tier.getChannel() == channel).count() >= ratesOf(network, channel).size();
+    }
+
     private static void requireRoom(List<DisabledTier> tiers, NetworkConfig network, int channel) {
         if (tiers.size() > TierFacts.MOST_LISTED) {
             throw ApiException.conflict("at most " + TierFacts.MOST_LISTED + " tiers can be disabled at once");
         }
-        if (tiers.stream().filter(tier -> tier.getChannel() == channel).count()
-                >= ratesOf(network, channel).size()) {
+        if (areAllOf(tiers, network, channel)) {
             throw ApiException.conflict(
                     "nothing was changed: it is the last tier of channel " + channel + " that is in service");
         }

@@ -68,6 +68,18 @@ class DisabledTiersTest {
         }
     }
 
+    @Test
+    void noChangeLeavesAChannelOnlyDisabledTiers(@TempDir Path folder) throws Exception {
+        try (ThreeControllers cluster = new ThreeControllers(folder, Address.LOOPBACK, BuiltIn.network(1))) {
+            cluster.call("PUT", TIERS + "/1/400", "{}");
+            ObjectNode network = (ObjectNode) cluster.get("/v1/config").json();
+            var lowest = network.at("/channels/0/tiers/0");
+            ((ObjectNode) network.at("/channels/0")).putArray("tiers").add(lowest);
+
+            assertThat(cluster.call("PUT", "/v1/config", "{'config': " + network + "}").body()).contains("only disabled tiers");
+        }
+    }
+
     private static List<String> channels(ThreeControllers cluster) {
         return cluster.get(TIERS).json().findValuesAsText("channel");
     }

@@ -29,11 +29,13 @@ public final class Foundings {
         return isNew(settings) ? named(settings, random.getAsLong()) : settings;
     }
 
-    /** A cluster that has lost even its name takes it from the first site that reports. */
+    /** A cluster that has lost even its name takes it from the first of its own sites that reports. */
     static Settings learned(Settings settings, Collection<SiteSettings> genuine) {
-        return settings.getFoundingDue() && !genuine.isEmpty()
-                ? named(settings, genuine.iterator().next().getFounding())
-                : settings;
+        return genuine.stream()
+                .filter(kept -> settings.getFoundingDue() && SiteOrigins.isUnheard(settings, kept.getSite()))
+                .findFirst()
+                .map(kept -> named(settings, kept.getFounding()))
+                .orElse(settings);
     }
 
     static boolean isOurs(long founding, Settings settings) {

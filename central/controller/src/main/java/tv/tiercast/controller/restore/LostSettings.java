@@ -143,7 +143,7 @@ public final class LostSettings {
      */
     public synchronized void onSite(int site, SiteKeys kept, boolean unheard) {
         boolean news = kept.hasSealed() && !Objects.equals(kept, settled.get(site));
-        if (unheard || news) {
+        if (unheard || (news && !operator.settings().getFoundingDue())) {
             SiteKeys offer = news ? kept : SiteKeys.getDefaultInstance();
             SiteKeys waiting = sites.get(site);
             if (waiting == null || waiting.getVersion() <= offer.getVersion()) {
@@ -185,7 +185,8 @@ public final class LostSettings {
             return false;
         }
         // A version above ours may also be one that an earlier generation gave to the same catalog.
-        if (offer.getKeepsCatalog()) {
+        // But a file's has the version 0, and a claim may overtake the catalog that is sure to replace it.
+        if (offer.getKeepsCatalog() && SettingsEdits.catalogVersion(settings) != 0) {
             return !catalogs.isEmpty();
         }
         // One wait serves all the sites, so that none can hold up the others with ever higher versions.

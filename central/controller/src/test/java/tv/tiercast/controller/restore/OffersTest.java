@@ -488,6 +488,13 @@ class OffersTest {
     }
 
     @Test
+    void aSiteThatItsFileDoesNotListGivesItNoName() {
+        Settings waiting = withoutABackup(network(2, 7_000));
+
+        assertThat(withSiteOf(founded(network(3, 5_000, 5_000)), 1, waiting)).isEqualTo(waiting);
+    }
+
+    @Test
     void itFoundsAClusterOnlyOnceEverySiteHasReportedNothing() {
         Settings waiting = withoutABackup(network(2, 7_000, 7_000));
         for (int site = 0; site < 2; site++) {
