@@ -1,6 +1,5 @@
 package tv.tiercast.controller;
 
-import tv.tiercast.controller.restore.Generations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tv.tiercast.controller.TestCluster.declaration;
@@ -12,6 +11,7 @@ import tv.tiercast.controller.operator.QueryAnswer;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteSnapshot;

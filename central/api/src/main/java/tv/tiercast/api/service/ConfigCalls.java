@@ -221,7 +221,7 @@ public final class ConfigCalls {
         }
         NetworkCheck.check(next);
         requireRealAddresses(next, settings.getConfig());
- TierCalls.requireOneInService(next, backend.wallMs());
+        TierCalls.requireOneInService(next, backend.wallMs());
         ChannelRuleCalls.requireRulesKept(next, settings.getConfig(), backend.wallMs());
         requireRemovedSitesEmpty(new SiteIndex(next), change.getAllowParking());
         return next;

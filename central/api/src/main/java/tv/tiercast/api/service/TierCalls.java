@@ -121,13 +121,15 @@ public final class TierCalls {
         List<DisabledTier> tiers = TierFacts.running(network.getDisabledTiersList(), wallMs);
         tiers.stream().mapToInt(DisabledTier::getChannel).distinct().forEach(channel -> {
             if (areAllOf(tiers, network, channel)) {
-                throw ApiException.conflict("this would leave channel " + channel + " with only disabled tiers. Enable one first");
+                throw ApiException.conflict(
+                        "this would leave channel " + channel + " with only disabled tiers. Enable one first");
             }
         });
     }
 
     private static boolean areAllOf(List<DisabledTier> tiers, NetworkConfig network, int channel) {
-        return tiers.stream().filter(tier -> tier.getChannel() == channel).count() >= ratesOf(network, channel).size();
+        return tiers.stream().filter(tier -> tier.getChannel() == channel).count()
+                >= ratesOf(network, channel).size();
     }
 
     private static void requireRoom(List<DisabledTier> tiers, NetworkConfig network, int channel) {

@@ -76,7 +76,9 @@ class DisabledTiersTest {
             var lowest = network.at("/channels/0/tiers/0");
             ((ObjectNode) network.at("/channels/0")).putArray("tiers").add(lowest);
 
-            assertThat(cluster.call("PUT", "/v1/config", "{'config': " + network + "}").body()).contains("only disabled tiers");
+            assertThat(cluster.call("PUT", "/v1/config", "{'config': " + network + "}")
+                            .body())
+                    .contains("only disabled tiers");
         }
     }
 
