@@ -28,6 +28,8 @@ UPGRADE_CORES = 6
 MODEL_CORES = 4
 COMPILER_CORES = 3
 
+TESTS_ON_DISK = re.compile(r"\.(RealDiskTest|ReleasedDataIT)\b")
+
 # The names that Surefire and Failsafe run. Rigs begin with Test too, so a prefix counts only where there are tests.
 TEST_SUFFIX = re.compile(r"(Tests?|TestCase|IT|ITCase)$")
 TEST_PREFIX = re.compile(r"Test|IT")
@@ -81,9 +83,9 @@ def known_bugs() -> Iterator[Job]:
 
 
 def limits() -> Iterator[Job]:
-    """Scripts that must pass."""
+    """Scripts that must pass. Each is about what a disk keeps."""
     for script in sorted((ROOT / "tools/limits").glob("*.py")):
-        yield Job(f"limits/{script.stem}", on_the_rig(script), ROOT, SCRIPT_CORES, judge_exit_code, limit_s=300)
+        yield Job(f"limits/{script.stem}", on_the_rig(script), ROOT, SCRIPT_CORES, judge_exit_code, limit_s=300, on_disk=True)
 
 
 def on_the_rig(script: Path) -> list[str]:
@@ -152,7 +154,7 @@ def junit(name: str, module: Path, test_class: str, filters: list[str], least: i
                "-Djunit.jupiter.tempdir.cleanup.mode.default=ON_SUCCESS",
                "-Dtiercast.skipped=nothing", "org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner",
                "--disable-ansi-colors", "--details-theme=ascii", "--include-classname=.*", f"--select-class={test_class}", *filters]
-    return Job(name, command, module, cores, partial(judge_junit, least))
+    return Job(name, command, module, cores, partial(judge_junit, least), on_disk=bool(TESTS_ON_DISK.search(name)))
 
 
 def judge_junit(least: int, status: int, output: str) -> Verdict:

@@ -10,10 +10,12 @@ from pathlib import Path
 from typing import Callable, Iterable, Sequence
 
 # A job dies with the runner, and its process namespace ends whatever it leaves running. Its temporary files stay in
-# memory, and are kept if it fails. A JVM names its file in hsperfdata after its process id, which is no longer unique.
+# memory, unless it is given a folder for them, and are kept if it fails. A JVM names its file in hsperfdata after its
+# process id, which is no longer unique.
 ISOLATE = ("setpriv", "--pdeathsig", "KILL", "unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c", """
-    left=$0 limit=$1 && shift && mkdir -p /tmp/hsperfdata_root && ip link set lo up &&
-      mount -t tmpfs -o mode=755 tmpfs /tmp/hsperfdata_root && mount -t tmpfs tmpfs "$TMPDIR" || exit 125
+    left=$0 limit=$1 disk=$2 && shift 2 && mkdir -p /tmp/hsperfdata_root && ip link set lo up &&
+      mount -t tmpfs -o mode=755 tmpfs /tmp/hsperfdata_root &&
+      if [ -n "$disk" ]; then mount --bind "$disk" "$TMPDIR"; else mount -t tmpfs tmpfs "$TMPDIR"; fi || exit 125
     timeout --verbose -k 10 "$limit" "$@"
     status=$?
     [ $status = 0 ] || { mkdir -p "$left" && cd "$TMPDIR" && find . -type f -size -16M -exec cp --parents -t "$left" {} +; } 2>/dev/null
@@ -38,6 +40,7 @@ class Job:
     judge: Callable[[int, str], Verdict]  # of the exit code and the output
     tries: int = 1
     limit_s: int = 1800
+    on_disk: bool = False  # a sync in memory does nothing and takes no time
 
 
 @dataclass(frozen=True)
@@ -54,12 +57,12 @@ def play(job: Job, cores: Sequence[int], logs: Path) -> Result:
     began, cpu_seconds = time.monotonic(), 0.0
     SCRATCH.mkdir(exist_ok=True)
     for _ in range(job.tries):
-        with log.open("w") as out:
+        with log.open("w") as out, tempfile.TemporaryDirectory(dir=logs) as disk:
             process = subprocess.Popen(
                 ["taskset", "-c", ",".join(map(str, cores)), *ISOLATE, str(log.with_suffix(".left")), str(job.limit_s),
-                 *job.command],
+                 disk if job.on_disk else "", *job.command],
                 cwd=job.folder, env={**os.environ, "TMPDIR": str(SCRATCH)}, stdin=subprocess.DEVNULL, stdout=out, stderr=out)
-        _, status, usage = os.wait4(process.pid, 0)
+            _, status, usage = os.wait4(process.pid, 0)
         process.returncode = os.waitstatus_to_exitcode(status)
         cpu_seconds += usage.ru_utime + usage.ru_stime
         verdict = job.judge(process.returncode, log.read_text(errors="replace"))

@@ -76,5 +76,11 @@ class Running(unittest.TestCase):
         self.play(Job("fails", [sys.executable, "-c", script], self.root, 1, jobs.judge_exit_code))
         self.assertNotEqual((self.root / "fails.left/net").read_text(), os.readlink("/proc/self/ns/net"))
 
+    def test_only_a_job_that_asks_for_the_disk_has_its_files_there(self) -> None:
+        script = f"import os, sys; sys.exit(os.stat(os.environ['TMPDIR']).st_dev != {self.root.stat().st_dev})"
+        for on_disk in True, False:
+            job = Job("writes", [sys.executable, "-c", script], self.root, 1, jobs.judge_exit_code, on_disk=on_disk)
+            self.assertEqual(self.play(job).verdict.passed, int(on_disk))
+
     def play(self, job: Job) -> Result:
         return play(job, sorted(os.sched_getaffinity(0))[:1], self.root)

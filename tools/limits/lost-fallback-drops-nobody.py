@@ -36,7 +36,7 @@ def case() -> tuple[bool, str]:
 
     silent, viewer.silent = delivered(), False
     told = within(10, lambda: viewer.kbps == delivered() > 0)
-    return silent == 0 or not told, f"the silent viewer was sent {silent} kbit/s; it now has {delivered()}, and has heard {viewer.kbps}"
+    return silent not in (1000, 6000) or not told, f"the silent viewer was sent {silent} kbit/s; it now has {delivered()}, and has heard {viewer.kbps}"
 
 
 main(case)

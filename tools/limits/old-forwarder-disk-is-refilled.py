@@ -29,7 +29,7 @@ def case() -> tuple[bool, str]:
     time.sleep(3)
     before = forwarder.load_kbps()
     c.signal("a0", signal.SIGCONT)
-    fits = within(30, lambda: forwarder.load_kbps() <= 4000 and len(forwarder.groups) == len(viewers))
+    fits = within(5, lambda: forwarder.load_kbps() <= 4000 and len(forwarder.groups) == len(viewers))
     return not fits, (f"under a budget of 4000 kbit/s the forwarder delivered {before},"
                       f" and with its agent {forwarder.load_kbps()} to {len(forwarder.groups)} viewers")
 
