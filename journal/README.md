@@ -240,6 +240,8 @@ Read these first. They shaped the product most.
 - [shared-loss-is-an-amount](shared-loss-is-an-amount.md): Shared loss is an amount.
 - [stricter-checks-not-in-use](stricter-checks-not-in-use.md): Stricter checks that were not in use.
 - [testing-the-fixes](testing-the-fixes.md): What testing the fixes found.
+- [running-the-testers-scripts](running-the-testers-scripts.md): What the earlier testers' scripts show now.
+- [the-old-ways-bugs](the-old-ways-bugs.md): The ten bugs of planning at the controllers, played on the chain.
 - [two-seeds-left-open](two-seeds-left-open.md): Three seeds that were left open.
 - [what-a-successor-knows](what-a-successor-knows.md): What a successor knows of a viewer.
 

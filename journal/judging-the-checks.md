@@ -23,8 +23,8 @@ I ran no real processes, so verdicts on those tests rest on reading.
 | KC10 | Open in part | `SampleRule` stands in for `StorageRule` on real processes. Whom a snapshot, or a real opening after a forwarder's restart, lowers or parks is still not judged. `AllowancesTest` shows what is found there: an unmeasured raise at once, and a needless lowering if it lasts. |
 | KC11 | Open in part | Charges have planted faults in `ChargedTierRunTest`. With `RequestOrders` switched off, two stories of `RaisingTest` fail. No scenario disables a tier or slews a forwarder's clock. |
 | KC12 | Open | [Scripted tests catch 38 of the 39](the-site-writes-its-records.md#do-the-tests-bite), and the fuzzer the last. Nobody has taken conditions out of today's rules, or played the simulation against its miss again. |
-| KC13 | Open | CI's temporary files are still in memory. Slow syncs and power cuts are met on the simulated disk. |
-| KC14 | Mended in part | The NAT and the old forwarder's disk became expected failures again. Two old disks [have no fix](limits.md), so that script rightly uses one. The other script still allows 30 s, where I would allow the checker's 5. |
+| KC13 | Mended in part | `RealDiskTest`, `ReleasedDataIT` and the scripts of `tools/limits` have since been given the real disk. Slow syncs and power cuts are still met only on the simulated one, since a real disk has neither on demand. |
+| KC14 | Mended in part | The NAT and the old forwarder's disk became expected failures again. Two old disks [have no fix](limits.md), so that script rightly uses one. The other script allowed 30 s, and has since been given the checker's 5. |
 | KC15 | Answered | `FallbackRule` judges that delivery, with 500 ms in place of 2 s, and lets it only lower. `AllowancesTest` hides a join behind an early cut, and it is found. |
 | KC16 | Answered | The check no longer asks who plans. Its README now states the wider reckoning of a refusal, which `FreeChangeTest` holds the planner to. `390fb69d` narrowed that excuse, and did not widen it. |
 
@@ -39,9 +39,9 @@ Each describes something that a right product does, and that of KC15 was added f
 | KC17 | Answered | Half a sync was possible only by acting on a declaration that was not committed, which was a wrong answer. Three nominal syncs are two of the longest. A link's cut keeps its half. |
 | KC18 | Mended in part | A cut keeps its 200 ms, and `LateRecordsTest` demands them of a move for the line again, as an expected failure. The case of a predecessor's raise had lost its standby. It passes with one, for a kill, a pause and a power loss, and is held back. |
 | KC19 | Mended | `soItDoesWhenAMoveComesWithTheRequest` has the old timing, and passes. |
-| KC20 | Answered | A new agent has no address for a silent viewer once the only agent and the forwarder's disk are gone, so the old demand could not be met. The script also stopped demanding a tier of the ladder, which I would put back. |
+| KC20 | Answered | A new agent has no address for a silent viewer once the only agent and the forwarder's disk are gone, so the old demand could not be met. The script also stopped demanding a tier of the ladder, which has since been put back. |
 | KC21 | Answered | A token bucket passes its burst on top of its rate, so the lab's link was wider than its monitor said. The assertion is the same, and 0.5.0 had that 1% by accident. But a counter behind a shaper cannot show an excess over the link's rate, so only the tables prove that part of `budget`. |
-| KC22 | Answered | A new forwarder joins only once the old group has fallen silent, which takes [up to 3 s](../docs/internals/site.md). A sleep of just that long is a race. I would wait with `until`, as the guide does two lines earlier. |
+| KC22 | Answered | A new forwarder joins only once the old group has fallen silent, which takes [up to 3 s](../docs/internals/site.md). A sleep of just that long is a race. The guide has since been changed to wait with `until`. |
 | KC23 | Answered | An opening is a new step, and nothing writes a `stamp` now. The test instead demands that every number rises. |
 | KC24 | Answered, and the product does less | 0.5.0 raised a paced viewer under a lasting upstream loss of 2% or more. Now it stays where it is, [on purpose](measured-upstream-loss.md), and `whileItsStreamOverflowsUpstreamItKeepsItsTier` demands that. The manual had not said so, and now does. The other cases are as strict or stricter. |
 | KC25 | Answered | A silent group gets up to 5 s, so that a still picture raises no alarm, and a new test demands that. Every case of bursts has a successor in `DrainingGroupsTest`. Two expected failures about key frames became stated limits. |

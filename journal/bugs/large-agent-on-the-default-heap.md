@@ -15,4 +15,7 @@
 
 The other parts were not attempted: the restarted agent's 1.8 s, the follower in a cold start, and dials at 6,000 links.
 
+**Under the serial collector,** which has replaced Shenandoah and `HeapLimit`, I ran 80,000 viewers at 120 sites with no options, a standby, and one cut of every site. There was no takeover, and the owner's longest collection took 244 ms.
+One request took 3.3 s, but everything shared four cores and the load's generator ran 1.6 s late. So this single run neither shows the stall nor clears the default.
+
 **Test.** None. The manual tells nodes with over 3,000 viewers to set `-Xms`.
