@@ -7,7 +7,7 @@ A switch can also come back with less room. Any of those made a table that was r
 
 ## The design
 
-**An order that only removes needs no room.** So when the driver keeps refusing the table, the plane orders the part of it that the switch has had, or failing that nothing. The overload ends there. It then adds the rest by priority, half as much after each refusal, for at most 16 refusals (`SwitchFitting`).
+**An order that only removes needs no room.** So when the driver keeps refusing the table, the plane orders the part of it that the switch has had, or failing that nothing. The overload ends there. It then adds the rest by priority, half as much after each refusal, until 16 come in a row or 128 in all (`SwitchFitting`).
 Every confirmation names the viewers that are left out. Agents do not tell those of their places, and the owner parks them, so the ledger is true again. They resume through the usual trials. While no owner can park them, the plane tries again every 5 s.
 
 A driver that is down must not cost pictures. So it must have answered an empty order between two refusals. Where the first order would darken somebody at a site within its limit, that must happen four times, a second apart.
@@ -31,8 +31,11 @@ While one resumption waited, even for a refused port, every request for a new gr
 
 The search at first ran to its end on the table that it had begun with. The `rewire` tester, a model, shrank the link meanwhile, and saw the switch raised to six times that link. The search now adds nothing beyond the site's limit, and starts anew at a cut (`DrivenPlaneTest.aSearchForRoomAddsNothingThatHasCeasedToFitTheLink`).
 
+It also gave up altogether at its 16th refusal, so six refused ports parked half of the other viewers, as the same tester showed. Now it only stops halving, and still tries each remaining part once (`FullSwitchTest.manyRefusedPortsParkNobodyOnASoundOne`).
+
 ## Cost
 
+Past those bounds, viewers that share a part with a refused port are parked too, and resume through the owner's trials.
 A cut that the switch refuses takes a second longer, and its viewers are dark for an order or more. A stored join that has no room after the loss of both forwarder and owner is admitted and then parked.
 A web player may hear of the place that it lacks just before it is parked, since its answers are not repeated. For 15 s after a refusal, each request takes a record and a whole plan, and each new group a round trip to the controllers.
 A switch that returns from an outage in just those milliseconds is cleared, and has the table again one order later.

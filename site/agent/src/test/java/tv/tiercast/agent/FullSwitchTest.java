@@ -29,7 +29,7 @@ import tv.tiercast.simulator.Machine;
 /** A driven switch has no room for all that viewers ask for. At first it has room for two groups, and carries two. */
 class FullSwitchTest {
     private static final Map<Long, String> PORTS =
-            LongStream.rangeClosed(1, 12).boxed().collect(Collectors.toMap(id -> id, id -> "p" + id));
+            LongStream.rangeClosed(1, 40).boxed().collect(Collectors.toMap(id -> id, id -> "p" + id));
 
     private Predicate<Set<Entry>> fits = wanted -> groupsOf(wanted) <= 2;
     private Set<Entry> entries = Set.of();
@@ -182,6 +182,24 @@ class FullSwitchTest {
         assertSwitchHasWhatWasTold(List.of(first, second));
         fits = wanted -> true;
         rig.await("the resumption", 15_000, () -> second.assignment.getKbps() > 0);
+    }
+
+    @Test
+    void manyRefusedPortsParkNobodyOnASoundOne() {
+        List<Player> players = LongStream.rangeClosed(3, 40)
+                .mapToObj(id -> rig.watching(id, 5))
+                .toList();
+        Set<Entry> before = entries;
+        fits = wanted -> wanted.stream()
+                .allMatch(entry ->
+                        before.contains(entry) || Long.parseLong(entry.port().substring(1)) % 5 != 0);
+        rig.controllers.declare(1_600);
+        rig.run(2_500);
+
+        assertThat(players)
+                .filteredOn(player -> player.id % 5 != 0)
+                .allSatisfy(player ->
+                        assertThat(rig.ratesHeld.get(player.id)).contains(800).doesNotContain(0));
     }
 
     @Test

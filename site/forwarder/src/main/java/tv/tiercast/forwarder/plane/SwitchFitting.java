@@ -15,7 +15,9 @@ import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
  */
 final class SwitchFitting {
     /** The site's answers wait for the search, and the owner goes on trying after it. */
-    private static final int MOST_REFUSALS = 16;
+    private static final int MOST_REFUSALS = 128;
+    /** A switch that refuses so many in a row is probably full. */
+    private static final int MOST_IN_A_ROW = 16;
 
     private final List<Entry> wanted;
     private final boolean mayClear;
@@ -24,6 +26,7 @@ final class SwitchFitting {
     private @Nullable Set<Entry> taken;
     private boolean lastFailed;
     private int refusals;
+    private int refusalsInARow;
 
     /**
      * @param wanted group by group, the most important first
@@ -62,6 +65,7 @@ final class SwitchFitting {
         }
         taken = ordered;
         lastFailed = false;
+        refusalsInARow = 0;
     }
 
     /** Returns false if the switch refuses even what needs no room, so that the search is pointless. */
@@ -72,9 +76,9 @@ final class SwitchFitting {
             return true;
         }
         List<Entry> refused = untried.poll();
-        if (++refusals >= MOST_REFUSALS) {
-            untried.clear();
-        } else if (refused != null && refused.size() > 1) {
+        refusals++;
+        refusalsInARow++;
+        if (refused != null && refused.size() > 1 && refusals < MOST_REFUSALS && refusalsInARow < MOST_IN_A_ROW) {
             int middle = middleOf(refused);
             untried.addFirst(refused.subList(middle, refused.size()));
             untried.addFirst(refused.subList(0, middle));
