@@ -14,6 +14,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [aligned-row-is-swallowed](aligned-row-is-swallowed.md): Stray quotation marks swallow a row that alone has a space.
 - [an-agent-fills-a-controllers-memory](an-agent-fills-a-controllers-memory.md): An agent could make a controller buffer 64 MiB on each link.
 - [appender-swallows-lost-rows](appender-swallows-lost-rows.md): Rows could vanish from a minute that counted as whole.
+- [apply-leaves-only-disabled-tiers](apply-leaves-only-disabled-tiers.md): A change of the network left a channel with only disabled tiers.
 - [arguments-garbled-without-locale](arguments-garbled-without-locale.md): Without a locale, a name with an accent was garbled.
 - [asking-again-lowers-the-asker](asking-again-lowers-the-asker.md): A viewer that asked for the channel that it had was lowered.
 - [asking-again-undoes-a-move-down](asking-again-undoes-a-move-down.md): A request for the same channel undid a move down that it crossed.
@@ -355,6 +356,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [replacing-controllers-loses-history](replacing-controllers-loses-history.md): Replacing controllers in turn lost the history.
 - [report-blames-a-sound-link](report-blames-a-sound-link.md): The report blamed a cut of a link that had never changed.
 - [report-pass-reads-the-channel](report-pass-reads-the-channel.md): A pass from a log reads the channel and lowers the picture.
+- [report-takes-unreported-site-for-empty](report-takes-unreported-site-for-empty.md): After a restore, the report took an unreported site for empty and well.
 - [request-hears-nothing-in-a-burst](request-hears-nothing-in-a-burst.md): In a burst, requests heard nothing for seconds.
 - [request-shields-a-basic-screen](request-shields-a-basic-screen.md): A basic screen that waited for an answer had its critical mate lowered.
 - [request-that-fits-expires-an-audience](request-that-fits-expires-an-audience.md): A request that fitted ended an absent audience's sessions.
@@ -373,6 +375,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [restore-drops-repeated-revocation](restore-drops-repeated-revocation.md): A revocation after a restore was dropped when the site returned.
 - [restore-gives-a-moved-site-back](restore-gives-a-moved-site-back.md): A restore gave a moved site back to its old forwarder.
 - [restore-loses-confirmed-withdrawal](restore-loses-confirmed-withdrawal.md): A restored cluster dropped a withdrawal that it had confirmed.
+- [restore-plans-by-the-files-catalog](restore-plans-by-the-files-catalog.md): A restore without a backup planned for a moment by its file's catalog.
 - [restore-reorders-two-tokens-readings](restore-reorders-two-tokens-readings.md): A restore brings back an older reading if two tokens have pushed for one source.
 - [restore-replays-declarations](restore-replays-declarations.md): A restore ended a later reading, or revived a withdrawn one.
 - [restore-revives-keys-and-viewers](restore-revives-keys-and-viewers.md): A restore brought back retired ticket keys and revoked viewers.
@@ -505,6 +508,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [third-waiting-box-gets-no-slate](third-waiting-box-gets-no-slate.md): The third box that waited for a row got no slate.
 - [ticket-secret-in-the-clear](ticket-secret-in-the-clear.md): A ticket's secret travelled in the clear by default.
 - [timely-readings-dropped-as-late](timely-readings-dropped-as-late.md): Timely readings were dropped as late.
+- [trial-site-names-the-restored-cluster](trial-site-names-the-restored-cluster.md): A trial's leftover site named a cluster that was restored without a backup.
 - [ts-av1-spliced-at-any-picture](ts-av1-spliced-at-any-picture.md): AV1 was spliced at any picture.
 - [ts-listed-video-never-sent](ts-listed-video-never-sent.md): A listed picture that was not sent silenced the program.
 - [ts-one-bad-dts-sticks](ts-one-bad-dts-sticks.md): One wrong DTS spoiled every later picture's.
@@ -565,6 +569,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [weeks-peak-below-the-hours](weeks-peak-below-the-hours.md): A channel's peak over a week was below its peak over an hour.
 - [what-players-still-suffer](what-players-still-suffer.md): Faults of players and their clocks that stay.
 - [whatif-at-ignores-due-rules](whatif-at-ignores-due-rules.md): `whatif --at` ignored the rules that were due by then.
+- [why-at-forgets-a-readdressed-viewer](why-at-forgets-a-readdressed-viewer.md): `why --at` lost a viewer whose tier had had a new address.
 - [why-blames-a-line-without-evidence](why-blames-a-line-without-evidence.md): `why` blamed a viewer's line where the site could not know.
 - [why-blames-the-player-for-a-full-port](why-blames-the-player-for-a-full-port.md): `why` blamed the player for a full port.
 - [why-calls-web-viewer-untold](why-calls-web-viewer-untold.md): `why` called a web player untold, though every answer told it.

@@ -11,6 +11,7 @@ import tv.tiercast.controller.operator.QueryAnswer;
 import tv.tiercast.controller.operator.SiteDeclaration;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.controller.operator.ViewerEvent;
+import tv.tiercast.controller.restore.Generations;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -96,6 +97,20 @@ class ContinuityTest {
                 .addRestoredDeclarations(SiteDeclaration.newBuilder().setSite(1).setDeclaration(declaration(1, 1000)))
                 .build());
         cluster.await("the budget", () -> fresh.ledger.budgetKbps() == 1000);
+    }
+
+    @Test
+    void afterARestoreWithoutABackupAClaimWaitsForTheCatalogThatItHasOvertaken() {
+        TestAgent keeper = agent.restarted();
+        keeper.keepsKeys = true;
+        keeper.keepsCatalog = true;
+        cluster.await("the opening", keeper::owns);
+
+        cluster.found(Generations.restoredFromFile(TestCluster.firstSettings()));
+        cluster.run(1_500);
+
+        assertThat(cluster.operator(0).settings().getFoundingDue()).isFalse();
+        assertThat(cluster.read(0, 0, SiteView::isUnreported)).isTrue();
     }
 
     @Test

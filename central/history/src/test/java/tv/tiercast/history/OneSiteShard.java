@@ -21,6 +21,7 @@ record OneSiteShard(
         Lineup lineup,
         Ledger ledger,
         boolean connected,
+        boolean isUnreported,
         @Nullable Budget fittedEarly) implements ShardView, SiteView {
     @Override
     public Budget dueBudget() {

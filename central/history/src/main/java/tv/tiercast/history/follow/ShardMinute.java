@@ -131,6 +131,7 @@ final class ShardMinute {
         ledS += look.leading() ? passedS : 0;
         for (SiteSecond second : look.sites()) {
             SiteFollower site = followers.apply(second.state().getSite());
+            spoiled |= second.unknown();
             sites.add(site);
             site.onSecond(second, look, passedS);
         }
