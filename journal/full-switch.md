@@ -43,4 +43,4 @@ A switch that returns from an outage in just those milliseconds is cleared, and 
 ## Tests
 
 Four expected failures in `FullSwitchTest` and `DrivenPlaneTest` have lost their marks. New cases cover a refused cut, a switch that has lost room, a site that is cut off, and random restarts.
-The driver of `DrivenPlaneTest` now also fails orders that only remove while it is down, as its comment had always said. `tools/rechecks/full-switch-blocks-no-cut.py` plays the stories on real processes.
+The driver of `DrivenPlaneTest` now also fails orders that only remove while it is down, as its comment had always said. So does that of `DrivenSwitchTest`, whose cases need a cut that never reaches the switch; with only joins refused, its viewer is now parked. `tools/rechecks/full-switch-blocks-no-cut.py` plays the stories on real processes.

@@ -19,7 +19,8 @@ class DrivenSwitchTest {
     private boolean refuses;
     private final SwitchDriver driver = (order, then) -> {
         joined.addAll(order.join());
-        then.accept(new SwitchDriver.Result(refuses && !order.join().isEmpty() ? "no room" : null, null));
+        boolean changes = order.whole() || !order.join().isEmpty();
+        then.accept(new SwitchDriver.Result(refuses && changes ? "locked" : null, null));
     };
     private final AgentRig rig =
             new AgentRig(1, (site, loop, clockUs) -> new DrivenPlane(driver, () -> Map.of(1L, "p1"), loop, clockUs));
