@@ -2,6 +2,7 @@ package tv.tiercast.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -36,21 +37,33 @@ final class AbandonedEnd {
         }
     }
 
-    /** The mark goes last, so that a crash meanwhile changes nothing. */
-    void enforce() throws IOException {
+    /**
+     * The mark goes last, so that a crash meanwhile changes nothing.
+     *
+     * @return the syncs that have failed. The log can then be read, but must not be written.
+     */
+    List<IOException> enforce() throws IOException {
+        List<IOException> failedSyncs = new ArrayList<>();
         Pattern pattern = Pattern.compile(Pattern.quote(prefix) + "(\\d{1,18})");
         for (String file : disk.list()) {
             Matcher mark = pattern.matcher(file);
             if (mark.matches()) {
-                cutOffAt(Long.parseLong(mark.group(1)));
-                disk.delete(file);
-                disk.syncFolder();
+                cutOffAt(Long.parseLong(mark.group(1)), failedSyncs);
+                try {
+                    if (failedSyncs.isEmpty()) {
+                        disk.delete(file);
+                        disk.syncFolder();
+                    }
+                } catch (IOException e) {
+                    failedSyncs.add(e);
+                }
             }
         }
+        return failedSyncs;
     }
 
     /** Only one write is under way at a time, so no file has a batch after that one. */
-    private void cutOffAt(long position) throws IOException {
+    private void cutOffAt(long position, List<IOException> failedSyncs) throws IOException {
         for (long number : names.list(disk)) {
             String name = names.of(number);
             ByteBuffer bytes = WholeFiles.COPIED.read(disk, name);
@@ -60,7 +73,11 @@ final class AbandonedEnd {
                     for (String each : List.of(LogCopy.nameFor(name), name)) {
                         try (DiskFile file = disk.open(each)) {
                             file.truncate(Math.min(offset, file.size()));
-                            file.sync();
+                            try {
+                                file.sync();
+                            } catch (IOException e) {
+                                failedSyncs.add(e);
+                            }
                         }
                     }
                     return;

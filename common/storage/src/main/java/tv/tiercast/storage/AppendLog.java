@@ -113,15 +113,12 @@ public final class AppendLog {
             throws IOException {
         LogCopy copy = new LogCopy(disk, new SegmentNames(name), loops.upkeep());
         copy.mend();
-        new AbandonedEnd(disk, new SegmentNames(name)).enforce();
-        return new AppendLog(
-                disk,
-                name,
-                LogRecovery.run(disk, new SegmentNames(name), reader),
-                reserveBytes,
-                copy,
-                loops,
-                onFailure);
+        List<IOException> failedSyncs = new AbandonedEnd(disk, new SegmentNames(name)).enforce();
+        LogRecovery.Result found = LogRecovery.run(disk, new SegmentNames(name), reader);
+        if (!failedSyncs.isEmpty()) {
+            throw failedSyncs.get(0);
+        }
+        return new AppendLog(disk, name, found, reserveBytes, copy, loops, onFailure);
     }
 
     /**

@@ -47,8 +47,9 @@ final class TableFolder {
         try {
             log.open(loops, disk, tables);
         } catch (IOException e) {
-            // These are mistakes of the set-up, and no faults of the disk.
-            if (e instanceof UnknownFormatException || e instanceof AccessDeniedException) {
+            // Tables that were never read would be overwritten once the disk is well again.
+            boolean unread = tables.isEmpty() && disk.freeBytes() >= ROOM_BYTES;
+            if (unread || e instanceof UnknownFormatException || e instanceof AccessDeniedException) {
                 throw e;
             }
             log.onFailure(e);

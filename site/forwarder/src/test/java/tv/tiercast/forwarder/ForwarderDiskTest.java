@@ -3,6 +3,7 @@ package tv.tiercast.forwarder;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tv.tiercast.forwarder.ForwarderRig.install;
 import static tv.tiercast.forwarder.ForwarderRig.place;
 import static tv.tiercast.forwarder.ForwarderRig.record;
@@ -166,6 +167,23 @@ class ForwarderDiskTest {
         Table table = rig.connect(Role.AGENT, "all").open(3);
         assertThat(table.getSnapshot().getVersion()).isEqualTo(200);
         assertIsATrueTable(table, 3);
+    }
+
+    @Test
+    void itDoesNotSaveOverTablesThatItCouldNotRead() {
+        ForwarderRig rig = new ForwarderRig(1);
+        ForwarderRig.Peer agent = rig.connect(Role.AGENT, "all");
+        IntStream.range(0, 80).forEach(round -> sendRound(rig, agent, round));
+        rig.world.runFor(ofMillis(50));
+        rig.forwarder.disk().failReads(true);
+
+        assertThatThrownBy(rig::restart).hasStackTraceContaining("cannot use the folder");
+
+        rig.forwarder.disk().failReads(false);
+        rig.world.runFor(ofSeconds(7));
+        rig.restart();
+        Table table = rig.connect(Role.AGENT, "all").open(3);
+        assertThat(table.getSnapshot().getVersion()).isEqualTo(10);
     }
 
     @Test

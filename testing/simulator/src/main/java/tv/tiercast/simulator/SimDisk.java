@@ -28,6 +28,7 @@ public final class SimDisk {
     private long syncNanos = 500_000;
     private long capacityBytes = AMPLE_BYTES;
     private boolean syncsFail;
+    private boolean readsFail;
 
     SimDisk(SimEventQueue timeline, SplittableRandom random) {
         this.timeline = timeline;
@@ -46,6 +47,16 @@ public final class SimDisk {
 
     public void failSyncs(boolean fail) {
         syncsFail = fail;
+    }
+
+    public void failReads(boolean fail) {
+        readsFail = fail;
+    }
+
+    void requireReadable() throws IOException {
+        if (readsFail) {
+            throw new IOException("Input/output error");
+        }
     }
 
     public void unfill() {

@@ -31,6 +31,7 @@ final class SimFile implements DiskFile {
         if (position + into.remaining() > size()) {
             throw new EOFException("read past the end of the file");
         }
+        disk.requireReadable();
         content.visible().read(Math.toIntExact(position), into);
     }
 
