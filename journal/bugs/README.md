@@ -389,6 +389,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [restore-undoes-change-made-during-upgrade](restore-undoes-change-made-during-upgrade.md): A restore undid an uplink that a controller of 0.4.0 had changed.
 - [restore-voids-leave-to-park](restore-voids-leave-to-park.md): A restore voided a leave to park, and confused lost versions.
 - [restore-without-an-unknown-controller](restore-without-an-unknown-controller.md): `restore --without` takes a number that the backup lacks.
+- [restore-without-backup-locks-the-operator-out](restore-without-backup-locks-the-operator-out.md): A restore without a backup locks out an operator who has replaced the first token.
 - [restored-cluster-forgets-revoked-certificate](restored-cluster-forgets-revoked-certificate.md): A restored cluster forgot a revoked certificate at its next restart.
 - [restored-cluster-says-not-watching](restored-cluster-says-not-watching.md): A restored cluster called a watching viewer `not_watching`.
 - [restored-cluster-takes-unheard-site-for-empty](restored-cluster-takes-unheard-site-for-empty.md): A restored cluster took a site that had not reported for an empty one.
