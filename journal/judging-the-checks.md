@@ -93,3 +93,28 @@ One of the 606 seeds [failed with every allowance on](bugs/delivered-request-is-
 - I took a planted bug that passed in its old workload for a blind checker. Printing what was tampered with showed that the bug had never taken effect. A planted bug should first be seen to do harm.
 - `RestartsTest.soIsOneThatWasMovedBeforeTheRestart` had vanished, and still failed when I put it back. But [its bug was mended elsewhere](bugs/why-hides-a-viewer-that-cannot-be-told.md), in `why`.
 - A comment in `PriorityRule` says that a parking is judged even in a net effect. My planted parking passed, since that code is never reached for one.
+
+## Changes since `98b43b4c`
+
+These are the verdicts of a second reader, a model that wrote none of the changes and ran nothing.
+
+| A row that left the known issues | Verdict |
+|---|---|
+| A lost raise, a lost fallback, stored records that are carried out, a delivered request that is refused | [Put back](what-no-opening-can-know.md#why-all-five-are-known-issues-again). Their tests had come to demand the wrong answer. |
+| [The first leave](leave-time.md), [the probe's loan](bugs/lent-room-is-overfilled.md), [a home behind a rate](bugs/rate-switches-off-the-reports.md) | Put back. Each has a fix that waits or refuses. The new bounds are worth keeping beside the expected failures. |
+| A lone owner makes no fallback | A limit. Waiting is the safe side, and the fifth promise asks for it. |
+| A NAT hides the new owner | A limit. No datagram of the site's can pass. |
+| An admission took a waiting viewer's room | Closed on evidence, not proof. That planner is gone, and the checker finds the planted fault. |
+| A paced viewer lost 1.2 s | No bug. A recorded stall of the sender explains most of it. |
+| A site of 50,000 on 10 Mbit/s | Gone with the mends, by two runs. |
+
+| Change | Verdict |
+|---|---|
+| `ChainJudge` | Stricter. An opening must be stored even with an early cut, and both halves are judged. |
+| `ForcedPlaces` | A new demand, and an excuse that is too wide. A viewer that joins while the lowest tier is out owns no tier, whatever it reports, so its needless lowering to that tier would pass. The cap should apply only while no report shows room. |
+| `OpeningTest.itIsRefusedOnlyIfItNoLongerFits…` | Easier. It dropped `refusesEarlierRequests`, under which the test before it has a join refused that fits. |
+| `priority-on-ports-and-groups.py` | Looser for the narrow home, which may now overflow twice more. That is the open row. |
+| `RetiredSealsTest` | Sound. Two restores in a row now need an option, and the rest stays an expected failure. |
+| `OffersTest`, `StoredPortsTest`, `RestoreIT`, `KeptCatalogTest` | Sound. Sites now refuse a second `init`, and the demands moved to `restore --network`. |
+| `LostDeclarationsTest`, `RegroupingTest`, `LateRecordsTest`, `KeptHistoryTest`, `ClusterClockTest`, `RelayRig`, `ScriptedAgent` | Sound. The set-ups follow what real nodes now do, and the demands stay. |
+| `DrivenPlaneTest`, `DrivenSwitchTest`, `RealNetworkIT`, `tools/limits`, `tools/lanes` | As strict, or stricter. |

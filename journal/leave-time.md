@@ -88,3 +88,5 @@ If that wait is under 2 s, a stall that is a little longer overfills the uplink.
 A trial of the switch beforehand needs room that a full site lacks, and says nothing of a switch that is changed afterwards. Only the operator knows more, and can say so with `--leave-ms`.
 
 The expected failure is therefore replaced by `DrainingGroupsTest.oneDuringANewForwardersFirstLeaveOverfillsTheUplinkForTheRestOfThatLeaveAndNeverAgain`, which bounds the excess by A's rate and the rest of that one leave.
+
+**The second reader, a model, put it back among the known issues.** The argument shows that no wait is both short and safe. The long wait is safe, and was built as the first choice above. It costs a pause that viewers behind a slow switch have at every swap, and only our own test forbids it. Requiring the flag would do too.

@@ -26,4 +26,4 @@ Its test now shows how far the harm goes, or what ends it. Keeping the expected 
 The last needed no change of the product, since any parked viewer pages, but no test had shown that.
 The new test of a shard's move showed that the manual was too kind. It said that one replica's return is enough, but a restarted controller distrusts its disk, and so waits for the other too.
 
-The limits of a site that loses its memory have [an argument of their own](what-no-opening-can-know.md).
+A site that loses its memory has [an argument of its own](what-no-opening-can-know.md), which a second reader did not accept as proof.

@@ -39,3 +39,13 @@ None of these was built, apart from the one that says so.
 - **A disk at each agent** is one more copy, on a machine that is often the forwarder's.
 - **Answering only once the controllers know of the delivery** turns the fourth row into the fifth, and doubles each request's round trips.
 - **Answering "unknown" in the fifth row** makes the refusal true in name only, since the client asks anew and is refused. Released web players would repeat such a request for ever.
+
+## Why all five are known issues again
+
+The second reader, a model, accepts that what is delivered and what survives must differ at some k. But the brief's promises are about what is *acknowledged*, and a protocol may choose when it acknowledges.
+The argument rules that out only by two premises about time: viewers must be told at once, and the site may not wait for them. In this round a fix that costs time still counts.
+
+- **A raise** can be told only once a quorum knows of its delivery, with the old group kept meanwhile. What is then taken back was never acknowledged. `told-raise-is-taken-back.py` still fails.
+- **A fallback** was not lost when it was committed first. That fix was built, and the fifth promise lets a site without a quorum keep its assignments.
+- **A stored join** that nobody has heard of can be refused, once answers wait as above. The list prices that at a round trip. `successor-parks-for-a-stored-join.py` still fails, with no disk lost and no viewer silent. The mark in memory would mend that run too, and the ended cut after such a restart.
+- **A delivered request** that is answered "unknown" gets no false answer. The checker reports today's refusal as a broken promise.

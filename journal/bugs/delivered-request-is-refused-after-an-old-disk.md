@@ -1,6 +1,6 @@
 # A request that had been delivered was refused after an old disk
 
-This is a limit.
+This is open.
 
 **Found by** the `reader`, a model, in one of 606 fresh seeds at `17e30797`: `tiercast simulate --mix lines --seed 640338`. Later code may play that seed differently.
 
@@ -15,3 +15,5 @@ The opening put the viewer back on its former channel, and the request was then 
 
 **How it ended.** By [the argument for any protocol](../what-no-opening-can-know.md), no further message lets the owner tell the two apart. Judging the request again admits it whenever that is right in both histories, so only the case in which they need different answers is left.
 `OpeningTest.itIsRefusedOnlyIfItNoLongerFitsAndThenHarmsNobody` holds that.
+
+**The second reader, a model, put it back among the known issues.** [The argument leaves fixes that only cost time](../what-no-opening-can-know.md#why-all-five-are-known-issues-again).

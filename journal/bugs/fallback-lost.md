@@ -64,3 +64,5 @@ In the first, the manual promises a fallback, so it is delivered after the wait 
 So the window is the case above again: it takes the owner, the disk, and a standby that is out of reach.
 
 The window is now a stated limit, by [the argument for any protocol](../what-no-opening-can-know.md). Its test became `aCutThatIsLostWithEveryCopyIsTakenBackUnderANewNumber`.
+
+**The second reader, a model, put it back among the known issues.** [The argument leaves fixes that only cost time](../what-no-opening-can-know.md#why-all-five-are-known-issues-again).

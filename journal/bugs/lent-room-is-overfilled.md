@@ -1,6 +1,6 @@
 # A silent group that returns while its room is lent overfills the uplink
 
-**Found by** the model that listed the known bugs, in the manual (KB44). It is a limit, by the proof below.
+**Found by** the model that listed the known bugs, in the manual (KB44). It is open.
 
 **How it shows.** At a full site, a group stalls for 260 ms and comes back. The uplink then carries it and the probe that had its room, until the next reading 50 ms later and the switch's leave time.
 
@@ -16,3 +16,5 @@ If the upstream switch still forwards A, the uplink carries both. If it does not
 So one promise must give, and the choice is only which. The excess is the smallest harm: one tier, for one reading of 50 ms and the switch's leave time. Keeping room for a probe unspent would avoid the choice, but then viewers would be refused or parked while their tiers fit.
 
 **Tests.** The expected failure is replaced by `DeadTiersTest.aSilentGroupThatReturnsWhileItsRoomIsLentOverfillsTheUplinkForOneReadingAtMost` and `soDoesOneThatWasSilentAlone`, which hold that bound.
+
+**The second reader, a model, put it back among the known issues.** The argument names two ways that keep the budget: holding a probe's room back, and lending none. The first only refuses more. Moving the viewers of a silent channel would do too. What those give up is the manual's own promise, while the budget is the brief's.

@@ -25,3 +25,5 @@ The last raises have the mirror fault: keeping them would deliver unmeasured a r
 
 One part did have a fix. An opening that carried out a stored join was installed even if the link had shrunk again, so the join took effect above the link until the next cut. Making the opening again would never end under a sinking link. It now takes its early cut along in the same install.
 `OpeningTest.butIsNotDeliveredAboveALinkThatKeepsShrinking` was an expected failure. Where no early cut is allowed, as on a path of over 500 ms, the opening still goes first, since the only other choice is the table that is further above the link.
+
+**The second reader, a model, put it back among the known issues.** [The argument leaves fixes that only cost time](../what-no-opening-can-know.md#why-all-five-are-known-issues-again).

@@ -24,3 +24,5 @@ Two reports each are needed, or one just after a raise or a request. Paced scree
 **Cost.** Two homes whose loss looks just like an overflow for two seconds see the lower priority give way for 12 s. If only one screen of a narrow home is measured, or their losses differ by much more than a quarter, each still follows its own loss. A viewer's row is 8 bytes longer.
 
 **Tests.** `LinePriorityTest.aRateOnAHomesOwnPortLeavesItsReportsInForce` had two expected failures. That the critical TV is never lowered now passes. That the line never overflows again is what the proof rules out, and `andTheTriesThatOverflowItsLineAreShortAndEverRarer` bounds it. `homesWhoseLossLooksLikeAnOverflowAreSoonApartAgain` is the other history. `tools/rechecks/priority-on-ports-and-groups.py` plays the home on real processes.
+
+**The second reader, a model, put it back among the known issues.** The fix is real, but partial. The proof needs tickets that name no home, and a site could refuse a second such screen on a port with a rate. No proof covers screens whose losses differ, and the tester's script still fails.
