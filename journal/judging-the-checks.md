@@ -118,3 +118,4 @@ These are the verdicts of a second reader, a model that wrote none of the change
 | `OffersTest`, `StoredPortsTest`, `RestoreIT`, `KeptCatalogTest` | Sound. Sites now refuse a second `init`, and the demands moved to `restore --network`. |
 | `LostDeclarationsTest`, `RegroupingTest`, `LateRecordsTest`, `KeptHistoryTest`, `ClusterClockTest`, `RelayRig`, `ScriptedAgent` | Sound. The set-ups follow what real nodes now do, and the demands stay. |
 | `DrivenPlaneTest`, `DrivenSwitchTest`, `RealNetworkIT`, `tools/limits`, `tools/lanes` | As strict, or stricter. |
+| `WebReportsTest` | Stricter for reports and a late tune. A watcher's tune on an idle connection need no longer be measured, which is sound, since its report may be over 5 s old. |

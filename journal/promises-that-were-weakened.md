@@ -7,7 +7,7 @@ A model that listed the promises of 0.6.0 found 22 places where less was promise
 | Row | What was given up | Verdict |
 |---|---|---|
 | Y1 | A late declaration never overwrites a newer one, even without a `sequence`. | **No fix exists.** A source sends cut A, then cut B. A late copy of A is then the same bytes as a real return to A, which must count. Refusing unnumbered calls would stop released programs from cutting. The command and the console number theirs. |
-| Y2 | An old forwarder's disk, a viewer behind a NAT, and the losses of Y15 were no longer called bugs. | **Restored** for the disk, the NAT and a site that forgets: each is fixed or in the known issues. **No fix exists** for two old disks and a restore, after which no surviving byte differs from a history without the write. |
+| Y2 | An old forwarder's disk, a viewer behind a NAT, and the losses of Y15 were no longer called bugs. | **Restored** for the disk and a site that forgets: each is fixed or in the known issues. The NAT is [a limit](bugs/nat-hides-the-new-owner.md). **No fix exists** for two old disks and a restore, after which no surviving byte differs from a history without the write. |
 | Y3 | A retry gets the same reason too. | **Restored** for planned refusals, which the ledger now keeps. **No fix exists** for those of an agent that reaches no disk ([the proof](bugs/retry-changes-reason.md)). |
 | Y4 | Nobody is lowered to raise an equal, even under `max_groups`. | **It contradicts the requirements**, which ask for the least summed shortfall. [The fix was built](bugs/lowered-for-an-equal.md), and kept 0.9% of viewers from their goal. The planner's page now names this exception plainly. |
 | Y5 | Shared loss moves nobody, even if the forwarder measures none. | **The cost of a fix.** The vote blamed sound lines and hid bad ones, and [no vote can be right](measured-upstream-loss.md). The 5% rule replaces the load that its false blame had shed. |
