@@ -119,3 +119,5 @@ These are the verdicts of a second reader, a model that wrote none of the change
 | `LostDeclarationsTest`, `RegroupingTest`, `LateRecordsTest`, `KeptHistoryTest`, `ClusterClockTest`, `RelayRig`, `ScriptedAgent` | Sound. The set-ups follow what real nodes now do, and the demands stay. |
 | `DrivenPlaneTest`, `DrivenSwitchTest`, `RealNetworkIT`, `tools/limits`, `tools/lanes` | As strict, or stricter. |
 | `WebReportsTest` | Stricter for reports and a late tune. A watcher's tune on an idle connection need no longer be measured, which is sound, since its report may be over 5 s old. |
+
+The lead then restored the expected failures of the seven rows, and made `ForcedPlaces` excuse no lowering of a viewer whose reports show room.

@@ -5,7 +5,7 @@ Ten wrong answers of 0.6.0 (KB56 to KB65) needed controllers that plan, and were
 | Id | The case | On the chain |
 |---|---|---|
 | KB56 | Starved controllers | **Open.** `starved-controllers-break-priority.py` has no `durable` finding now, but had 791 of `priority` and 12 of `budget` in the run that I read. Those that it prints are all waits for a raise, or for the end of a cut, that could not be stored. |
-| KB57 | A lost table's mend undoes a raise | `ReopeningTest.aSiteThatHasLostItsDiskAndItsAgentGetsEveryTierBackUnmeasured`. The last moments' raises [have no fix](what-no-opening-can-know.md). |
+| KB57 | A lost table's mend undoes a raise | `ReopeningTest.aSiteThatHasLostItsDiskAndItsAgentGetsEveryTierBackUnmeasured`. The last moments' raises [are still taken back](what-no-opening-can-know.md). |
 | KB58 | Requests after a return to restored controllers | `ReturnAfterRestoreTest` |
 | KB59 | A site of 50,000 on a link of 10 Mbit/s | See below. |
 | KB60 | A leader's slow clock keeps room | `HoldClockTest.soItIsUnderANewLeaderWithASlowClock` |

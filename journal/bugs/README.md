@@ -67,6 +67,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [cmcd-player-on-its-own-track-is-lowered](cmcd-player-on-its-own-track-is-lowered.md): A CMCD player on its own track was lowered.
 - [cmcd-raises-viewer-past-its-link](cmcd-raises-viewer-past-its-link.md): A CMCD player was raised far past its link.
 - [cmcd-set-ups-flood-during-outage](cmcd-set-ups-flood-during-outage.md): The CMCD set-ups made ever more calls while the agent was away.
+- [collapse-of-a-narrow-home-inverts-priority](collapse-of-a-narrow-home-inverts-priority.md): A narrow home's collapse puts a critical screen below its mate (open).
 - [collector-pause-costs-the-site](collector-pause-costs-the-site.md): Needless takeovers.
 - [configuration-number-used-twice](configuration-number-used-twice.md): A number of the configuration was used twice.
 - [console-history-small-faults](console-history-small-faults.md): Small faults of the console's history pages.

@@ -14,7 +14,9 @@
 
 **Cause at the agent.** It too takes the step for a sleep. Had it slept, every viewer's clock would be ahead of its own by that much, and could hide as much of a report's age. So it believes no report until the viewer has said Hello and measured again.
 
-**Fix there.** A request that came with a new report, and whose viewer has none that counts, waits up to 1.5 s for the next. It hears `PENDING` meanwhile. That also mends a request which crosses any other new reading of the clock, and one that is under way at the step.
+**Fix there.** A request that came with a new report, and whose viewer has none that counts, waits up to 1.5 s for the next. It hears `PENDING` meanwhile. That also mends a request that is under way at the step.
+
+**It was first too wide.** Any request whose report did not count waited, and that is most of those which meet a second takeover. `AgentFailoverTest` then had 1,533 ms against its 1,000. The lead took that for its own wait of 1.5 s, until changing each constant in turn showed otherwise. Only a step of the agent's clock now makes a request wait. One that crosses a takeover is still placed by a guess.
 
 **A wrong guess.** The wait was first 2.2 s, since only a new report drew the Hello. A viewer that had stopped reporting then had no final answer within 2 s. Now any message under a reading from before the sleep draws it.
 

@@ -6,4 +6,4 @@
 
 **Cause.** `ClusterInit.restore` takes tokens only from `founding.json`, and `RestoredTokens.revised` spares the last operator's only after a recovery. After `init`, which this restore replaces, that revoked token went on working.
 
-**Not fixed, and no test.** It was found too late. By the code, `--keep operator` is a way out. The lead is to restore the tokens of the key folder's profiles too, though a profile does not name its role.
+**Not fixed.** It was found too late. `RestoredTokensTest` has its expected failure. By the code, `--keep operator` is a way out. The lead is to restore the tokens of the key folder's profiles too, though a profile does not name its role.

@@ -11,6 +11,7 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.KeptSite;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.testing.OpenBug;
 
 /** Takeovers and restarts, with every kind of disk. */
 class OpeningTest extends ScriptedChain {
@@ -184,6 +185,11 @@ class OpeningTest extends ScriptedChain {
 
         assertThat(deliveredKbps(critical)).isEqualTo(LOWEST_KBPS);
         await(() -> critical.admitted == join && tv.kbps == 0);
+        if (!answered) {
+            OpenBug.breaks(
+                    "A stored join that nobody has heard of is carried out, and parks a viewer.",
+                    () -> assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS));
+        }
         site.readLink(ModelShard.UPLINK_KBPS);
         await(() -> tv.kbps > 0 && tv.kbps == deliveredKbps(tv));
     }
@@ -232,6 +238,11 @@ class OpeningTest extends ScriptedChain {
         await(startAllAgain(disk)::owns);
 
         assertThat(deliveredKbps(tv)).isEqualTo(tv.kbps).isEqualTo(4_500);
+        if (!heard) {
+            OpenBug.breaks(
+                    "A stored cut that has ended, and was never delivered, is carried out.",
+                    () -> assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS));
+        }
         await(() -> tv.kbps == GOAL_KBPS && deliveredKbps(tv) == GOAL_KBPS);
     }
 
@@ -258,6 +269,9 @@ class OpeningTest extends ScriptedChain {
         loseAllAfterARaise(0);
 
         assertThat(deliveredKbps(tv)).isEqualTo(tv.kbps).isEqualTo(800);
+        OpenBug.breaks(
+                "A raise whose report was lost with the table and the agents is taken back by the opening.",
+                () -> assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS));
         await(() -> tv.kbps == GOAL_KBPS && deliveredKbps(tv) == GOAL_KBPS);
     }
 
@@ -494,6 +508,16 @@ class OpeningTest extends ScriptedChain {
         assertThat(newcomer.number).as("it has heard no assignment").isZero();
         assertThat(holds(forwarder.table, join)).isFalse();
         assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS);
+    }
+
+    @Test
+    void aJoinThatWasDeliveredIsNotRefusedAfterwards() {
+        site.refusesEarlierRequests = true;
+        Request join = joinThatAnOldDiskLosesUnconfirmed();
+
+        OpenBug.breaks(
+                "The opening cannot know of the delivery, so the refusal comes after an effect.",
+                () -> assertThat(newcomer.refused).isNotSameAs(join));
     }
 
     private Request joinThatAnOldDiskLosesUnconfirmed() {

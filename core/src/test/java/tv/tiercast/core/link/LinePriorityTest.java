@@ -20,6 +20,7 @@ import tv.tiercast.core.link.ScriptedSite.Tv;
 import tv.tiercast.core.plan.SmallLineups;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.testing.OpenBug;
 
 /** The ways in which one TV of a home could harm a better one. A TV's goal is its channel's top tier. */
 class LinePriorityTest {
@@ -191,6 +192,23 @@ class LinePriorityTest {
         assertThat(critical.moves).isEmpty();
     }
 
+    @Test
+    void aHomeThatLosesMostOfItsPacketsAtOnceIsStillDividedByPriority() {
+        site = home(lineup(400, 1_000, 2_500, 5_000));
+        site.ratedKbps = 30_000;
+        Line paced = site.sharedLine(second -> second < 20 ? 50_000 : 4_500, true);
+        Tv critical = site.join(1, CRITICAL, paced);
+        site.join(2, BASIC, paced);
+        site.join(3, PREMIUM, site.sharedLine(second -> second < 20 ? 50_000 : 4_500, false));
+
+        site.runUntil(25);
+
+        assertThat(site.loadKbps()).isLessThanOrEqualTo(4_500);
+        OpenBug.breaks(
+                "The paced screen falls to what reached it, and the one that reports its capacity takes the room.",
+                () -> assertThat(critical.kbps).isEqualTo(2_500));
+    }
+
     /** Two homes on that port would report the same until the load passes 14,000, so only a try can tell. */
     @Test
     void andTheTriesThatOverflowItsLineAreShortAndEverRarer() {
@@ -210,6 +228,9 @@ class LinePriorityTest {
         assertThat(critical.moves).isEmpty();
         assertThat(overfull).noneMatch(second -> overfull.contains(second + 2));
         assertThat(overfull).filteredOn(second -> second > 600).hasSizeLessThanOrEqualTo(8);
+        OpenBug.breaks(
+                "A home that is narrower than its port's rate overflows again at each try of a higher tier.",
+                () -> assertThat(overfull).noneMatch(second -> second > 7));
     }
 
     @ParameterizedTest

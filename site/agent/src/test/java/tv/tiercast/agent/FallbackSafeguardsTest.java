@@ -14,6 +14,7 @@ import tv.tiercast.protocol.forwarder.FromForwarder;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
 import tv.tiercast.simulator.SimNetwork;
+import tv.tiercast.testing.OpenBug;
 
 /** What keeps a fallback from reusing a number, or from being undone by a plan that knows nothing of it. */
 class FallbackSafeguardsTest {
@@ -141,6 +142,9 @@ class FallbackSafeguardsTest {
         assertThat(viewer.assignment.getKbps())
                 .isEqualTo(rig.holdings.get(1L).getKbps())
                 .isEqualTo(JOIN_KBPS);
+        OpenBug.breaks(
+                "Viewers hear of a fallback without waiting for the standby to have it.",
+                () -> assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(800));
         rig.setCapacity(1_000);
         rig.await("the next cut", 100, () -> viewer.assignment.getKbps() == 800);
     }

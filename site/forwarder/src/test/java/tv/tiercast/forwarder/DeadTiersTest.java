@@ -21,6 +21,7 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.runtime.Identity.Role;
+import tv.tiercast.testing.OpenBug;
 
 /** Viewer 1 watches channel 7 at 4,500 kbit/s. With a budget of 4,500, the site has no room to spare. */
 class DeadTiersTest {
@@ -160,6 +161,9 @@ class DeadTiersTest {
         assertThat(dead()).isEmpty();
         assertThat(device.loadKbps()).isEqualTo(4_500);
         assertThat(device.excessMs).isBetween(1L, 50 + device.leaveMs);
+        OpenBug.breaks(
+                "A silent group that returns while a probe has its room overfills the uplink for a moment.",
+                () -> assertThat(device.peakArrivingKbps).isLessThanOrEqualTo(4_500));
     }
 
     @Test

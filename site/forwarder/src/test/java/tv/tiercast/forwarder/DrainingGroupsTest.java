@@ -19,6 +19,7 @@ import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.runtime.Identity.Role;
+import tv.tiercast.testing.OpenBug;
 
 /** A group that was left counts against the uplink for as long as it still arrives. */
 class DrainingGroupsTest extends MulticastPlaneRig {
@@ -248,6 +249,9 @@ class DrainingGroupsTest extends MulticastPlaneRig {
         stallDuringALeave();
         assertThat(device.peakKbps).isLessThanOrEqualTo(4_500 + 2_500);
         assertThat(device.excessMs).isBetween(1L, device.leaveMs - 900 + 5);
+        OpenBug.breaks(
+                "A stream that stalls during the first leave that a forwarder ever makes is taken to have ended.",
+                () -> assertThat(device.peakKbps).isLessThanOrEqualTo(5_000));
 
         device.peakKbps = 0;
         device.mutedFromMs = rig.world.nowMs();

@@ -16,6 +16,7 @@ import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.UnheardOverrides;
 import tv.tiercast.protocol.ticket.RevokedTokens;
+import tv.tiercast.testing.OpenBug;
 
 class RestoredTokensTest {
     private static final TokenHash FIRST = BearerTokens.record("first", Role.OPERATOR, "one");
@@ -57,6 +58,15 @@ class RestoredTokensTest {
         assertThat(names(RestoredTokens.revised(both, FIRST_REVOKED, 1))).containsExactly("second");
         Settings alone = with(FIRST).toBuilder().setRecovered(true).build();
         assertThat(names(RestoredTokens.revised(alone, FIRST_REVOKED, 1))).containsExactly("first");
+    }
+
+    @Test
+    void aRestoreWithOnlyTheFoundingTokenLocksNobodyOut() {
+        List<String> left = names(restore(with(FIRST), FIRST_REVOKED));
+
+        OpenBug.breaks(
+                "The only token is revoked again, and none that replaced it is restored.",
+                () -> assertThat(left).isNotEmpty());
     }
 
     @Test

@@ -5,10 +5,12 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.figures.ServiceTally;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
@@ -35,6 +37,7 @@ final class AgentRequestQueue {
     private final AddressGuard addresses;
     private final PortGuard ports;
     private final PackageGuard packages;
+    private final LongSupplier sleptUntilMs;
     private final WaitingRequests waiting = new WaitingRequests();
     private final Long2ObjectLinkedOpenHashMap<PendingRequest> underWay = new Long2ObjectLinkedOpenHashMap<>(0);
     private final List<PendingRequest> inherited = new ArrayList<>();
@@ -51,7 +54,9 @@ final class AgentRequestQueue {
             Standing site,
             AddressGuard addresses,
             PortGuard ports,
-            PackageGuard packages) {
+            PackageGuard packages,
+            LongSupplier sleptUntilMs) {
+        this.sleptUntilMs = sleptUntilMs;
         this.packages = packages;
         this.announcer = announcer;
         this.site = site;
@@ -250,6 +255,11 @@ final class AgentRequestQueue {
         lastSeq = 0;
     }
 
+    /** Only our own clock is worth the wait. After a takeover, a request has waited long enough. */
+    private boolean hasLostItsReportToASleep(PendingRequest ask, long nowMs) {
+        return ask.awaitsReport(nowMs) && ask.arrivedMs - sleptUntilMs.getAsLong() < LinkFilter.WINDOW_MS;
+    }
+
     /** Returns whether the request has stopped waiting. No obstacle refuses a leave: its viewer may not ask twice. */
     private boolean dispose(PendingRequest ask, boolean open, @Nullable Reason obstacle, long nowMs) {
         RequestHistory history = ask.session.requests;
@@ -262,7 +272,7 @@ final class AgentRequestQueue {
             settle(ask, ask.refused(Reason.NOT_ENTITLED), nowMs);
         } else if (ready && ask.wouldEndAnothersSession()) {
             settle(ask, ask.refused(Reason.SUPERSEDED), nowMs);
-        } else if (ready && lastSeq < site.lastSeqAllowed() && !ask.awaitsReport(nowMs)) {
+        } else if (ready && lastSeq < site.lastSeqAllowed() && !hasLostItsReportToASleep(ask, nowMs)) {
             history.waiting = null;
             start(ask);
         } else if (ask.isOurs() && !ready) {

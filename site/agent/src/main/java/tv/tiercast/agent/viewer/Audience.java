@@ -44,7 +44,8 @@ public final class Audience {
         ladders = lane.ladders().viewForSite();
         addresses = new AddressGuard(lane.ladders(), ladders);
         ports = new PortGuard(sessions);
-        queue = new AgentRequestQueue(announcer, site, addresses, ports, new PackageGuard(ladders, ports));
+        queue = new AgentRequestQueue(
+                announcer, site, addresses, ports, new PackageGuard(ladders, ports), lane.sleptUntilMs());
         standbyAnnouncer = new StandbyAnnouncer(sessions, announcer, keyring, site, lane);
         briefs = new ViewerBriefs(id, sessions, lane);
         silence = new SilenceWatch(sessions, site.whereabouts(), keyring);

@@ -323,8 +323,9 @@ public final class PriorityRule implements PromiseRule {
                 continue;
             }
             ReplayedViewer viewer = move.viewer();
+            Ceiling shown = ceilings.toRise(viewer, commit.decidedAfterUs(), commit.acceptedUs());
             int sureKbps = Math.min(
-                    forced.ownKbps(viewer),
+                    Math.max(forced.ownKbps(viewer), shown.kbps()),
                     forgottenUs == History.NEVER_US ? presentKbps : viewer.lowestKbpsSince(forgottenUs));
             Ceiling kept = ceilings.toKeep(move, commit).atMost(sureKbps);
             raising.onLowered(move, kept, after);
