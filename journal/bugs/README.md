@@ -554,6 +554,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [upgrade-counted-as-recovery](upgrade-counted-as-recovery.md): An upgrade of the uplink counted as a recovery.
 - [upgrade-reorders-link-readings](upgrade-reorders-link-readings.md): After an upgrade, an older link reading replaced a newer one.
 - [uplink-packets-are-trusted](uplink-packets-are-trusted.md): The uplink's packets were read as if they had been through a socket.
+- [uplink-probe-misses-a-quick-cut](uplink-probe-misses-a-quick-cut.md): The lab's uplink probe could miss a quick cut.
 - [video-run-fails-after-its-summary](video-run-fails-after-its-summary.md): A video run failed after a summary with no violation.
 - [viewer-above-its-link-blocks-a-join](viewer-above-its-link-blocks-a-join.md): A basic viewer above its link got a critical join refused.
 - [viewer-bounces-off-a-lone-owner](viewer-bounces-off-a-lone-owner.md): A viewer went to and fro between a stand-in and an owner that heard nobody.

@@ -57,10 +57,13 @@ final class UplinkProbe {
         cutsUs.add(dueUs);
     }
 
-    /** Never returns. Between cuts it reads nothing, and the kernel drops what the socket cannot hold. */
+    /** Never returns. It reads between cuts too, since a full socket would drop the packets that follow one. */
     void watch() {
         ByteBuffer header = ByteBuffer.allocateDirect(64);
         while (true) {
+            while (cutsUs.isEmpty()) {
+                socket.receive(header);
+            }
             long cutUs = Uninterruptibles.takeUninterruptibly(cutsUs);
             if (HeadEnd.nowUs() > cutUs + WATCH_US / 10) {
                 continue;
