@@ -250,6 +250,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [old-disk-revokes-new-token](old-disk-revokes-new-token.md): A token that was granted on an old disk was revoked when a site returned.
 - [old-forwarder-disk-overspends](old-forwarder-disk-overspends.md): A forwarder with an old disk delivers above a budget that is in force.
 - [old-reports-raise-a-lossy-viewer](old-reports-raise-a-lossy-viewer.md): Neighbours' old reports raise a lossy viewer.
+- [old-agent-keeps-a-restored-site-shut](old-agent-keeps-a-restored-site-shut.md): A moved site's old agent kept the new one from opening it after a restore.
 - [old-rotation-voids-hand-back](old-rotation-voids-hand-back.md): Sites were not believed if 0.4.0 had retired the backup's ticket key.
 - [old-rules-darken-a-moved-line](old-rules-darken-a-moved-line.md): A stopped forwarder's rules darkened a line that had moved to another bridge.
 - [old-tune-decides-the-tier](old-tune-decides-the-tier.md): A tune that was 12 s old decided the tier.
@@ -383,6 +384,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [restore-revives-withdrawn-budget](restore-revives-withdrawn-budget.md): A restore brought back a cut that had been withdrawn.
 - [restore-revives-withdrawn-reading](restore-revives-withdrawn-reading.md): A reading that was withdrawn after a restore came back.
 - [restore-revives-withdrawn-tiers](restore-revives-withdrawn-tiers.md): A restore brought withdrawn tiers back.
+- [restore-revoke-is-forgotten](restore-revoke-is-forgotten.md): A token that `restore --revoke` left out came back with the next restore.
 - [restore-revokes-tokens-late](restore-revokes-tokens-late.md): After a quick restore, a revoked token worked for up to 30 s.
 - [restore-shrinks-uplink-parks-viewers](restore-shrinks-uplink-parks-viewers.md): A restore put a site's old uplink back.
 - [restore-stops-the-replacement](restore-stops-the-replacement.md): A restore stopped the machine that had replaced a stopped one.

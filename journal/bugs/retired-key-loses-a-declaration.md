@@ -13,3 +13,5 @@
 **Cost.** A retirement costs one small write for each site. Whoever has both a retired master key and an absent site's certificate can make up that site's declarations until it is back.
 
 **Tests.** `LostDeclarationsTest.soItDoesAtASiteThatWasAwayMeanwhile` was the expected failure. `aRetiredKeySealsNothingAtASiteThatHasHeardOfIt` guards the other side. Neither was played on real processes.
+
+**Later.** That note is deleted. Such a site now keeps its cut, and [waits for an operator's trust](retired-key-seals-a-hand-back.md#no-retired-key-counts-unasked).

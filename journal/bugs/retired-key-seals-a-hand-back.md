@@ -1,6 +1,6 @@
 # After a restore, a retired key can seal a hand-back
 
-**Found by** the project's own records. It is mended for an up-to-date backup, and open for an older one.
+**Found by** the project's own records. It is mended wherever the retirement is known. The last section has today's design, and what stays open.
 
 **How it shows.** On reading: whoever has a retired master key and an agent's certificate can make up the catalog and that site's settings for a week after a restore, and its declarations until it has reported. No site has a master key, so this takes a stolen backup or controller as well.
 
@@ -24,3 +24,25 @@ No rule about these seals can do better. A thief with the old backup has every s
 **What is left to try.** Only the controllers' own keys tell the two apart, so they would have to sign what sites keep. Each copy would carry a certificate and differ from one controller to the next, expired and revoked signers would need rules, and the unsigned copies of 0.6.0 would still have to count. It was not built.
 
 **Tests.** `RetiredSealsTest.aKeyThatTheBackupKnowsAsRetiredSealsNothing` was the expected failure, and now makes its settings by a real restore. `LostDeclarationsTest` has the same for a declaration, and the site that is held and then trusted. `RetiredSealsTest.norDoesOneThatASiteKnowsAsRetired` is the expected failure for what stays.
+
+## No retired key counts unasked
+
+One rule replaces the three cases above. A seal does not count if the settings, or the sealed copy itself, know its key as retired. Whatever is newer under such a seal is neither taken nor overwritten: the site is refused on that link. Only the news of the retirement and the marks of revoked tokens are taken, since they give a thief nothing.
+
+The operator ends that with `access trust-retired-keys`, for a minute. By then honest sites have brought the revoked certificates, and the operator can revoke more. The week, `keys_at_loss`, each site's `sealing_key` and `restore --trust-retired-keys` are deleted.
+
+**Options that lost,** on reading.
+
+| Option | Why it lost |
+|---|---|
+| Keep the flag on `restore` | It trusts before any revocation is known. A recovery has no such flag, and one late site would cost a restore of the whole cluster. |
+| Believe the first site in full, and refuse the later ones | That site would be served whatever a thief had planted before it. |
+| Mix a secret of the key folders into every seal | No existing cluster has one, and a stolen controller keeps it for good. |
+
+**Cost.** After a loss that spans a change of ticket keys, sites take no requests or budgets until the operator has run one command. Their pictures stay on. That command closes the refused agents' links once.
+
+**What stays open.** A thief who speaks before any site has told of the retirement is believed. A site that knows of the retirement is still refused, so the forgery reaches it only after the operator's word, and the runbook says to read the audit trail first.
+
+For a thief who has a controller's key folder and data as they were at the backup, no protocol can do better. Take one history in which the lost cluster made a change and told one site, and another in which it retired the key and the thief ran the same code on the stolen folders. Until a second site speaks, the restored cluster has the same inputs in both, and in the first it must believe. A thief who has only the backup could be told apart by controllers' signatures. That would put a signature on every declaration of a cut, and I did not build it. So this is a bug still, and no limit.
+
+**Tests.** `RetiredSealsTest.norDoesOneThatASiteKnowsAsRetired` was the expected failure, and `aThiefWhoSpeaksBeforeAnySiteHasToldOfTheRetirementIsRefusedToo` is the new one. `LostSettingsTest` has the catalog, and `LostDeclarationsTest` the declarations, the wait and the end of trust. `tools/limits/restore-after-keys-and-tokens-were-replaced.py` plays an honest site on real processes. No forger was played on them.

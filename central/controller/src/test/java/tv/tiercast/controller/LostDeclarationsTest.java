@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.controller.TestCluster.declaration;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,7 +23,6 @@ import tv.tiercast.controller.wire.SiteImage;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.PlannedBudgets;
-import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.SiteKeys;
@@ -151,7 +151,7 @@ class LostDeclarationsTest {
         replaceTheKeyAndLoseAll();
         away.heal();
 
-        assertBudgetIs(20_000);
+        assertKeptUntilTrusted(20_000);
     }
 
     @Test
@@ -165,7 +165,7 @@ class LostDeclarationsTest {
                 .addDeclarations(leaked.sealed(0, declaration(1, 500_000).build()));
         TestAgent thief = cluster.agent(0);
         thief.ledger = Ledger.fromSnapshot(table.build());
-        cluster.await("the opening", thief::owns);
+        cluster.run(10_000);
 
         assertThat(cluster.read(0, 0, SiteView::dueBudget).getDeclarationsList())
                 .isEmpty();
@@ -192,12 +192,18 @@ class LostDeclarationsTest {
                 .containsExactly("noc");
     }
 
-    @Test
-    void aCutOutlastsARestoreThatLosesTheKeyThatSealedIt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCutOutlastsARestoreThatLosesTheKeyThatSealedIt(boolean toldOfTheRetirement) {
+        agent.keepsKeys = toldOfTheRetirement;
         Runnable loss = prepareLoss(true);
         replaceTheKey();
         declare(declaration(1, 20_000));
         loss.run();
+
+        if (toldOfTheRetirement) {
+            assertKeptUntilTrusted(20_000);
+        }
         assertBudgetIs(20_000);
     }
 
@@ -230,11 +236,37 @@ class LostDeclarationsTest {
         DeclarationSeals leaked = new DeclarationSeals(cluster.operator(0).settings());
         replaceTheKey();
 
-        assertThat(budgetAfterARestoreOf(
-                        Generations.backedUp(cluster.operator(0).settings()),
-                        leaked.sealed(0, declaration(1, 500_000).build()),
-                        SiteKeys.getDefaultInstance()))
-                .isEqualTo(TestCluster.BASE_KBPS);
+        restoreBeside(
+                Generations.backedUp(cluster.operator(0).settings()),
+                leaked.sealed(0, declaration(1, 500_000).build()),
+                SiteKeys.getDefaultInstance());
+        cluster.run(10_000);
+
+        assertThat(cluster.read(0, 0, SiteView::dueBudget).getDeclarationsList())
+                .isEmpty();
+    }
+
+    @Test
+    void norDoesItsLastingSealOnceALaterKeyIsLost() {
+        agent.keepsKeys = true;
+        replaceTheKey();
+        Settings backup = Generations.backedUp(cluster.operator(0).settings());
+        change(settings -> SettingsEdits.withTicketKeys(
+                settings, List.of(settings.getTicketKeys(0), MasterKeys.generate(3, () -> 9))));
+        declare(declaration(1, 20_000));
+
+        cluster.found(Generations.restored(backup));
+
+        assertKeptUntilTrusted(20_000);
+    }
+
+    @Test
+    void trustEndsByItself() {
+        change(SettingsEdits::trustingRetiredKeys);
+        cluster.run(62_000);
+
+        assertThat(SettingsEdits.trustsRetiredKeys(cluster.operator(0).settings()))
+                .isFalse();
     }
 
     @Test
@@ -245,17 +277,32 @@ class LostDeclarationsTest {
         Settings right =
                 Generations.restored(Generations.backedUp(cluster.operator(0).settings()));
         restoreTooOld.run();
+        assertKeptUntilTrusted(TestCluster.BASE_KBPS);
         assertBudgetIs(TestCluster.BASE_KBPS);
         declare(declaration(1, 20_000));
 
         cluster.found(right);
         cluster.run(10_000);
         assertThat(cluster.read(0, 0, SiteView::isUnreported)).isTrue();
-        assertThat(agent.ledger.budgetKbps()).isEqualTo(20_000);
-        assertThat(agent.received).anyMatch(message -> message.getError().contains("--trust-retired-keys"));
+        assertKeptUntilTrusted(20_000);
+    }
 
-        cluster.found(right.toBuilder().clearKeysAtLoss().build());
-        assertBudgetIs(20_000);
+    private void assertKeptUntilTrusted(long kbps) {
+        agent.received.clear();
+        cluster.run(10_000);
+        assertThat(cluster.read(0, 0, SiteView::dueBudget).getDeclarationsList())
+                .isEmpty();
+        assertThat(agent.ledger.budgetKbps()).isEqualTo(kbps);
+        assertThat(agent.received).anyMatch(message -> message.getError().contains("trust-retired-keys"));
+
+        change(SettingsEdits::trustingRetiredKeys);
+        assertBudgetIs(kbps);
+    }
+
+    private void change(UnaryOperator<Settings> edit) {
+        cluster.await(cluster.operator(0)
+                .updateSettings(edit.apply(cluster.operator(0).settings())));
+        cluster.run(1_000);
     }
 
     private static SiteKeys keysOfAnEarlierRelease(long version) {
@@ -271,10 +318,14 @@ class LostDeclarationsTest {
     }
 
     private long budgetAfterAnUnsealedCutAndARestoreOf(Settings backup, SiteKeys kept) {
-        return budgetAfterARestoreOf(backup, declaration(1, 500_000).build(), kept);
+        TestAgent upgraded = restoreBeside(backup, declaration(1, 500_000).build(), kept);
+        cluster.await("the opening", upgraded::owns);
+
+        return Budgets.effectiveKbps(cluster.read(0, 0, SiteView::dueBudget));
     }
 
-    private long budgetAfterARestoreOf(Settings backup, Declaration held, SiteKeys kept) {
+    /** Returns the new agent, whose table also has that declaration. */
+    private TestAgent restoreBeside(Settings backup, Declaration held, SiteKeys kept) {
         agent.machine.kill();
         SiteSnapshot.Builder table = agent.ledger.snapshot().toBuilder();
         table.getBudgetBuilder().addDeclarations(held);
@@ -283,16 +334,11 @@ class LostDeclarationsTest {
         TestAgent upgraded = cluster.agent(0);
         upgraded.keys = kept;
         upgraded.ledger = Ledger.fromSnapshot(table.build());
-        cluster.await("the opening", upgraded::owns);
-
-        return Budgets.effectiveKbps(cluster.read(0, 0, SiteView::dueBudget));
+        return upgraded;
     }
 
     private void replaceTheKey() {
-        List<TicketKey> next = List.of(MasterKeys.generate(2, () -> 8));
-        cluster.await(cluster.operator(0)
-                .updateSettings(SettingsEdits.withTicketKeys(cluster.operator(0).settings(), next)));
-        cluster.run(1_000);
+        change(settings -> SettingsEdits.withTicketKeys(settings, List.of(MasterKeys.generate(2, () -> 8))));
     }
 
     private void replaceTheKeyAndLoseAll() {

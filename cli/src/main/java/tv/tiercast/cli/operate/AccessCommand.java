@@ -31,7 +31,8 @@ import tv.tiercast.runtime.keys.SecretFiles;
             RevokeCertificateCommand.class,
             RevokeCertificateCommand.Listing.class,
             AccessCommand.Rotate.class,
-            AccessCommand.Retire.class
+            AccessCommand.Retire.class,
+            AccessCommand.TrustRetired.class
         })
 public final class AccessCommand {
     private AccessCommand() {}
@@ -153,6 +154,23 @@ public final class AccessCommand {
                             Endpoints.TICKET_KEY_RETIRE,
                             TicketKeyId.newBuilder().setId(id).build()),
                     AccessCommand::printKeys);
+        }
+    }
+
+    @Command(
+            name = "trust-retired-keys",
+            description = {
+                "Believes for a minute what sites hand back under retired ticket keys.",
+                "Run it if 'agent_refused' asks for it after a restore or a recovery. First revoke the certificate"
+                        + " of any agent that was stolen. Tickets of retired keys stay void."
+            })
+    static final class TrustRetired extends ClientCommand {
+        @Override
+        int run(OperatorClient client) {
+            return show(
+                    client.call(Endpoints.RETIRED_KEYS_TRUST),
+                    (keys, screen) -> screen.line("Sites that report in the next minute are believed under retired"
+                            + " keys too. Run this again if another is refused later."));
         }
     }
 

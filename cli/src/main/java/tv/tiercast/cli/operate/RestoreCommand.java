@@ -76,18 +76,12 @@ public final class RestoreCommand implements Runnable {
             description = "API tokens of the backup that must work at once, even if they were revoked since.")
     private List<String> keptTokens = new ArrayList<>();
 
-    @Option(
-            names = "--trust-retired-keys",
-            description = "Believe sites under ticket keys that were retired before the backup. They need that if they"
-                    + " have since been served from an older backup, or from none.")
-    private boolean trustsRetiredKeys;
-
     @Spec
     private CommandSpec spec;
 
     @Override
     public void run() {
-        RestoreChoices choices = new RestoreChoices(without, revoked, keptTokens, trustsRetiredKeys);
+        RestoreChoices choices = new RestoreChoices(without, revoked, keptTokens);
         Settings restored;
         if (file != null && network == null && shards == null) {
             restored = fromBackup(JsonFiles.read(file, Backup.newBuilder()).build(), choices);

@@ -89,7 +89,7 @@ final class Connection {
         http.setRequestMethod(endpoint.method());
         http.setRequestProperty("Authorization", authorization);
         http.setRequestProperty("Accept", Endpoint.PROTOBUF);
-        if (keys != null && Endpoints.outlastsRevocation(endpoint)) {
+        if (keys != null && (Endpoints.outlastsRevocation(endpoint) || Endpoints.regainsAccess(endpoint))) {
             Permit.signedIn(keys, Instant.now()).ifPresent(permit -> http.setRequestProperty(Permit.HEADER, permit));
         }
         if (endpoint.hasBody()) {

@@ -1,5 +1,7 @@
 package tv.tiercast.api.server;
 
+import tv.tiercast.api.service.AuditLog;
+import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -58,8 +60,8 @@ final class ApiAuthorizer {
     }
 
     /** Returns the name of the caller's token, or for an open call its address. */
-    String admit(Endpoint.Kind kind, @Nullable String authorization, String address) {
-        String name = kind.needsToken() ? authorize(kind, authorization) : address;
+    String admit(Endpoint.Kind kind, @Nullable String authorization, BooleanSupplier keyWillDo, String address) {
+        String name = kind.needsToken() ? authorize(kind, authorization, keyWillDo) : address;
         if (count(new Caller(name, kind)) > kind.callsPerSecond) {
             throw new ApiException(429, "a caller may make " + kind.callsPerSecond + " such calls a second");
         }
@@ -80,7 +82,18 @@ final class ApiAuthorizer {
     }
 
     /** Returns the name of the token, if it may make such a call now. */
-    String authorize(Endpoint.Kind kind, @Nullable String authorization) {
+    String authorize(Endpoint.Kind kind, @Nullable String authorization, BooleanSupplier keyWillDo) {
+        try {
+            return authorize(kind, authorization);
+        } catch (ApiException refusal) {
+            if (refusal.status() == 401 && keyWillDo.getAsBoolean()) {
+                return AuditLog.KEY_HOLDER;
+            }
+            throw refusal;
+        }
+    }
+
+    private String authorize(Endpoint.Kind kind, @Nullable String authorization) {
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw new ApiException(401, "this call needs the header 'Authorization: Bearer TOKEN'");
         }

@@ -1,5 +1,6 @@
 package tv.tiercast.api.server;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -151,7 +152,7 @@ public final class ApiServer implements AutoCloseable {
                     route.endpoint().path(),
                     http -> route.serve(
                             http,
-                            admit(http, route.endpoint().kind()),
+                            admit(http, route.endpoint().kind(), () -> keyWillDo(http, route.endpoint())),
                             need -> authorize(http, route.endpoint(), need),
                             gate,
                             settings,
@@ -159,7 +160,7 @@ public final class ApiServer implements AutoCloseable {
                             pauses));
         }
         config.routes.get("/metrics", http -> {
-            admit(http, Endpoint.Kind.READ);
+            admit(http, Endpoint.Kind.READ, () -> false);
             http.contentType(Metrics.CONTENT_TYPE)
                     .result(gate.<String>run(
                             Endpoint.Kind.READ, () -> metrics.get().scrape()));
@@ -176,11 +177,12 @@ public final class ApiServer implements AutoCloseable {
         config.routes.exception(HttpResponseException.class, ApiServer::refuse);
     }
 
-    private String admit(Context http, Endpoint.Kind kind) {
+    private String admit(Context http, Endpoint.Kind kind, BooleanSupplier keyWillDo) {
         if (kind != Endpoint.Kind.OPEN) {
             settings.requireOwnCertificate();
         }
-        String who = gate.admit(kind, http.header("Authorization"), http.req().getRemoteAddr());
+        String who = gate.admit(
+                kind, http.header("Authorization"), keyWillDo, http.req().getRemoteAddr());
         if (kind.needsToken()) {
             listener.onToken(http, who);
         }
@@ -191,18 +193,26 @@ public final class ApiServer implements AutoCloseable {
         if (!call.kind().needsToken()) {
             return;
         }
-        boolean mustBeSure = Endpoints.outlastsRevocation(call)
-                && !Permit.isValid(
-                        Strings.nullToEmpty(http.header(Permit.HEADER)),
-                        credentials.material().wholeChain(),
-                        Instant.now());
+        boolean mustBeSure = Endpoints.outlastsRevocation(call) && !hasKey(http);
         if (mustBeSure && need != Need.CONFIRMED) {
             lease.requireQuorum();
         }
-        String who = gate.authorize(call.kind(), http.header("Authorization"));
+        String who = gate.authorize(call.kind(), http.header("Authorization"), () -> keyWillDo(http, call));
         if (mustBeSure) {
             lease.requireReported(who);
         }
+    }
+
+    /** A cluster that has lost history may have lost every token that its operators still have. */
+    private boolean keyWillDo(Context http, Endpoint<?, ?> call) {
+        return Endpoints.regainsAccess(call) && backend.hasLostHistory() && hasKey(http);
+    }
+
+    private boolean hasKey(Context http) {
+        return Permit.isValid(
+                Strings.nullToEmpty(http.header(Permit.HEADER)),
+                credentials.material().wholeChain(),
+                Instant.now());
     }
 
     /** Up to a thread for every connection, so that a declaration never queues behind callers who stall. */

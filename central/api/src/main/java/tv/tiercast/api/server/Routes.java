@@ -106,6 +106,7 @@ final class Routes {
                 new Route<>(Endpoints.TICKET_KEYS, (none, who) -> tickets.keys()),
                 new Route<>(Endpoints.TICKET_KEY_ADD, (none, who) -> tickets.addKey(who)),
                 new Route<>(Endpoints.TICKET_KEY_RETIRE, tickets::retireKey),
+                new Route<>(Endpoints.RETIRED_KEYS_TRUST, (none, who) -> tickets.trustRetiredKeys(who)),
                 new Route<>(Endpoints.CALLER, Need.PREFERRED, (none, who) -> tokens.named(who)),
                 new Route<>(Endpoints.TOKENS, (none, who) -> tokens.tokens()),
                 new Route<>(Endpoints.TOKEN_ADD, tokens::add),

@@ -18,6 +18,9 @@ import tv.tiercast.runtime.BadInputException;
  * the record that commits it: the trail is read from the shards too, and what they hold is copied here now and then.
  */
 public final class AuditLog {
+    /** The name of a caller who is let in for a key alone. No token can have it. */
+    public static final String KEY_HOLDER = "(key holder)";
+
     static final String GONE = "controller gone";
     static final String RECOVER = "cluster recover";
 
@@ -130,7 +133,7 @@ public final class AuditLog {
     /** Since the call was admitted, its caller may have given up, or a revocation may have got in first. */
     private static Settings requireCaller(String who, Settings settings) {
         Caller.requireWaiting();
-        if (Backend.accessOf(settings).getTokensList().stream()
+        if (!who.equals(KEY_HOLDER) && Backend.accessOf(settings).getTokensList().stream()
                 .noneMatch(token -> token.getName().equals(who))) {
             throw ApiException.revokedToken();
         }

@@ -171,4 +171,8 @@ public final class Backend {
     private ApiException notJoined() {
         return ApiException.unavailable("controller " + id() + " has not yet joined its cluster; see its /readyz");
     }
+
+    public boolean hasLostHistory() {
+        return settings().getGeneration() != 0;
+    }
 }

@@ -27,6 +27,10 @@ public final class RestoredAccess {
                 throw new BadInputException("the backup has no token named '" + name + "'; it has " + names(backedUp));
             }
         }
+        Settings marked = backedUp;
+        for (TokenHash token : tokens) {
+            marked = revoked.contains(token.getName()) ? TokenCalls.without(token, marked) : marked;
+        }
         for (String name : revoked.stream().distinct().sorted().toList()) {
             tokens.removeIf(token -> token.getName().equals(name));
             if (tokens.stream().noneMatch(token -> token.getRole() == Role.OPERATOR)) {
@@ -52,7 +56,7 @@ public final class RestoredAccess {
                 .setAwaitsSites(!kept.contains(token.getName()))
                 .build());
         return SettingsWriter.withAccess(
-                AuditEntries.addedTo(backedUp, entries),
+                AuditEntries.addedTo(marked, entries),
                 access -> access.clearTokens().addAllTokens(tokens).setRestoredFromWallMs(backupWallMs));
     }
 

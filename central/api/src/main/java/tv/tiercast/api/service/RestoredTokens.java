@@ -1,7 +1,6 @@
 package tv.tiercast.api.service;
 
 import com.google.common.collect.Sets;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
@@ -9,7 +8,6 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.api.model.AuditEntry;
-import tv.tiercast.api.model.Role;
 import tv.tiercast.api.model.TokenHash;
 import tv.tiercast.api.wire.BearerTokens;
 import tv.tiercast.controller.operator.Settings;
@@ -27,7 +25,6 @@ public final class RestoredTokens {
     private static final long LATEST_WALL_MS = 1L << 44;
 
     private final Backend backend;
-    private final Set<Long> warnedOf = new HashSet<>();
     private List<TokenHash> toRelease = List.of();
     private int looksSinceReports;
 
@@ -41,10 +38,7 @@ public final class RestoredTokens {
         timer.scheduleWithFixedDelay(() -> SettingsWriter.tryTo(tokens::look), 0, LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
-    /**
-     * Gives the kept tokens their new marks, and revokes those that have one of these. A recovery has no backup to
-     * start again from, so it leaves the last operator token until there is another.
-     */
+    /** Gives the kept tokens their new marks, and revokes those that have one of these, even the last operator's. */
     static Settings revised(Settings settings, Set<Long> revoked, long wallMs) {
         Settings next = SettingsWriter.withAccess(
                 settings,
@@ -56,14 +50,11 @@ public final class RestoredTokens {
         boolean forgotten = mayHaveForgotten(settings, revoked);
         for (TokenHash token : Backend.accessOf(next).getTokensList()) {
             if (isDisowned(token, revoked, forgotten)) {
-                Settings without = TokenCalls.without(token, next);
                 String why = revoked.contains(BearerTokens.mark(token))
                         ? ", as the sites had it"
                         : ", as the sites have forgotten older revocations";
                 AuditEntry entry = AuditEntries.of(AuditEntries.NOBODY, "token revoke", token.getName() + why);
-                next = settings.getRecovered() && !hasOperator(without)
-                        ? next
-                        : AuditEntries.addedTo(without, List.of(entry));
+                next = AuditEntries.addedTo(TokenCalls.without(token, next), List.of(entry));
             }
         }
         return next;
@@ -82,21 +73,13 @@ public final class RestoredTokens {
             releaseOnceReported();
             return;
         }
-        Settings saved = SettingsWriter.update(backend, settings -> revised(settings, revoked, backend.wallMs()));
-        for (TokenHash token : due) {
-            boolean spared = Backend.accessOf(saved).getTokensList().contains(token);
-            if (spared && warnedOf.add(BearerTokens.mark(token))) {
-                LOG.warn(
-                        "The token '{}' had been revoked, but works until another operator token is granted",
-                        token.getName());
-            } else if (!spared && !token.getKept()) {
-                LOG.warn(
-                        "The token '{}' was or may have been revoked, and is revoked now. If you have no other, restore anew with"
-                                + " --keep {}",
-                        token.getName(),
-                        token.getName());
-            }
-        }
+        SettingsWriter.update(backend, settings -> revised(settings, revoked, backend.wallMs()));
+        due.stream()
+                .filter(token -> !token.getKept())
+                .forEach(token -> LOG.warn(
+                        "The token '{}' was or may have been revoked, and is revoked now. If you have no other, run"
+                                + " 'tiercast access grant' with a profile that lies in the folder from 'keys create'",
+                        token.getName()));
     }
 
     private void releaseOnceReported() {
@@ -160,9 +143,5 @@ public final class RestoredTokens {
     private static boolean mayHaveForgotten(Settings settings, Set<Long> revoked) {
         return settings.getLostTokenMarks() >= RevokedTokens.MOST_KEPT
                 && RevokedTokens.mayBeIncomplete(Sets.union(revoked, Set.copyOf(settings.getRevokedTokensList())));
-    }
-
-    private static boolean hasOperator(Settings settings) {
-        return Backend.accessOf(settings).getTokensList().stream().anyMatch(token -> token.getRole() == Role.OPERATOR);
     }
 }

@@ -182,7 +182,8 @@ public final class TicketCalls {
 
     public TicketKeyList retireKey(TicketKeyId request, String who) {
         int id = request.getId();
-        return list(audit.change(who, "ticket-key retire", "key " + id, settings -> {
+        return list(audit.change(who, "ticket-key retire", "key " + id, before -> {
+            Settings settings = before.toBuilder().clearRetiredKeysTrustedIn().build();
             List<TicketKey> keys = new ArrayList<>(settings.getTicketKeysList());
             if (MasterKeys.newest(keys).getId() == id) {
                 throw ApiException.conflict("key " + id + " signs new tickets; rotate to a newer key first");
@@ -196,6 +197,10 @@ public final class TicketCalls {
             }
             return SettingsEdits.withTicketKeys(settings, keys);
         }));
+    }
+
+    public TicketKeyList trustRetiredKeys(String who) {
+        return list(audit.change(who, "ticket-key trust", "retired keys' seals", SettingsEdits::trustingRetiredKeys));
     }
 
     /** The addresses are a courtesy: a ticket needs no quorum of the site's shard. */

@@ -91,9 +91,6 @@ public final class ClusterInit {
         Settings.Builder restored =
                 RestoredAccess.of(settings, backup.getWallMs(), choices.revokedTokens(), choices.keptTokens())
                         .toBuilder();
-        if (choices.trustsRetiredKeys()) {
-            restored.clearKeysAtLoss();
-        }
         List<ControllerAddresses> kept = new ArrayList<>();
         for (ControllerAddresses controller : backup.getControllersList()) {
             if (choices.without().contains(controller.getId())) {

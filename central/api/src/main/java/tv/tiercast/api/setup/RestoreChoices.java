@@ -6,9 +6,7 @@ import java.util.List;
  * What an operator rules for a restore, alike on every controller.
  *
  * @param without controllers that are gone for good
- * @param trustsRetiredKeys sites are believed under ticket keys that the backup knows as retired
  */
-public record RestoreChoices(
-        List<Integer> without, List<String> revokedTokens, List<String> keptTokens, boolean trustsRetiredKeys) {
-    public static final RestoreChoices NONE = new RestoreChoices(List.of(), List.of(), List.of(), false);
+public record RestoreChoices(List<Integer> without, List<String> revokedTokens, List<String> keptTokens) {
+    public static final RestoreChoices NONE = new RestoreChoices(List.of(), List.of(), List.of());
 }

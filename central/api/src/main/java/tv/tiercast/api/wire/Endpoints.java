@@ -249,6 +249,14 @@ public final class Endpoints {
             TicketKeyList.getDefaultInstance(),
             "Stops accepting an older key's tickets");
 
+    public static final Endpoint<Empty, TicketKeyList> RETIRED_KEYS_TRUST = new Endpoint<>(
+            "POST",
+            "/v1/retired-keys/trust",
+            Kind.CHANGE,
+            Empty.getDefaultInstance(),
+            TicketKeyList.getDefaultInstance(),
+            "For a minute, believes what sites hand back under retired keys; their tickets stay void");
+
     public static final Endpoint<Empty, Token> CALLER = new Endpoint<>(
             "GET",
             "/v1/whoami",
@@ -379,6 +387,14 @@ public final class Endpoints {
 
     /** Whether a revoked token could keep hold of the cluster through this call, with its master keys or its other tokens. */
     public static boolean outlastsRevocation(Endpoint<?, ?> call) {
-        return call.equals(BACKUP) || call.equals(TOKEN_ADD) || call.equals(TOKEN_REVOKE);
+        return call.equals(BACKUP)
+                || call.equals(TOKEN_ADD)
+                || call.equals(TOKEN_REVOKE)
+                || call.equals(RETIRED_KEYS_TRUST);
+    }
+
+    /** Whether it takes this call to make a new profile. After a loss of history, a key does for that in place of a token. */
+    public static boolean regainsAccess(Endpoint<?, ?> call) {
+        return call.equals(TOKEN_ADD) || call.equals(REVOCATIONS);
     }
 }

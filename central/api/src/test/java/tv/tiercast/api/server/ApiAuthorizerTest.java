@@ -58,11 +58,12 @@ class ApiAuthorizerTest {
             pass(Endpoint.Kind.OPEN, "");
         }
         assertThatThrownBy(() -> pass(Endpoint.Kind.OPEN, "")).hasMessageContaining("such calls a second");
-        assertThat(gate.admit(Endpoint.Kind.OPEN, null, "192.0.2.2")).isEqualTo("192.0.2.2");
+        assertThat(gate.admit(Endpoint.Kind.OPEN, null, () -> false, "192.0.2.2"))
+                .isEqualTo("192.0.2.2");
     }
 
     private String pass(Endpoint.Kind kind, String authorization) {
-        String name = gate.admit(kind, authorization, "192.0.2.1");
+        String name = gate.admit(kind, authorization, () -> false, "192.0.2.1");
         return gate.run(kind, () -> name);
     }
 }

@@ -1,5 +1,7 @@
 package tv.tiercast.api.server;
 
+import tv.tiercast.api.service.AuditLog;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
@@ -11,9 +13,13 @@ import org.junit.jupiter.api.io.TempDir;
 import tv.tiercast.api.model.Backup;
 import tv.tiercast.api.setup.ClusterInit;
 import tv.tiercast.api.setup.RestoreChoices;
+import tv.tiercast.api.wire.BearerTokens;
 import tv.tiercast.api.wire.JsonFiles;
 import tv.tiercast.config.network.NetworkFile;
 import tv.tiercast.protocol.config.ChannelConfig;
+import tv.tiercast.runtime.Identity;
+import tv.tiercast.runtime.SiteSet;
+import tv.tiercast.runtime.keys.Permit;
 
 class RestoredClusterTest {
     private static final String OVERRIDE = "/v1/sites/0/priorities/7";
@@ -111,6 +117,7 @@ class RestoredClusterTest {
             assertThat(List.of(
                             cluster.get("/v1/backup"),
                             cluster.call("POST", "/v1/tokens", "{'name': 'mine', 'role': 'operator'}"),
+                            cluster.call("POST", "/v1/retired-keys/trust", ""),
                             cluster.call("DELETE", "/v1/tokens/read-only", "")))
                     .as("the key folder's token may have been revoked too")
                     .allMatch(
@@ -129,6 +136,36 @@ class RestoredClusterTest {
             assertThat(cluster.call(lost, "GET", "/v1/status", "").status()).isEqualTo(401);
             assertThat(cluster.call(granted, "GET", "/v1/status", "").status()).isEqualTo(200);
         }
+    }
+
+    @Test
+    void aKeyGrantsATokenOnceARestoreHasLostThoseThatTheOperatorHas(@TempDir Path folder) throws Exception {
+        try (ThreeControllers cluster = new ThreeControllers(folder)) {
+            Path authority = cluster.keys.profile().getParent();
+            Path agent = cluster.keys.enrol(Identity.Role.AGENT, "north", SiteSet.ALL, List.of());
+            assertThat(withALostToken(cluster, authority, "POST", "/v1/tokens").status())
+                    .as("a cluster that has lost nothing")
+                    .isEqualTo(401);
+            restore(cluster, cluster.get("/v1/backup").body(), folder);
+
+            assertThat(List.of(
+                            withALostToken(cluster, agent, "POST", "/v1/tokens"),
+                            withALostToken(cluster, authority, "GET", "/v1/backup")))
+                    .allMatch(refusal -> refusal.status() == 401);
+            ThreeControllers.Response granted = withALostToken(cluster, authority, "POST", "/v1/tokens");
+
+            assertThat(granted.status()).isEqualTo(200);
+            assertThat(cluster.call(granted.json().get("token").asText(), "GET", "/v1/audit", "")
+                            .body())
+                    .contains(AuditLog.KEY_HOLDER);
+        }
+    }
+
+    private static ThreeControllers.Response withALostToken(
+            ThreeControllers cluster, Path keys, String method, String path) {
+        String body = method.equals("POST") ? "{'name': 'mine', 'role': 'operator'}" : "";
+        String permit = Permit.signedIn(keys, Instant.now()).orElseThrow();
+        return cluster.call(BearerTokens.generate(), method, path, body, Permit.HEADER, permit);
     }
 
     private static String grant(ThreeControllers cluster) {

@@ -1,5 +1,7 @@
 package tv.tiercast.api.server;
 
+import tv.tiercast.runtime.Platform;
+import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -90,10 +92,19 @@ final class ThreeControllers implements AutoCloseable {
 
     /** Stops any that run, and starts all three on their data folders under {@code folder}, once those are prepared. */
     void start(Path folder, BiConsumer<Integer, Path> prepare) throws InterruptedException {
+        start(folder, members, prepare, (id, platform) -> platform);
+        try (OperatorClient client = new OperatorClient(profile())) {
+            await(client::ready);
+        }
+    }
+
+    /** The same for some of them, whose platforms may be altered. It does not wait until they are ready. */
+    void start(Path folder, List<Member> some, BiConsumer<Integer, Path> prepare, BiFunction<Integer, Platform, Platform> alter)
+            throws InterruptedException {
         close();
         servers.clear();
         platforms.clear();
-        for (Member member : members) {
+        for (Member member : some) {
             Path data = folder.resolve("data-" + member.id());
             prepare.accept(member.id(), data);
             Credentials credentials = Credentials.load(keys.controllerKeys(member.id()));
@@ -103,7 +114,7 @@ final class ThreeControllers implements AutoCloseable {
                     new ControllerHistory(HistorySettings.usual(data.resolve("history")), platform::wallMs);
             histories.add(history);
             ControllerNode node = new ControllerNode(
-                    platform,
+                    alter.apply(member.id(), platform),
                     new ControllerSettings(
                             new ClusterSettings(
                                     member.id(),
@@ -117,9 +128,6 @@ final class ThreeControllers implements AutoCloseable {
             history.join(node);
             servers.add(
                     ApiServer.start(node, history, credentials, keys.controllerKeys(member.id()), member.apiAddress()));
-        }
-        try (OperatorClient client = new OperatorClient(profile())) {
-            await(client::ready);
         }
     }
 

@@ -16,7 +16,6 @@ import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.UnheardOverrides;
 import tv.tiercast.protocol.ticket.RevokedTokens;
-import tv.tiercast.testing.OpenBug;
 
 class RestoredTokensTest {
     private static final TokenHash FIRST = BearerTokens.record("first", Role.OPERATOR, "one");
@@ -53,20 +52,18 @@ class RestoredTokensTest {
     }
 
     @Test
-    void aRecoveryRevokesATokenAgainButLocksNobodyOut() {
-        Settings both = with(FIRST, SECOND).toBuilder().setRecovered(true).build();
-        assertThat(names(RestoredTokens.revised(both, FIRST_REVOKED, 1))).containsExactly("second");
-        Settings alone = with(FIRST).toBuilder().setRecovered(true).build();
-        assertThat(names(RestoredTokens.revised(alone, FIRST_REVOKED, 1))).containsExactly("first");
+    void theSitesAreToldOfATokenThatARestoreLeavesOut() {
+        Settings first = RestoredAccess.of(with(FIRST, SECOND), 1, List.of("second"), List.of());
+
+        assertThat(names(restore(with(FIRST, SECOND), Set.copyOf(first.getRevokedTokensList())))).containsExactly("first");
     }
 
+    /** A key then grants another, as {@code RestoredClusterTest} shows. */
     @Test
-    void aRestoreWithOnlyTheFoundingTokenLocksNobodyOut() {
-        List<String> left = names(restore(with(FIRST), FIRST_REVOKED));
-
-        OpenBug.breaks(
-                "The only token is revoked again, and none that replaced it is restored.",
-                () -> assertThat(left).isNotEmpty());
+    void aRecoveryRevokesATokenAgainEvenIfItIsTheLast() {
+        assertThat(names(RestoredTokens.revised(with(FIRST, SECOND), FIRST_REVOKED, 1)))
+                .containsExactly("second");
+        assertThat(names(RestoredTokens.revised(with(FIRST), FIRST_REVOKED, 1))).isEmpty();
     }
 
     @Test
@@ -106,7 +103,7 @@ class RestoredTokensTest {
 
     @Test
     void afterARecoveryEveryTokenIsInDoubtUntilTheSitesHaveReported() {
-        Settings.Builder recovered = with(FIRST).toBuilder().setGeneration(9).setRecovered(true);
+        Settings.Builder recovered = with(FIRST).toBuilder().setGeneration(9);
         SiteOrigin.Builder site =
                 recovered.addSiteOriginsBuilder().setAwaitedIn(9).setUnheard(UnheardOverrides.getDefaultInstance());
         assertThat(RestoredTokens.isInDoubt("first", released(recovered.build())))
@@ -142,7 +139,7 @@ class RestoredTokensTest {
 
     @Test
     void aTokenCannotEndTheDoubtAboutItselfByGivingASiteUp() {
-        Settings.Builder recovered = with(FIRST).toBuilder().setGeneration(9).setRecovered(true);
+        Settings.Builder recovered = with(FIRST).toBuilder().setGeneration(9);
         recovered.getConfigBuilder().setVersion(9).addSitesBuilder().setId(0);
         recovered.getConfigBuilder().addSitesBuilder().setId(1);
         recovered.addSiteOriginsBuilder().setAwaitedIn(9);

@@ -97,7 +97,7 @@ class SetupTest {
                         folder,
                         folder.resolve("data"),
                         backup.build(),
-                        new RestoreChoices(List.of(7), List.of(), List.of(), false)))
+                        new RestoreChoices(List.of(7), List.of(), List.of())))
                 .hasMessage("the backup has no controller 7; it has [0]");
     }
 }

@@ -27,6 +27,7 @@ public final class AgentLink {
     private final Link link;
     private final Counters counters;
     private final Int2LongOpenHashMap savedRevisions = new Int2LongOpenHashMap();
+    private final SealDoubts doubts = new SealDoubts();
     private volatile boolean open = true;
     private volatile long configVersion;
     private byte @Nullable [] refusal;
@@ -51,6 +52,10 @@ public final class AgentLink {
 
     public boolean isOpen() {
         return open;
+    }
+
+    public SealDoubts doubts() {
+        return doubts;
     }
 
     public void send(byte[] frame) {

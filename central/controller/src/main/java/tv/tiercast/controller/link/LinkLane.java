@@ -17,6 +17,7 @@ import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.node.RefusedAgents;
+import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.restore.LostSettings;
 import tv.tiercast.controller.site.OutdatedTables;
@@ -162,8 +163,8 @@ final class LinkLane implements LinkHandler {
             if (parsed.getOfAnotherCluster()) {
                 refused.add(agent.certificate(), KeptSettings.OF_ANOTHER_CLUSTER);
             }
-            if (parsed.hasCatalog()) {
-                lostSettings.onCatalog(parsed.getCatalog(), link.peer().name());
+            if (parsed.hasCatalog() && lostSettings.onCatalog(parsed.getCatalog(), agent.certificate())) {
+                agent.doubts().addAll();
             }
             if (!unread.messages().isEmpty() && parsed.getProtocol() != SiteProtocol.VERSION) {
                 agent.refuse(
@@ -227,14 +228,18 @@ final class LinkLane implements LinkHandler {
                 continue;
             }
             if (message.hasAttach() || (message.hasHello() && message.hasKeptKeys())) {
-                String objection = lostSettings.objectionTo(message.getKeptKeys(), fleet.originOf(site));
-                if (objection != null) {
-                    refused.add(agent.certificate(), objection);
-                    outbox.add(agent, ToSite.newBuilder().setSite(site).setError(objection));
-                    outbox.flush();
+                if (lostSettings.isOfAnotherCluster(message.getKeptKeys())) {
+                    refuse(agent, site, KeptSettings.OF_ANOTHER_CLUSTER);
                     continue;
                 }
                 takeKept(agent, message, fleet);
+                if (lostSettings.needsTrust(site, message.getKeptKeys(), fleet)) {
+                    agent.doubts().add(site);
+                }
+            }
+            if (agent.doubts().cover(site)) {
+                refuse(agent, site, SealDoubts.CAUSE);
+                continue;
             }
             if (nameless) {
                 continue;
@@ -258,6 +263,12 @@ final class LinkLane implements LinkHandler {
         }
     }
 
+    private void refuse(AgentLink agent, int site, String cause) {
+        refused.add(agent.certificate(), cause);
+        outbox.add(agent, ToSite.newBuilder().setSite(site).setError(cause));
+        outbox.flush();
+    }
+
     private void takeKept(AgentLink agent, FromSite message, ClusterView fleet) {
         int site = message.getSite();
         SiteKeys kept = message.getKeptKeys();
@@ -272,8 +283,9 @@ final class LinkLane implements LinkHandler {
         boolean unheard = origin.hasUnheard()
                 && (kept.hasSealed()
                         || (message.hasAttach() && !message.getAttach().getTableUnread()));
-        if (unheard
-                || !kept.getSealed().getSettings().equals(fleet.settingsOf(site).toByteString())) {
+        boolean differs =
+                !kept.getSealed().getSettings().equals(fleet.settingsOf(site).toByteString());
+        if ((unheard || differs) && !agent.doubts().cover(site)) {
             lostSettings.onSite(site, kept, unheard);
         }
         List<Long> marks = message.hasHello()
@@ -287,6 +299,10 @@ final class LinkLane implements LinkHandler {
     private void beat(List<AgentLink> due) {
         for (AgentLink agent : due) {
             agent.repeatRefusal();
+            if (agent.doubts().exist()
+                    && SettingsEdits.trustsRetiredKeys(node.fleet().settings())) {
+                agent.drop("retired keys are trusted now, so it is to hand back again");
+            }
             if (agent.silentTicks.incrementAndGet() > MAX_SILENT_TICKS) {
                 agent.drop("it has been silent for " + MAX_SILENT_TICKS * SiteProtocol.PRESENCE_MS / 1000 + " s");
             }

@@ -10,10 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import tv.tiercast.controller.operator.Settings;
-import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -24,25 +21,13 @@ import tv.tiercast.protocol.ledger.Declaration;
  */
 public final class DeclarationSeals {
     private final NavigableMap<Integer, HashFunction> live;
-    private final NavigableMap<Integer, HashFunction> retired;
     private final NavigableMap<Integer, HashFunction> all;
-    private final NavigableMap<Integer, HashFunction> lasting;
 
     public DeclarationSeals(Settings settings) {
         live = sealersFrom(settings.getTicketKeysList());
-        retired = sealersFrom(settings.getRetiredTicketKeysList());
         all = sealersFrom(List.of(settings.getFoundingKey()));
-        all.putAll(retired);
+        all.putAll(sealersFrom(settings.getRetiredTicketKeysList()));
         all.putAll(live);
-
-        lasting = new TreeMap<>(all);
-        Predicate<Integer> longRetired = id -> SettingsEdits.wasRetiredBeforeTheLoss(settings, id);
-        if (!SettingsEdits.hasLostAKey(settings)) {
-            lasting.keySet().removeIf(longRetired);
-        }
-        if (!settings.getRecovered()) { // a shard's last copy may be older than that of the settings
-            retired.keySet().removeIf(longRetired);
-        }
     }
 
     public Declaration sealed(int site, Declaration declaration) {
@@ -57,21 +42,18 @@ public final class DeclarationSeals {
                 .build();
     }
 
-    /** Its key may be retired, so this counts only while the site reports after a loss. */
-    public boolean hasLastingSeal(int site, Declaration declaration) {
-        return lasting.values().stream()
-                .anyMatch(sealer -> sealOf(sealer, site, declaration) == declaration.getLastingSeal());
+    /** It counts only while the site reports after a loss. */
+    public boolean hasLastingSeal(int site, Declaration declaration, boolean trustingRetired) {
+        return fits(declaration.getLastingSeal(), site, declaration, trustingRetired);
     }
 
-    /** A retired key may have leaked, so it counts only from {@code sitesKey} on: until the site has been given newer seals. */
-    public boolean isGenuine(int site, Declaration declaration, int sitesKey) {
-        return Stream.concat(live.values().stream(), retired.tailMap(sitesKey).values().stream())
-                .anyMatch(sealer -> sealOf(sealer, site, declaration) == declaration.getSeal());
+    public boolean isGenuine(int site, Declaration declaration, boolean trustingRetired) {
+        return fits(declaration.getSeal(), site, declaration, trustingRetired);
     }
 
-    /** The key from which a site that has the present seals needs no retired one. It is 0 while none is retired. */
-    public int pastRetired() {
-        return retired.isEmpty() ? 0 : retired.lastKey() + 1;
+    private boolean fits(long seal, int site, Declaration declaration, boolean trustingRetired) {
+        NavigableMap<Integer, HashFunction> believed = trustingRetired ? all : live;
+        return believed.values().stream().anyMatch(sealer -> sealOf(sealer, site, declaration) == seal);
     }
 
     /** New copies of those that the newest key has not sealed. The site then has them before an older key is retired. */

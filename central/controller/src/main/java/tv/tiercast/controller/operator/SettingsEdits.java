@@ -228,21 +228,15 @@ public final class SettingsEdits {
                 .toList();
     }
 
-    /** Whether the backup, or the last copy, knew the key as retired. All that was lost then has a seal under another. */
-    public static boolean wasRetiredBeforeTheLoss(Settings settings, int id) {
-        List<Integer> working = settings.getKeysAtLossList();
-        return !working.isEmpty() && !working.contains(id) && id < Collections.max(working);
+    /** Lets seals under retired ticket keys count, until the controllers end that. */
+    public static Settings trustingRetiredKeys(Settings settings) {
+        return settings.toBuilder()
+                .setRetiredKeysTrustedIn(settings.getRevision() + 1)
+                .build();
     }
 
-    /** Whether a site has told of a key that was made after the backup, or the last copy. */
-    public static boolean hasLostAKey(Settings settings) {
-        int newestKnown = settings.getKeysAtLossList().stream().reduce(0, Math::max);
-        return Stream.concat(
-                        settings.getLostTicketKeysList().stream(),
-                        settings.getRetiredTicketKeysList().stream()
-                                .filter(key -> key.getSecret().isEmpty())
-                                .map(TicketKey::getId))
-                .anyMatch(id -> id > newestKnown);
+    public static boolean trustsRetiredKeys(Settings settings) {
+        return settings.getRetiredKeysTrustedIn() != 0;
     }
 
     /** A generation numbers its keys from the second at which it began, past any that a lost cluster has used. */

@@ -1,9 +1,7 @@
 package tv.tiercast.controller.restore;
 
 import com.google.common.primitives.Longs;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import tv.tiercast.controller.operator.FormerVersions;
 import tv.tiercast.controller.operator.LastOpener;
@@ -25,16 +23,7 @@ public final class Generations {
     /** How far versions leap if the clock does not take them further. */
     private static final long GAP = 10_000;
 
-    /** How long the controllers look out for sites that they do not know of. */
-    private static final long RECENT_MS = Duration.ofDays(7).toMillis();
-
     private Generations() {}
-
-    /** Whether the loss is so recent that sites which nobody awaits may still turn up. */
-    static boolean isRecent(Settings settings, long wallMs) {
-        return settings.getGenerationDue()
-                || (settings.getGeneration() != 0 && wallMs - FIRST_MS < settings.getGeneration() + RECENT_MS);
-    }
 
     /** Whether the site had these from a generation that began after all that the controllers have. Its counters are then of another history. */
     static boolean isOfLaterOne(SiteSettings kept, SiteOrigin origin) {
@@ -69,7 +58,7 @@ public final class Generations {
         return begin(SiteOrigins.dated(backedUp), 0, 0, 0).toBuilder()
                 .setRevision(1)
                 .setGenerationDue(true)
-                .setRecovered(false)
+                .clearRetiredKeysTrustedIn()
                 .build();
     }
 
@@ -108,18 +97,11 @@ public final class Generations {
                 origins.put(opener.getSite(), origin.build());
             }
         }
-        // A site that has been away since an earlier loss may have no later seal.
-        List<Integer> keysAtLoss = settings.getGenerationDue() || SiteOrigins.anyUnheard(settings)
-                ? settings.getKeysAtLossList()
-                : SettingsEdits.ticketKeyIds(settings);
         return FormerVersions.add(
                         SiteOrigins.in(settings, origins), settings.getConfig().getVersion(), generation)
-                .clearKeysAtLoss()
-                .addAllKeysAtLoss(keysAtLoss)
                 .setGeneration(generation)
                 .setDatedVersion(generation)
                 .setGenerationDue(false)
-                .setRecovered(!settings.getGenerationDue())
                 .setRestoredFrom(SettingsEdits.catalogVersion(settings))
                 .setConfig(settings.getConfig().toBuilder().setVersion(generation))
                 .setTicketKeysVersion(Math.max(

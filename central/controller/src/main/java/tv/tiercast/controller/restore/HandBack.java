@@ -78,6 +78,11 @@ final class HandBack {
                             .build());
         }
         takeOverrides(origin.build(), kept, new PriorityOverrides(keptOverrides));
+        takeKeys(kept);
+    }
+
+    /** A key's seal is good enough for the news of its own retirement. */
+    void takeKeys(SiteSettings kept) {
         keys.add(kept, before);
     }
 

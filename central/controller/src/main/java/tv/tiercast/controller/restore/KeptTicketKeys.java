@@ -24,12 +24,16 @@ final class KeptTicketKeys {
     void add(SiteSettings kept, Settings settings) {
         made.addAll(kept.getTicketKeysList());
         retired.addAll(kept.getRetiredTicketKeysList());
-        // Release 0.4.0 notes no retirement. But a site that has a later key once had the earlier ones too.
         settings.getTicketKeysList().stream()
                 .map(TicketKey::getId)
-                .filter(id -> !kept.getTicketKeysList().contains(id)
-                        && kept.getTicketKeysList().stream().anyMatch(other -> other > id))
+                .filter(id -> isRetiredAt(kept, id))
                 .forEach(retired::add);
+    }
+
+    /** Release 0.4.0 notes no retirement. But a site that has a later key once had the earlier ones too. */
+    static boolean isRetiredAt(SiteSettings kept, int id) {
+        return !kept.getTicketKeysList().contains(id)
+                && kept.getTicketKeysList().stream().anyMatch(other -> other > id);
     }
 
     Settings addTo(Settings settings, LongSupplier random) {

@@ -16,10 +16,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
-import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.protocol.KeptSettings;
 import tv.tiercast.protocol.config.TicketKey;
@@ -45,9 +45,9 @@ public final class LostSettings {
 
     private static final long AFTER_REFUSAL_MS = 1_000;
     private static final int MOST_CATALOGS = 8;
-    private static final String UNDER_A_RETIRED_KEY = "only a ticket key that was retired before the backup has sealed"
-            + " what the site hands back. If the site has since been served from an older backup, or from none, restore"
-            + " again with --trust-retired-keys. Otherwise revoke the agent's certificate";
+
+    /** Refused agents dial again as soon as retired keys are trusted, so this leaves time for an election too. */
+    private static final long TRUST_LASTS_MS = 60_000;
 
     private final Platform platform;
     private final Operator operator;
@@ -56,14 +56,13 @@ public final class LostSettings {
     private final Loop loop;
     private final List<SealedCatalog> catalogs = new ArrayList<>();
     private final Map<Integer, SiteKeys> sites = new TreeMap<>();
-    /** By site, the last offer that the settings were found to have taken in. */
-    private final Map<Integer, SiteKeys> settled = new HashMap<>();
-
+    private final SettledOffers settled = new SettledOffers();
     private final HeardTokenMarks tokenMarks = new HeardTokenMarks();
     private boolean due;
     private boolean working;
     private long waitEndsMs = Long.MAX_VALUE;
     private long waitGeneration;
+    private long timedTrust;
 
     /** Checking seals and editing large settings take a while, so no shard or link may run on the loop. */
     public LostSettings(
@@ -81,6 +80,7 @@ public final class LostSettings {
 
     /** Has these settings looked at if they need an edit that no site will ask for. */
     public void onSettings(Settings settings) {
+        timeTrust(settings.getRetiredKeysTrustedIn());
         if (settings.getGenerationDue()
                 || Foundings.isNew(settings)
                 || SiteOrigins.isUndated(settings)
@@ -90,23 +90,43 @@ public final class LostSettings {
         }
     }
 
+    private synchronized void timeTrust(long trustedIn) {
+        if (trustedIn != 0 && trustedIn != timedTrust) {
+            timedTrust = trustedIn;
+            loop.execute(() -> loop.schedule(TRUST_LASTS_MS, MILLISECONDS, () -> endTrust(trustedIn)));
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // whatever the outcome, the settings are looked at again
+    private void endTrust(long trustedIn) {
+        Settings settings = operator.settings();
+        if (settings.getRetiredKeysTrustedIn() == trustedIn) {
+            commit(settings.toBuilder().clearRetiredKeysTrustedIn().build());
+            loop.schedule(AFTER_REFUSAL_MS, MILLISECONDS, () -> endTrust(trustedIn));
+        }
+    }
+
     /** Whether the shards may have lost history, and no site counts as unreported yet. */
     public boolean awaitsGeneration() {
         return recovering.test(operator.settings());
     }
 
-    public void onCatalog(SealedCatalog offer, String agent) {
+    /** Returns whether the agent must wait for an operator to trust the retired key that has sealed it. */
+    public boolean onCatalog(SealedCatalog offer, String agent) {
         Settings settings = Seals.withFoundingKey(operator.settings(), foundingKey);
         long version = offer.getConfig().getVersion();
         if (version < SettingsEdits.catalogVersion(settings) || !Foundings.isOurs(offer.getFounding(), settings)) {
-            return;
+            return false;
         }
-        if (!Seals.isGenuine(offer, settings, platform.wallMs())) {
+        if (!Seals.isGenuine(offer, settings)) {
+            if (Seals.isGenuine(offer, SettingsEdits.trustingRetiredKeys(settings))) {
+                return version > SettingsEdits.catalogVersion(settings);
+            }
             LOG.warn(
                     "Ignoring version {} of the channels, which {} has kept: no ticket key of this cluster has sealed it",
                     offer.getConfig().getVersion(),
                     agent);
-            return;
+            return false;
         }
         synchronized (this) {
             if (catalogs.stream().noneMatch(waiting -> waiting.getConfig().getVersion() >= version)) {
@@ -117,23 +137,25 @@ public final class LostSettings {
                 wake();
             }
         }
+        return false;
     }
 
-    /** Why a site that has kept these can be neither believed nor served, which would overwrite them; null if it can. */
-    public @Nullable String objectionTo(SiteKeys kept, SiteOrigin origin) {
-        Settings settings = Seals.withFoundingKey(operator.settings(), foundingKey);
+    public boolean isOfAnotherCluster(SiteKeys kept) {
+        Settings settings = operator.settings();
         SiteSettings said = KeptSettings.in(kept);
-        if (said == null || settings.getFoundingDue()) {
-            return null;
-        }
-        if (said.getFounding() != settings.getFounding()) {
-            return KeptSettings.OF_ANOTHER_CLUSTER;
-        }
-        return origin.hasUnheard()
-                        && Generations.isPastTheLoss(said, origin.getUnheard())
-                        && Seals.restsOnALongRetiredKey(kept, settings)
-                ? UNDER_A_RETIRED_KEY
-                : null;
+        return said != null && !settings.getFoundingDue() && said.getFounding() != settings.getFounding();
+    }
+
+    /** Whether the site may have kept what the settings lack, and only a retired key says so. */
+    public boolean needsTrust(int site, SiteKeys kept, ClusterView fleet) {
+        SiteSettings said = KeptSettings.in(kept);
+        SiteSettings ours = fleet.settingsOf(site);
+        return said != null
+                && (fleet.originOf(site).hasUnheard()
+                        || said.getKeysVersion() > ours.getKeysVersion()
+                        || said.getConfigVersion() > ours.getConfigVersion()
+                        || said.getOverridesVersion() > ours.getOverridesVersion())
+                && Seals.needsTrust(site, kept, Seals.withFoundingKey(fleet.settings(), foundingKey));
     }
 
     /**
@@ -142,7 +164,7 @@ public final class LostSettings {
      * @param unheard the settings wait for the site's word, even if it has kept nothing
      */
     public synchronized void onSite(int site, SiteKeys kept, boolean unheard) {
-        boolean news = kept.hasSealed() && !Objects.equals(kept, settled.get(site));
+        boolean news = kept.hasSealed() && !settled.has(site, kept);
         if (unheard || (news && !operator.settings().getFoundingDue())) {
             SiteKeys offer = news ? kept : SiteKeys.getDefaultInstance();
             SiteKeys waiting = sites.get(site);
@@ -205,7 +227,7 @@ public final class LostSettings {
                 ? before
                 : offers.addTo(Seals.withFoundingKey(before, foundingKey), platform.wallMs(), platform::randomLong);
         if (after.equals(before)) {
-            onSettled(offers);
+            onSettled(offers, offers.judgedBy(before));
         } else {
             commit(after).whenCompleteAsync((done, failure) -> onTried(offers, failure), loop);
         }
@@ -226,7 +248,7 @@ public final class LostSettings {
             LOG.error("What sites have handed back cannot be taken in: {}", String.valueOf(failure));
             catalogs.removeAll(offers.catalogs());
             if (offers.catalogs().isEmpty()) {
-                settled.putAll(offers.sites());
+                offers.sites().forEach(settled::add);
                 offers.sites().forEach((site, kept) -> sites.replace(site, kept, SiteKeys.getDefaultInstance()));
             }
         }
@@ -241,10 +263,10 @@ public final class LostSettings {
         }
     }
 
-    private synchronized void onSettled(Offers offers) {
+    private synchronized void onSettled(Offers offers, Map<Integer, SiteKeys> judged) {
         catalogs.removeAll(offers.catalogs());
         offers.sites().forEach(sites::remove);
-        settled.putAll(Maps.filterValues(offers.sites(), SiteKeys::hasSealed));
+        judged.forEach(settled::add);
         working = false;
         if (due) {
             wake();

@@ -1,12 +1,12 @@
 package tv.tiercast.controller.restore;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.Settings;
-import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.protocol.KeptSettings;
 import tv.tiercast.protocol.site.SealedCatalog;
@@ -25,7 +25,7 @@ import tv.tiercast.runtime.keys.Revocation;
 record Offers(boolean recovery, List<SealedCatalog> catalogs, Map<Integer, SiteKeys> sites, List<String> revocations) {
     /** The very same settings, if they lack nothing. */
     Settings addTo(Settings settings, long wallMs, LongSupplier random) {
-        Map<Integer, SiteSettings> genuine = open(settings, wallMs);
+        Map<Integer, SiteSettings> genuine = open(settings);
         boolean lost = recovery || settings.getGeneration() != 0;
         Settings named = lost ? Foundings.learned(settings, genuine.values()) : settings;
         genuine.values().removeIf(kept -> !Foundings.isOurs(kept.getFounding(), named));
@@ -35,9 +35,11 @@ record Offers(boolean recovery, List<SealedCatalog> catalogs, Map<Integer, SiteK
 
         HandBack handBack = new HandBack(begun(SiteOrigins.dated(named), ours, genuine, wallMs));
         for (SealedCatalog catalog : ours) {
-            handBack.takeCatalog(catalog.getConfig(), Seals.allowsParking(catalog, settings, wallMs));
+            handBack.takeCatalog(catalog.getConfig(), Seals.allowsParking(catalog, settings));
         }
-        sites.forEach((site, kept) -> {
+        Map<Integer, SiteKeys> judged = judgedBy(settings);
+        Maps.filterKeys(genuine, site -> !judged.containsKey(site)).values().forEach(handBack::takeKeys);
+        judged.forEach((site, kept) -> {
             SiteSettings opened = genuine.get(site);
             if (opened != null) {
                 handBack.takeSite(
@@ -54,15 +56,16 @@ record Offers(boolean recovery, List<SealedCatalog> catalogs, Map<Integer, SiteK
         return Foundings.drawn(withRevocations(handBack.result(random)), random);
     }
 
-    private Map<Integer, SiteSettings> open(Settings settings, long wallMs) {
-        Map<Integer, SiteOrigin> origins = SiteOrigins.of(settings);
+    /** The sites' offers that need no operator's word to be taken or turned down. */
+    Map<Integer, SiteKeys> judgedBy(Settings settings) {
+        return new TreeMap<>(
+                Maps.filterEntries(sites, offer -> !Seals.needsTrust(offer.getKey(), offer.getValue(), settings)));
+    }
+
+    private Map<Integer, SiteSettings> open(Settings settings) {
         Map<Integer, SiteSettings> genuine = new TreeMap<>();
         sites.forEach((site, kept) -> {
-            SiteSettings opened = Seals.open(
-                    site,
-                    kept,
-                    settings,
-                    SiteOrigins.edit(origins, site).hasUnheard() || Generations.isRecent(settings, wallMs));
+            SiteSettings opened = Seals.open(site, kept, settings);
             if (opened != null) {
                 genuine.put(site, opened);
             }

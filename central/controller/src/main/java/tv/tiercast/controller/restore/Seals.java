@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
-import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.protocol.KeptSettings;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.config.TicketKey;
@@ -24,7 +23,8 @@ import tv.tiercast.protocol.site.ViewerOverrides;
 
 /**
  * Seals what sites keep of the settings, so that none can make up what it hands back. There is a seal under each master
- * key, and under each retired one, since a backup may have no other.
+ * key, and under each retired one, since a backup may have no other. A key that the settings or the site know as retired may
+ * have leaked, so its seal counts only while an operator trusts it.
  */
 public final class Seals {
     private Seals() {}
@@ -65,33 +65,44 @@ public final class Seals {
                 .build();
     }
 
-    static boolean isGenuine(SealedCatalog offer, Settings settings, long wallMs) {
-        return isSealed(statement(offer.getConfig()), offer, settings, wallMs);
+    static boolean isGenuine(SealedCatalog offer, Settings settings) {
+        NetworkConfig catalog = offer.getConfig();
+        return anyFits(
+                offer.getSealsList(), keys(settings, trusts(settings, catalog.getVersion())), statement(catalog));
     }
 
-    static boolean allowsParking(SealedCatalog offer, Settings settings, long wallMs) {
-        return isSealed(leaveToPark(offer.getConfig()), offer, settings, wallMs);
+    /** For a genuine offer. Every key that has sealed it must have sealed the leave, so that a retired one cannot add that. */
+    static boolean allowsParking(SealedCatalog offer, Settings settings) {
+        byte[] catalog = statement(offer.getConfig());
+        byte[] leave = leaveToPark(offer.getConfig());
+        return keys(settings, true).stream()
+                .map(List::of)
+                .filter(key -> anyFits(offer.getSealsList(), key, catalog))
+                .allMatch(key -> anyFits(offer.getSealsList(), key, leave));
     }
 
-    private static boolean isSealed(byte[] statement, SealedCatalog offer, Settings settings, long wallMs) {
-        boolean takingBack = Generations.isRecent(settings, wallMs) || SiteOrigins.anyUnheard(settings);
-        List<TicketKey> keys = believed(settings, takingBack, offer.getConfig().getVersion());
-        return anyFits(offer.getSealsList(), keys, statement);
-    }
-
-    /** Null unless they are genuine, and this site's. */
-    static @Nullable SiteSettings open(int site, SiteKeys kept, Settings settings, boolean takingBack) {
+    /** Null unless they are this site's, and sealed by a key that the settings believe. They may call that very key retired. */
+    static @Nullable SiteSettings open(int site, SiteKeys kept, Settings settings) {
         SiteSettings opened = KeptSettings.in(kept);
         return opened != null
                         && opened.getSite() == site
-                        && anyFits(kept, believed(settings, takingBack, opened.getConfigVersion()))
+                        && anyFits(kept, keys(settings, trusts(settings, opened.getConfigVersion())))
                 ? opened
                 : null;
     }
 
-    /** A cluster that was restored from too old a backup seals so, and so would a thief with that backup. */
-    static boolean restsOnALongRetiredKey(SiteKeys kept, Settings settings) {
-        return !anyFits(kept, keysSinceTheLoss(settings)) && anyFits(kept, keys(settings, true));
+    /** Whether they would count only if an operator trusted the retired keys. */
+    static boolean needsTrust(int site, SiteKeys kept, Settings settings) {
+        if (SettingsEdits.trustsRetiredKeys(settings)) {
+            return false;
+        }
+        SiteSettings said = open(site, kept, SettingsEdits.trustingRetiredKeys(settings));
+        return said != null
+                && !anyFits(
+                        kept,
+                        keys(settings, false).stream()
+                                .filter(key -> !KeptTicketKeys.isRetiredAt(said, key.getId()))
+                                .toList());
     }
 
     private static byte[] statement(NetworkConfig catalog) {
@@ -112,17 +123,10 @@ public final class Seals {
                 Hashing.sha256().hashBytes(both).asBytes());
     }
 
-    /** A retired key may have leaked. So it counts only while the cluster is taking back, and only for what it may have lost. */
-    private static List<TicketKey> believed(Settings settings, boolean takingBack, long configVersion) {
-        return takingBack && (settings.getGenerationDue() || configVersion < settings.getGeneration())
-                ? keysSinceTheLoss(settings)
-                : keys(settings, false);
-    }
-
-    private static List<TicketKey> keysSinceTheLoss(Settings settings) {
-        return keys(settings, true).stream()
-                .filter(key -> !SettingsEdits.wasRetiredBeforeTheLoss(settings, key.getId()))
-                .toList();
+    /** Even a trusted key vouches only for what the cluster may have lost. */
+    private static boolean trusts(Settings settings, long configVersion) {
+        return SettingsEdits.trustsRetiredKeys(settings)
+                && (settings.getGenerationDue() || configVersion < settings.getGeneration());
     }
 
     private static List<TicketKey> keys(Settings settings, boolean withRetired) {

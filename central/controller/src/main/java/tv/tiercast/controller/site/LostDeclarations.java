@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.controller.node.ClusterView;
+import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.DeclarationJoin;
 import tv.tiercast.core.ledger.PlannedBudgets;
@@ -35,15 +36,7 @@ final class LostDeclarations {
 
     /** Returns whether the table has any. */
     boolean findIn(TableTerms table) {
-        if (table.getDeclarationsCount() == 0 || table.getDeclarationsCount() > MAX_SOURCES) {
-            return false;
-        }
-        Budget sites = Budgets.withUplink(
-                Budget.newBuilder()
-                        .addAllDeclarations(table.getDeclarationsList())
-                        .build(),
-                Long.MAX_VALUE);
-        List<Declaration> lacking = worthTakingBack(sites.getDeclarationsList());
+        List<Declaration> lacking = lackingOf(table, trustsRetiredKeys());
         if (!lacking.isEmpty()) {
             found = lacking;
             foundAtRevision = log.declared().revision();
@@ -51,22 +44,43 @@ final class LostDeclarations {
         return !lacking.isEmpty();
     }
 
+    /** Whether it has any that only a retired key has sealed, and no operator trusts that. */
+    boolean needsTrust(TableTerms table) {
+        return !trustsRetiredKeys() && !lackingOf(table, false).containsAll(lackingOf(table, true));
+    }
+
+    private boolean trustsRetiredKeys() {
+        return SettingsEdits.trustsRetiredKeys(host.node().fleet().settings());
+    }
+
+    private List<Declaration> lackingOf(TableTerms table, boolean trustingRetired) {
+        if (table.getDeclarationsCount() == 0 || table.getDeclarationsCount() > MAX_SOURCES) {
+            return List.of();
+        }
+        Budget sites = Budgets.withUplink(
+                Budget.newBuilder()
+                        .addAllDeclarations(table.getDeclarationsList())
+                        .build(),
+                Long.MAX_VALUE);
+        return worthTakingBack(sites.getDeclarationsList(), trustingRetired);
+    }
+
     /** What the site has, as far as it is believed. Empty if the log lacks nothing. */
     List<Declaration> toTakeBack() {
         if (!found.isEmpty() && foundAtRevision != log.declared().revision()) {
-            found = worthTakingBack(found);
+            found = worthTakingBack(found, true); // their seals have counted already
             foundAtRevision = log.declared().revision();
         }
         return found;
     }
 
-    private List<Declaration> worthTakingBack(List<Declaration> sites) {
+    private List<Declaration> worthTakingBack(List<Declaration> sites, boolean trustingRetired) {
         Budget ours = log.declared().asBudget();
         Set<Declaration> known = new HashSet<>(ours.getDeclarationsList());
         Set<String> sources = new HashSet<>();
         List<Declaration> believed = sites.stream()
                 .filter(one -> sources.add(one.getSource()) && one.getSerializedSize() <= MAX_BYTES_EACH)
-                .flatMap(one -> Stream.ofNullable(believed(one, Budgets.find(ours, one.getSource()))))
+                .flatMap(one -> Stream.ofNullable(believed(one, Budgets.find(ours, one.getSource()), trustingRetired)))
                 .toList();
         Budget joined =
                 AdoptedBudget.of(ours, believed, log.awaitedIn(host.node().fleet()));
@@ -75,7 +89,7 @@ final class LostDeclarations {
                 : believed;
     }
 
-    private @Nullable Declaration believed(Declaration sites, @Nullable Declaration ours) {
+    private @Nullable Declaration believed(Declaration sites, @Nullable Declaration ours, boolean trustingRetired) {
         ClusterView fleet = host.node().fleet();
         boolean reporting = log.awaitsClaim(fleet);
         if (reporting && mayLackUnsealed(fleet)) {
@@ -86,8 +100,8 @@ final class LostDeclarations {
             return ours;
         }
         return (log.hasInheritedOwner() && Budgets.isNewer(sites, ours))
-                        || fleet.seals().isGenuine(log.site(), sites, log.sealingKey())
-                        || (reporting && fleet.seals().hasLastingSeal(log.site(), sites))
+                        || fleet.seals().isGenuine(log.site(), sites, trustingRetired)
+                        || (reporting && fleet.seals().hasLastingSeal(log.site(), sites, trustingRetired))
                 ? sites
                 : ours;
     }

@@ -53,7 +53,6 @@ public final class SiteLog {
     private long figureRevision;
     private long grantedGeneration;
     private long openedGeneration;
-    private int sealingKey;
     private @Nullable ClusterView viewed;
     private SiteOrigin origin = SiteOrigin.getDefaultInstance();
 
@@ -71,7 +70,6 @@ public final class SiteLog {
         ports = image.getPorts();
         restoredOpener = image.hasRestoredOpener() ? image.getRestoredOpener() : null;
         figureRevision = image.getFigureRevision();
-        sealingKey = image.getSealingKey();
         openedGeneration = image.getGeneration();
         grantedGeneration = Math.max(openedGeneration, image.getGrantedGeneration());
         history.load(image);
@@ -86,7 +84,6 @@ public final class SiteLog {
                 .setKept(keeper().toMessage())
                 .setBudgetVersion(budgetVersion)
                 .setFigureRevision(figureRevision)
-                .setSealingKey(sealingKey)
                 .setGeneration(openedGeneration)
                 .setGrantedGeneration(grantedGeneration)
                 .addAllDeclared(audit.all())
@@ -185,7 +182,6 @@ public final class SiteLog {
 
     /** Takes any other write. */
     void revise(SiteWrite write, long wallMs) {
-        sealingKey = Math.max(sealingKey, write.getSealingKey());
         Budget before = declared().asBudget();
         Budget after = switch (write.getCallCase()) {
             case DECLARATION -> CallClock.take(before, write.getDeclaration(), write.getGeneration());
@@ -194,16 +190,10 @@ public final class SiteLog {
             case RESEALED ->
                 DeclarationSeals.replaceIn(before, write.getResealed().getDeclarationsList());
             case NORMAL_KBPS -> PlannedBudgets.under(write.getNormalKbps(), before);
-            case SEALING_KEY -> before;
             default -> PlannedBudgets.at(write.getExpireWallMs(), before, write.getGeneration() != 0);
         };
         keeper().revise(declared -> declared.revised(after));
         audit.add(before, after, wallMs);
-    }
-
-    /** The site is known to hold no seal of a retired ticket key below this one. */
-    int sealingKey() {
-        return sealingKey;
     }
 
     /** The generation in which the site has yet to be granted; 0 if it has been. */

@@ -156,14 +156,6 @@ final class SiteRevisions {
         ClusterView fleet = host.node().fleet();
         long keysVersion = fleet.settings().getTicketKeysVersion();
         if (sealedRevision == revision() && sealedKeysVersion == keysVersion) {
-            int pastRetired = fleet.seals().pastRetired();
-            // A site that is away may hold a declaration that the log has lost.
-            if (log.sealingKey() < pastRetired
-                    && canConfirm()
-                    && isInForce(revision())
-                    && lost.toTakeBack().isEmpty()) {
-                queue.addRevision(SiteWrite.newBuilder().setSealingKey(pastRetired));
-            }
             return;
         }
         List<Declaration> copies =

@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.controller.link.AgentLink;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.operator.LastOpener;
 import tv.tiercast.controller.operator.LoadSample;
@@ -129,6 +130,9 @@ public final class StoredSite implements SiteView {
 
     /** Takes a message from an agent, which may or may not be the owner. */
     public void onMessage(MessageOrigin origin, FromSite message) {
+        if (awaitsTrust(origin.link(), message)) {
+            return;
+        }
         if (message.hasPorts()) {
             takeBack(origin, message);
             return;
@@ -151,6 +155,14 @@ public final class StoredSite implements SiteView {
         if (forLeader && origin.link() != null && !host.isLeading()) {
             host.tellLeader(PeerMessage.newBuilder().setPassedOn(message));
         }
+    }
+
+    private boolean awaitsTrust(@Nullable AgentLink link, FromSite message) {
+        boolean doubted = lost.needsTrust(message.getTableTerms());
+        if (doubted && link != null) {
+            link.doubts().add(id());
+        }
+        return doubted || (link != null && link.doubts().cover(id()));
     }
 
     /** Takes what the leader has for an agent that this replica relays for. */

@@ -3,7 +3,6 @@ package tv.tiercast.controller.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -117,30 +116,10 @@ class OffersTest {
     @Test
     void aSiteComesBackUnderARetiredKeyThoughAnOperatorHasAppliedANetwork() {
         Settings lost = SettingsEdits.withConfig(rotated(backedUp), network(3, 5_000, 7_000));
-        Settings applied = SettingsEdits.withConfig(withSiteOf(lost, 0, restored), network(2, 9_000));
+        Settings applied = SettingsEdits.withConfig(withSiteOf(lost, 0, SettingsEdits.trustingRetiredKeys(restored)), network(2, 9_000));
         NetworkConfig taken = withSiteOf(lost, 1, withCatalogOf(lost, applied)).getConfig();
         assertThat(taken.getChannelsCount()).isEqualTo(2);
         assertThat(taken.getSitesList()).extracting(SiteConfig::getUplinkKbps).containsExactly(9_000L, 7_000L);
-    }
-
-    @Test
-    void aRetiredKeyVouchesForNothingNewAndNotForEver() {
-        Settings lost = SettingsEdits.withConfig(rotated(backedUp), network(3, 5_000, 7_000));
-        Settings waiting = rotated(restored);
-        Settings forged = SettingsEdits.withConfig(restored, network(9, 1_000));
-        assertThat(Seals.isGenuine(Seals.catalogOf(forged), withSiteOf(lost, 0, restored), NOW_MS))
-                .isFalse();
-
-        long laterMs = NOW_MS + Duration.ofDays(8).toMillis();
-        SealedCatalog catalog = Seals.catalogOf(SettingsEdits.withConfig(backedUp, network(3, 5_000)));
-        assertThat(Seals.isGenuine(catalog, waiting, laterMs))
-                .as("while a site is awaited")
-                .isTrue();
-        Settings heard = withSiteOf(lost, 0, restored);
-        assertThat(Seals.isGenuine(catalog, heard, laterMs)).isFalse();
-        assertThat(new Offers(false, List.of(), Map.of(1, view(lost).keysOf(1)), List.of())
-                        .addTo(heard, laterMs, random::nextLong))
-                .isEqualTo(heard);
     }
 
     @Test
@@ -201,7 +180,7 @@ class OffersTest {
         Settings taken = withSiteOf(lost, 0, withCatalogOf(lost, restored));
         assertThat(taken.getConfig().getChannelsCount()).isEqualTo(3);
         assertThat(SettingsEdits.ticketKeyIds(taken)).contains(2).doesNotContain(1);
-        assertThat(Seals.isGenuine(Seals.catalogOf(backedUp), lost, NOW_MS))
+        assertThat(Seals.isGenuine(Seals.catalogOf(backedUp), lost))
                 .as("by a cluster that has lost nothing")
                 .isFalse();
     }
@@ -289,12 +268,12 @@ class OffersTest {
     void noSiteCanMakeUpWhatItHandsBack() {
         Settings lost = ruled(SettingsEdits.withConfig(backedUp, network(3, 9_000, 9_000)), 1, Priority.BASIC);
         SealedCatalog catalog = Seals.catalogOf(lost);
-        assertThat(Seals.isGenuine(catalog.toBuilder().setConfig(network(9)).build(), restored, NOW_MS))
+        assertThat(Seals.isGenuine(catalog.toBuilder().setConfig(network(9)).build(), restored))
                 .isFalse();
         SealedCatalog.Builder redated = catalog.toBuilder();
         redated.getConfigBuilder().setVersion(3);
-        assertThat(Seals.isGenuine(redated.build(), restored, NOW_MS)).isFalse();
-        assertThat(Seals.isGenuine(catalog, rotated(backedUp), NOW_MS))
+        assertThat(Seals.isGenuine(redated.build(), restored)).isFalse();
+        assertThat(Seals.isGenuine(catalog, rotated(backedUp)))
                 .as("under a retired key, which may have leaked")
                 .isFalse();
 
@@ -573,7 +552,7 @@ class OffersTest {
     }
 
     private Settings withCatalogOf(Settings lost, Settings settings) {
-        assertThat(Seals.isGenuine(Seals.catalogOf(lost), settings, NOW_MS)).isTrue();
+        assertThat(Seals.isGenuine(Seals.catalogOf(lost), settings)).isTrue();
         return add(new Offers(false, List.of(Seals.catalogOf(lost)), Map.of(), List.of()), settings);
     }
 

@@ -1,6 +1,7 @@
 package tv.tiercast.controller.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.controller.operator.SettingsEdits.trustingRetiredKeys;
 
 import com.google.protobuf.ByteString;
 import java.time.Instant;
@@ -9,8 +10,10 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
+import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.core.lineup.BuiltIn;
 import tv.tiercast.protocol.config.SiteConfig;
+import tv.tiercast.protocol.site.SealedCatalog;
 import tv.tiercast.protocol.ticket.MasterKeys;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.testing.OpenBug;
@@ -31,31 +34,77 @@ class RetiredSealsTest {
     private final Settings forged = SettingsEdits.withOverride(
             SettingsEdits.withConfig(older, older.getConfig()), 0, 9, PriorityOverrides.REVOKED);
 
+    private final Settings lost = SettingsEdits.withOverride(rotated, 0, 7, PriorityOverrides.REVOKED);
+
     @Test
     void withTrustAnOverrideOutlastsTheRestoreOfTooOldABackupAndThenOfTheRightOne() {
-        Settings lost = SettingsEdits.withOverride(rotated, 0, 7, PriorityOverrides.REVOKED);
-        Settings trusting =
-                Generations.restored(rotated).toBuilder().clearKeysAtLoss().build();
+        Settings between = toldOf(lost, trustingRetiredKeys(Generations.restored(older)), NOW_MS);
 
-        Settings last = toldOf(toldOf(lost, Generations.restored(older), NOW_MS), trusting, NOW_MS + 60_000);
+        Settings last = toldOf(between, trustingRetiredKeys(Generations.restored(rotated)), NOW_MS + 60_000);
         assertThat(SettingsEdits.overridesOf(last, 0).viewers()).containsExactly(7L);
     }
 
     @Test
     void aKeyThatTheBackupKnowsAsRetiredSealsNothing() {
-        Settings restored = toldOf(forged, Generations.restored(rotated), NOW_MS);
-
-        assertThat(restored.getOverridesList()).isEmpty();
-        assertThat(Seals.isGenuine(Seals.catalogOf(forged), restored, NOW_MS)).isFalse();
+        assertRefusesTheThief(Generations.restored(rotated));
     }
 
     @Test
     void norDoesOneThatASiteKnowsAsRetired() {
-        Settings restored = toldOf(forged, toldOf(rotated, Generations.restored(older), NOW_MS), NOW_MS);
+        assertRefusesTheThief(toldOf(rotated, Generations.restored(older), NOW_MS));
+    }
+
+    @Test
+    void norDoesItInABackupThatWasTakenWhileASiteHadYetToReport() {
+        Settings waiting = toldOf(rotated, Generations.restored(older), NOW_MS);
+
+        assertRefusesTheThief(Generations.restored(Generations.backedUp(trustingRetiredKeys(waiting))));
+    }
+
+    @Test
+    void aSiteThatKnowsOfTheRetirementStaysUnreportedUntilItIsTrusted() {
+        Settings waiting = toldOf(lost, toldOf(lost, Generations.restored(older), NOW_MS), NOW_MS);
+        assertThat(SiteOrigins.isUnheard(waiting, 0)).isTrue();
+        assertThat(SettingsEdits.ticketKeyIds(waiting)).contains(2).doesNotContain(1);
+
+        Settings taken = toldOf(lost, trustingRetiredKeys(waiting), NOW_MS);
+        assertThat(SiteOrigins.isUnheard(taken, 0)).isFalse();
+        assertThat(SettingsEdits.overridesOf(taken, 0).viewers()).containsExactly(7L);
+    }
+
+    @Test
+    void aTrustedKeyVouchesForNothingThatIsNewerThanTheLoss() {
+        Settings trusting = trustingRetiredKeys(toldOf(lost, Generations.restored(older), NOW_MS));
+        Settings.Builder future = older.toBuilder();
+        future.getConfigBuilder().setVersion(trusting.getGeneration() + 1);
+
+        assertThat(Seals.isGenuine(Seals.catalogOf(older), trusting)).isTrue();
+        assertThat(Seals.isGenuine(Seals.catalogOf(future.build()), trusting)).isFalse();
+    }
+
+    @Test
+    void aRetiredKeyAddsNoLeaveToParkToAGenuineCatalog() {
+        SealedCatalog added = Seals.catalogOf(rotated).toBuilder()
+                .addAllSeals(
+                        Seals.catalogOf(SettingsEdits.allowingParking(older)).getSealsList())
+                .build();
+
+        assertThat(Seals.allowsParking(added, rotated)).isFalse();
+    }
+
+    @Test
+    void aThiefWhoSpeaksBeforeAnySiteHasToldOfTheRetirementIsRefusedToo() {
+        Settings restored = toldOf(rotated, toldOf(forged, Generations.restored(older), NOW_MS), NOW_MS);
 
         OpenBug.breaks(
-                "A key that was retired after the backup can seal a hand-back for a week.",
+                "A key counts until the restored cluster has heard of its retirement.",
                 () -> assertThat(restored.getOverridesList()).isEmpty());
+    }
+
+    private void assertRefusesTheThief(Settings settings) {
+        Settings told = toldOf(forged, settings, NOW_MS);
+        assertThat(told.getOverridesList()).isEmpty();
+        assertThat(Seals.isGenuine(Seals.catalogOf(forged), told)).isFalse();
     }
 
     private static Settings toldOf(Settings lost, Settings settings, long wallMs) {

@@ -1,0 +1,33 @@
+package tv.tiercast.controller.link;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The sites for which one link's agent has handed back something that only a retired ticket key has sealed. Believing it
+ * might admit a forgery, and serving the site would overwrite it, so they wait for an operator. Any thread may call it.
+ */
+public final class SealDoubts {
+    static final String CAUSE = "only a retired ticket key has sealed what the site hands back. Revoke any stolen"
+            + " agent's certificate, and then run 'tiercast access trust-retired-keys'";
+
+    private final Set<Integer> sites = ConcurrentHashMap.newKeySet();
+    private volatile boolean all;
+
+    public void add(int site) {
+        sites.add(site);
+    }
+
+    /** The catalog belongs to all of the agent's sites. */
+    void addAll() {
+        all = true;
+    }
+
+    public boolean cover(int site) {
+        return all || (!sites.isEmpty() && sites.contains(site));
+    }
+
+    boolean exist() {
+        return all || !sites.isEmpty();
+    }
+}
