@@ -132,7 +132,9 @@ public final class OperatorClient implements AutoCloseable {
         if (!SENT_ONCE.contains(endpoint.kind())) {
             return await(hedged(endpoint, request, READING, OperatorClient::hasQuorum));
         }
-        await(hedged(Endpoints.LEADERS, Empty.getDefaultInstance(), READING, OperatorClient::hasQuorum));
+        // A caller who has only a key may not ask for the leaders.
+        Endpoint<Empty, ?> probe = Endpoints.regainsAccess(endpoint) ? Endpoints.REVOCATIONS : Endpoints.LEADERS;
+        await(hedged(probe, Empty.getDefaultInstance(), READING, OperatorClient::hasQuorum));
         try {
             return controllers.get(preferred).call(endpoint, request, LONG_TIMEOUT_MS);
         } catch (Connection.Unavailable e) {

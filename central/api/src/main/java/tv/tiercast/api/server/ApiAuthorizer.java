@@ -1,7 +1,5 @@
 package tv.tiercast.api.server;
 
-import tv.tiercast.api.service.AuditLog;
-import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -10,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.Access;
 import tv.tiercast.api.model.TokenHash;
 import tv.tiercast.api.service.ApiException;
+import tv.tiercast.api.service.AuditLog;
 import tv.tiercast.api.wire.BearerTokens;
 import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.api.wire.JsonWriter;

@@ -133,8 +133,9 @@ public final class AuditLog {
     /** Since the call was admitted, its caller may have given up, or a revocation may have got in first. */
     private static Settings requireCaller(String who, Settings settings) {
         Caller.requireWaiting();
-        if (!who.equals(KEY_HOLDER) && Backend.accessOf(settings).getTokensList().stream()
-                .noneMatch(token -> token.getName().equals(who))) {
+        if (!who.equals(KEY_HOLDER)
+                && Backend.accessOf(settings).getTokensList().stream()
+                        .noneMatch(token -> token.getName().equals(who))) {
             throw ApiException.revokedToken();
         }
         return settings;

@@ -1,16 +1,16 @@
 package tv.tiercast.api.server;
 
-import tv.tiercast.api.service.AuditLog;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tv.tiercast.api.model.Backup;
+import tv.tiercast.api.service.AuditLog;
 import tv.tiercast.api.setup.ClusterInit;
 import tv.tiercast.api.setup.RestoreChoices;
 import tv.tiercast.api.wire.BearerTokens;

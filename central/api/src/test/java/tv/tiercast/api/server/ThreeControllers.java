@@ -1,7 +1,5 @@
 package tv.tiercast.api.server;
 
-import tv.tiercast.runtime.Platform;
-import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -22,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -40,6 +39,7 @@ import tv.tiercast.replication.ClusterSettings;
 import tv.tiercast.replication.Member;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.LinkGuard;
+import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.keys.Credentials;
 import tv.tiercast.runtime.keys.Permit;
 import tv.tiercast.runtime.real.RealPlatform;
@@ -99,7 +99,11 @@ final class ThreeControllers implements AutoCloseable {
     }
 
     /** The same for some of them, whose platforms may be altered. It does not wait until they are ready. */
-    void start(Path folder, List<Member> some, BiConsumer<Integer, Path> prepare, BiFunction<Integer, Platform, Platform> alter)
+    void start(
+            Path folder,
+            List<Member> some,
+            BiConsumer<Integer, Path> prepare,
+            BiFunction<Integer, Platform, Platform> alter)
             throws InterruptedException {
         close();
         servers.clear();

@@ -20,7 +20,8 @@ class TicketDatesTest {
             cluster.start(
                     folder, cluster.members.subList(0, 2), (id, data) -> {}, (id, real) -> id == 0 ? slow(real) : real);
             // Two that have both restarted serve nothing until the third answers or is given up.
-            ThreeControllers.await(() -> cluster.call("POST", "/v1/controllers/2/gone", "{}").status() == 200);
+            ThreeControllers.await(
+                    () -> cluster.call("POST", "/v1/controllers/2/gone", "{}").status() == 200);
 
             ThreeControllers.await(() -> {
                 ThreeControllers.Response answer = cluster.call("POST", "/v1/tickets", REQUEST);
@@ -29,7 +30,8 @@ class TicketDatesTest {
             });
 
             slowByMs.set(0);
-            ThreeControllers.await(() -> cluster.call("POST", "/v1/tickets", REQUEST).status() == 200);
+            ThreeControllers.await(
+                    () -> cluster.call("POST", "/v1/tickets", REQUEST).status() == 200);
         }
     }
 

@@ -55,7 +55,8 @@ class RestoredTokensTest {
     void theSitesAreToldOfATokenThatARestoreLeavesOut() {
         Settings first = RestoredAccess.of(with(FIRST, SECOND), 1, List.of("second"), List.of());
 
-        assertThat(names(restore(with(FIRST, SECOND), Set.copyOf(first.getRevokedTokensList())))).containsExactly("first");
+        assertThat(names(restore(with(FIRST, SECOND), Set.copyOf(first.getRevokedTokensList()))))
+                .containsExactly("first");
     }
 
     /** A key then grants another, as {@code RestoredClusterTest} shows. */

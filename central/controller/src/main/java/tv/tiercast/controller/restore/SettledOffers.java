@@ -17,7 +17,8 @@ final class SettledOffers {
 
     void add(int site, SiteKeys offer) {
         if (!has(site, offer)) {
-            bySite.computeIfAbsent(site, unused -> EvictingQueue.create(MOST_FOR_A_SITE)).add(hashOf(offer));
+            bySite.computeIfAbsent(site, unused -> EvictingQueue.create(MOST_FOR_A_SITE))
+                    .add(hashOf(offer));
         }
     }
 

@@ -116,7 +116,8 @@ class OffersTest {
     @Test
     void aSiteComesBackUnderARetiredKeyThoughAnOperatorHasAppliedANetwork() {
         Settings lost = SettingsEdits.withConfig(rotated(backedUp), network(3, 5_000, 7_000));
-        Settings applied = SettingsEdits.withConfig(withSiteOf(lost, 0, SettingsEdits.trustingRetiredKeys(restored)), network(2, 9_000));
+        Settings applied = SettingsEdits.withConfig(
+                withSiteOf(lost, 0, SettingsEdits.trustingRetiredKeys(restored)), network(2, 9_000));
         NetworkConfig taken = withSiteOf(lost, 1, withCatalogOf(lost, applied)).getConfig();
         assertThat(taken.getChannelsCount()).isEqualTo(2);
         assertThat(taken.getSitesList()).extracting(SiteConfig::getUplinkKbps).containsExactly(9_000L, 7_000L);
