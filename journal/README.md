@@ -266,3 +266,4 @@ Read these first. They shaped the product most.
 - [fuzzing-ordinary-sites](fuzzing-ordinary-sites.md): Fuzzing ordinary sites.
 - [paced-links](paced-links.md): Paced links.
 - [cost-of-the-first-corrections](cost-of-the-first-corrections.md): What they cost a cut and a join.
+- [planting-restore-bugs](planting-restore-bugs.md): Planting bugs in the restore and the history.

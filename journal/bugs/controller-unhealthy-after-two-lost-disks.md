@@ -17,3 +17,5 @@
 - With the mend of the port taken out, and a pause of 20 ms after each bind, no controller crashed in one run.
 
 That run did fail with the same message, since I had cut the wait to 30 s and two clusters shared three crowded cores. All three controllers voted, and none had its API up. So a start that was merely starved is a second candidate.
+
+**A third attempt.** I played the start 78 times on two crowded cores, in random orders, with thread dumps ready. All three controllers answered each time, after 8.5 to 17.6 s. A second reading found no wait for a quorum, and an `Error` on the API's thread stops the process. Nothing proves the cause, so the row stays.

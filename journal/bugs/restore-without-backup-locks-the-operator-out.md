@@ -12,4 +12,4 @@ The same happens with any backup from before the operator's token was replaced.
 
 **Options that lost,** on reading. Sparing that token after a restore too lets its thief in, and does not help an operator who no longer has it. Restoring the profiles of the key folder would need all founders' folders to be alike.
 
-**Tests.** `RestoredClusterTest.aKeyGrantsATokenOnceARestoreHasLostThoseThatTheOperatorHas` replaces the expected failure, which asked for a revoked token to stay. It failed at first, since the audit log checks the caller again. `tools/limits/restore-after-keys-and-tokens-were-replaced.py` plays it on real processes.
+**Tests.** `RestoredClusterTest.aKeyGrantsATokenOnceARestoreHasLostThoseThatTheOperatorHas` replaces the expected failure, which asked for a revoked token to stay. It failed at first, since the audit log checks the caller again. `tools/limits/restore-after-keys-and-tokens-were-replaced.py` plays it on real processes. It showed that the command still failed, since it first asked for the leaders with the lost token.

@@ -13,3 +13,5 @@
 **Cost.** Nine bytes a second to each peer. Two controllers that have both restarted, and are over 5 s apart, issue no ticket until the third returns or a clock is set.
 
 **Tests.** `ClusterClockTest.aControllerThatStartsBesideOnePeerGoesByTheTimeLastAgreed` replaces the expected failure, whose peer sent no agreed time. Two more there cover a pause and a common start.
+
+**The 503 is right.** Either clock may be the wrong one, and a wrong date decides a viewer's priority. It is also rare: in `TicketDatesTest`, the two did not become ready within two minutes until the third was given up. That test shows the refusal, and its end once a clock is set. It fails with the wait taken out.
