@@ -129,7 +129,7 @@ With a link for each agent, controllers of four cores are nearly full even in ca
 
 **Nine controllers did not scale.** Of 240 sites' cuts, 171 went unanswered, and 68,229 appends were repeated. Yet the controllers used a third of their cores, and the sites 1.2 of 14.
 I suspected their one disk, and ran it again at `cfaf4f3d` with the data in memory. That run met its time limit after 15 s of measuring, with the same cores: 6.9, 8.5 and 5.4. So it is probably not the disk.
-I do not know whether the product or the synthetic sites are at fault. Real agents with `controllers: 9` would tell.
+I do not know whether the product or the synthetic sites are at fault. Real agents with `controllers: 9` would tell. [The script was at fault](bugs/nine-controllers-trial-starved-its-sites.md).
 
 ## Against 0.5.0 again, at `cfaf4f3d`
 

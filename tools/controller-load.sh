@@ -67,7 +67,7 @@ sleep 7
 
 # shellcheck disable=SC2086 # the extra options are a list of words
 TIERCAST_JAVA_OPTS="-XX:-UseParallelGC -XX:+UseZGC -Xms${SITE_HEAP:-6g} -Xmx${SITE_HEAP:-6g} ${SITE_OPTS:-} -XX:+AlwaysPreTouch" \
-  pinned 3 synthetic play "$scenario" --keys "$out/keys/sites" --cluster "$out/keys/cluster.json" --settle-s 12 ${PLAY_OPTS:-} \
+  pinned "$count" synthetic play "$scenario" --keys "$out/keys/sites" --cluster "$out/keys/cluster.json" --settle-s 12 ${PLAY_OPTS:-} \
   "${listeners[@]}" > "$out/figures.json" 2> "$out/sites.log" &
 sites=$!
 await() { until grep -qs "$1" "$out/sites.log"; do kill -0 $sites; sleep 0.1; done; }
