@@ -65,3 +65,8 @@ That passed eight starts, but a longer trial caught the governor itself at its f
 - A node that is given Shenandoah takes no real-time priority, and says so.
 - A loop's queues never make its reader wait for a writer.
 - The units have `LimitRTTIME=5s`. Should some other spin outlast the governor, the kernel ends the node and systemd starts it again. We had rejected that limit because it kills, but a hung node is worse. It was not tried under systemd.
+
+## Why the half second is no known issue
+
+To every other node such a spin is a pause, under which the promises hold, and it is well short of the 2 s in which an answer is due. What was missing was a test of the bound on a real thread.
+`RealLoopTest.aThreadThatSpinsLosesItsRealTimePriorityLongBeforeAnAnswerIsDue` spins as a lane and as a pulse under the real governor, and allows 1 s of CPU. No code changed, so it was not seen failing. `LimitRTTIME` is still untried under systemd.

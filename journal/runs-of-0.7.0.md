@@ -160,3 +160,19 @@ The manual has these runs. The evening was cut short at 45 s, so it lacks the re
 | Datagrams that its viewers' sockets dropped | 58,843; 56,307; 63,111 | 106,025; 46,840; 70,686 |
 
 Those drops probably explain why the evening's last viewers hear of the cut a second after the uplinks fit, under both releases.
+
+## Promises on five cores, at `0056c255`
+
+All processes shared five cores of a busy virtual machine, with their data in memory, as `tiercast run SCENARIO --sites N --seed S`. Three seeds of each scenario were planned, and these four runs are all that there was time for.
+
+| Scenario | Sites; viewers | Seed | Broken promises | Refused for overload | Joins' p99, ms | The lab's lag at p99, ms | Verdict |
+|---|---|---|---|---|---|---|---|
+| `short-evening` | 90; 58,672 | 910001 | 0 | 0 | 4,833 | 4,608 | No pass: 2.3% of reports unread |
+| `short-evening` | 60; 39,956 | 910002 | 0 | 0 | 170 | 346 | Pass |
+| `restarts` | 60; 40,973 | 910011 | 0 | 0 | 1,090 | 14 | Pass |
+| `mass-wake` | 60; 35,305 | 910021 | 0 | 0 | 7,803 | 2,273 | No pass: 5.9% of reports unread |
+
+In both runs that did not pass, the lab itself ran seconds late, so five cores do not carry those sizes. Simulations also ran beside the start of the wake.
+
+I looked for [the lowering out of turn at full size](the-chain-at-full-size.md) in the simulator, with three sites of 667 viewers at half of their need, of whom 80% changed channel. Five faults of the controllers had two seeds each: syncs of 4 s, spells of 1.2 s syncs, and a twentieth of a core with stops, with paused leaders, or with killed leaders.
+Requests waited up to 24 s, and no run had a finding, even when the checker was told of no fault. One is now in `OverloadedControllersTest`. That does not clear the full size, whose histories I did not have, so the known issue stays. Starved agents under the checker are the next thing to try.

@@ -16,3 +16,13 @@ At 125,000 viewers those cores are too few, and the kernel drops requests with o
 **Test.** `DatagramBacklogTest`.
 
 **Cost.** While datagrams are overdue, a cut can wait 50 ms for the lane, in place of 5.
+
+## At 125,000 viewers it is open
+
+The `load` fixer, a model, played the tester's burst with the lane's thread pinned to one core, beside no, one and three busy loops. [The manual](../../docs/performance.md#sizing-a-lane) has the figures. `net.core.rmem_max` was 4 MiB, a quarter of what the manual asks for.
+With a whole core the lane decided about 5,000 requests a second, with half about 1,200, and with a quarter mostly under 100. The kernel then dropped datagrams from both sockets. Once the loops had ended, the lane caught up in 17 to 22 s, and after the quarter in 44 s.
+
+- **The wait.** The backlog is bounded by a count and not by time, and nothing answers a request more cheaply when it is long. `DatagramBacklogTest` shows that as an expected failure.
+- **The order of refusals.** At half a core, 481 of 46,609 refusals were of `critical` viewers, who were 2% of the audience. That is not traced. One lead is `MissedRides`, which refuses whatever the priority. Another is that a site's next 128 requests are planned in their order of arrival.
+
+**No fix was tried,** for lack of time. Reading no reports while requests are overdue would free the CPU, but would leave every viewer unmeasured.

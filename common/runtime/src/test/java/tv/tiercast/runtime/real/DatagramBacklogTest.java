@@ -6,6 +6,7 @@ import com.google.common.reflect.Reflection;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.testing.OpenBug;
 import tv.tiercast.runtime.Loop;
 
 class DatagramBacklogTest {
@@ -33,15 +34,26 @@ class DatagramBacklogTest {
 
     @Test
     void otherWorkCannotMakeADatagramWaitOverHalfASecondIfTheLoopCouldKeepUp() {
-        long betweenNanos = 2 * HANDLING_NANOS;
+        receiveEvery(2 * HANDLING_NANOS);
+        assertThat(longestWaitNanos).isBetween(MS, 500 * MS);
+    }
+
+    @Test
+    void aDatagramIsHandledInTimeThoughTheyComeTooFastForTheLoop() {
+        receiveEvery(HANDLING_NANOS);
+        OpenBug.breaks(
+                "A lane that is short of CPU leaves requests unanswered.",
+                () -> assertThat(longestWaitNanos).isLessThan(1_250 * MS)); // "pending" follows within 750 ms
+    }
+
+    private void receiveEvery(long betweenNanos) {
         for (int sent = 0; nowNanos < 10_000 * MS; ) {
             nowNanos += 30 * MS; // for planning and reports
-            for (; sent * betweenNanos < nowNanos; sent++) {
+            for (long untilNanos = nowNanos; sent * betweenNanos < untilNanos; sent++) {
                 backlog.add(new Datagram(sent, sent * betweenNanos));
             }
             timers.remove().run();
         }
-        assertThat(longestWaitNanos).isBetween(MS, 500 * MS);
     }
 
     @Test

@@ -12,6 +12,9 @@ import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tv.tiercast.runtime.Urgency;
 
 class RealLoopTest {
     private static final int TASKS_IN_A_ROW = 200;
@@ -46,6 +49,37 @@ class RealLoopTest {
 
             assertThat(longestNanos.get()).isLessThan(MILLISECONDS.toNanos(300));
         }
+    }
+
+    /** The JVM has waits of its own that spin. Only the thread's CPU time is judged. */
+    @ParameterizedTest
+    @EnumSource(names = {"SERVING", "PULSE"})
+    void aThreadThatSpinsLosesItsRealTimePriorityLongBeforeAnAnswerIsDue(Urgency urgency) throws Exception {
+        assumeTrue(Transport.EPOLL);
+        try (RealPlatform platform = RealPlatform.withoutLinks()) {
+            UrgentThreads urgent = new UrgentThreads(platform.newLoop("governor"), 1);
+            FutureTask<Long> spun = new FutureTask<>(() -> {
+                ThreadScheduling own = new ThreadScheduling(1);
+                boolean privileged = own.setRealTime(true) && own.setRealTime(false) && !own.isNiced();
+                urgent.enrol(urgency);
+                while (privileged && !isRealTime()) { // without the privilege, the test is an easy one
+                    Thread.sleep(50);
+                }
+                long beforeNanos = own.cpuNanos();
+                while (isRealTime() && own.cpuNanos() - beforeNanos < SECONDS.toNanos(2)) {
+                    Thread.onSpinWait();
+                }
+                return own.cpuNanos() - beforeNanos;
+            });
+            new Thread(spun, "spinner").start();
+
+            assertThat(spun.get(60, SECONDS)).isLessThan(SECONDS.toNanos(1));
+        }
+    }
+
+    private static boolean isRealTime() throws Exception {
+        int policyField = 40;
+        return !Files.readString(Path.of("/proc/thread-self/stat")).split(" ", -1)[policyField].equals("0");
     }
 
     private static ThreadScheduling onLastCore() throws Exception {
