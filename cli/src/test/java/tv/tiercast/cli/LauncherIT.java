@@ -70,6 +70,28 @@ class LauncherIT {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {30, 31})
+    void anAgentWithOverThirtySitesTakesTheCollectorThatNeverStopsItForLong(int sites) throws Exception {
+        try (Distribution tiercast = new Distribution(home)) {
+            tiercast.run("keys", "create", "keys", "--controller=127.0.0.1:1");
+            tiercast.run("keys", "enrol", "keys", "agent", "agent", "--sites=1-" + sites);
+            Distribution.Command agent = tiercast.startProgram(List.of(
+                    "env",
+                    "TIERCAST_JAVA_OPTS=-Xlog:gc -Xmx200m -Dtiercast.noRehearsals=true",
+                    Distribution.LAUNCHER.toString(),
+                    "agent",
+                    "--keys=keys/agent",
+                    "--controller=127.0.0.1:2",
+                    "--forwarder=127.0.0.1:3",
+                    "--listen=127.0.0.1:0"));
+
+            agent.says("viewers at");
+            assertThat(agent.all().contains("Using The Z Garbage Collector")).isEqualTo(sites > 30);
+            assertThat(agent.process().info().command().orElseThrow()).endsWith("java");
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"controller", "agent", "forwarder"})
     void aNodesHeapFollowsItsContainerAndItsOperator(String node) throws Exception {
         assertThat(heapLimitMib("TIERCAST_JAVA_OPTS=-XX:MaxRAM=64g", node))

@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -105,6 +106,8 @@ public final class AgentCommand implements Runnable {
         }
         AgentFile file = config != null ? AgentFile.read(config) : fromFlags();
         file.requireSafeWeb();
+        LargeNodeOptions.takeIfNeeded(
+                sitesOf(file).count(), spec.root().commandLine().getParseResult().originalArgs());
         Credentials credentials = Credentials.load(file.keys());
         checkCertificate(credentials.identity(), file);
         CompletableFuture<Object> failed = new CompletableFuture<>();
@@ -156,9 +159,12 @@ public final class AgentCommand implements Runnable {
         return new AgentFile(keys, new AgentSettings(controllers, List.of(lane), role), web ? tls.settings() : null);
     }
 
+    private static IntStream sitesOf(AgentFile file) {
+        return file.settings().lanes().stream().flatMapToInt(lane -> lane.sites().stream());
+    }
+
     private static void checkCertificate(Identity identity, AgentFile file) {
-        file.settings().lanes().stream()
-                .flatMapToInt(lane -> lane.sites().stream())
+        sitesOf(file)
                 .filter(site -> !identity.is(Identity.Role.AGENT, site))
                 .findFirst()
                 .ifPresent(site -> {
