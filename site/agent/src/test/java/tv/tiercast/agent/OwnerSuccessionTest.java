@@ -5,7 +5,10 @@ import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.viewer.Identify;
@@ -163,6 +166,46 @@ class OwnerSuccessionTest {
         rig.forwarder.kill();
         rig.run(4_000);
         assertThat(viewer.tune(6).getReason()).isEqualTo(Reason.CUT_OFF);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRequestIsAnsweredInTimeThoughTheOwnerFailsWithTheForwarder(boolean silently) {
+        Consumer<Machine> fail = silently ? Machine::pause : Machine::kill;
+        fail.accept(rig.forwarder);
+        rig.run(50);
+        fail.accept(rig.agent);
+        viewer.answers.clear();
+
+        viewer.ask(6);
+        rig.await("an answer", 2_000, () -> !viewer.answers.isEmpty());
+        assertThat(viewer.settled).as("the owner may have had it").isNull();
+        Player newcomer = rig.player(2);
+        newcomer.others = List.of(SECOND.resolve());
+        assertThat(newcomer.tune(5).getReason()).isEqualTo(Reason.FORWARDER_DOWN);
+    }
+
+    @Test
+    void noViewerLeavesAnOwnerThatOnlyWaitsForItsForwarder() {
+        rig.forwarder.kill();
+        viewer.ask(6);
+        for (int looks = 0; looks < 100; looks++) {
+            rig.run(30);
+            assertThat(viewer.agent).isEqualTo(AgentRig.AGENT.resolve());
+        }
+    }
+
+    @Test
+    void aStandbyThatAloneLacksTheForwarderSendsItsGuestBack() {
+        rig.world.network().partition(second, rig.forwarder);
+        rig.run(5_000);
+        var loss = rig.world.network().partition(rig.homes, rig.agent);
+        viewer.ask(6);
+        rig.await("the standby's answer", 2_000, () -> viewer.agent.equals(SECOND.resolve()));
+        loss.heal();
+
+        assertThat(viewer.outcome(4_000).getOutcome()).isEqualTo(ADMITTED);
+        assertThat(viewer.agent).isEqualTo(AgentRig.AGENT.resolve());
     }
 
     /** The scripted controllers would go on counting an agent's time without hearing it. */

@@ -26,6 +26,7 @@ public final class Hearing {
     private boolean cutOff;
     private boolean surelyCutOff;
     private boolean unheard;
+    private boolean missesForwarder;
 
     /** Call it every few milliseconds. */
     public void look(ShardRoute shard, ForwarderLink forwarder, long nowMs) {
@@ -45,6 +46,7 @@ public final class Hearing {
         if (nowMs - Math.min(lookedMs, forwarder.heardMs()) >= FORWARDER_GAP_MS) {
             forwarderSinceMs = nowMs;
         }
+        missesForwarder = nowMs - forwarder.heardMs() >= FORWARDER_GAP_MS && !forwarder.clock.catchingUp(nowMs);
         lookedMs = nowMs;
     }
 
@@ -85,6 +87,11 @@ public final class Hearing {
     /** For how long controllers have said, without a gap, that the site's shard is served. */
     public long servedForMs() {
         return lookedMs - servedSinceMs;
+    }
+
+    /** Whether the last look found the forwarder silent for too long. */
+    public boolean missesForwarder() {
+        return missesForwarder;
     }
 
     /** Since when the forwarder has spoken without a gap. */

@@ -348,7 +348,14 @@ final class OwnerFailureDetector implements AgentAddresses {
 
     @Override
     public boolean isBlind() {
-        return !ownership.owned() && hearing.isCutOff() && (colleagues == null || ownerElsewhere) && !passedOver;
+        return !ownership.owned()
+                && !passedOver
+                && (colleagues == null || hearing.missesForwarder() || (ownerElsewhere && isCutOff()));
+    }
+
+    @Override
+    public boolean isCutOff() {
+        return hearing.isCutOff();
     }
 
     @Override

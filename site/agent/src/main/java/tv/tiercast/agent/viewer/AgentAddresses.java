@@ -27,8 +27,11 @@ public interface AgentAddresses {
     /** Whether the owner has failed and the site cannot be granted to us, so that only we can answer its viewers. */
     boolean standsIn(long nowMs);
 
-    /** Whether we are next in line, but have neither a controller nor a forwarder to tell us if the owner has failed. */
+    /** Whether we are next in line, but no forwarder would tell us if the owner failed. */
     boolean isBlind();
+
+    /** Whether we hear no controller, or none hears us. */
+    boolean isCutOff();
 
     /** Whether we hear neither the forwarder nor a controller. */
     boolean isAlone();

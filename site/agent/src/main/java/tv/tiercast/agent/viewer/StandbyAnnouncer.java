@@ -37,6 +37,8 @@ final class StandbyAnnouncer {
     private static final long WAITING_CALL_MS = 100;
 
     private static final long WAITING_MS = 2_000;
+    /** An owner that runs says "pending" before a viewer has gone on saying for this long that it waits. */
+    private static final long UNANSWERED_MS = 600;
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -184,6 +186,7 @@ final class StandbyAnnouncer {
     /** @param clockId that of the viewer's agent; 0 if it names none */
     ToViewer answer(@Nullable Session session, long clockId, CheckIn checkIn, long nowMs) {
         if (session != null && checkIn.getWaiting()) {
+            session.waitingSinceMs = waiting.containsKey(session) ? session.waitingSinceMs : nowMs;
             waiting.putAndMoveToLast(session, nowMs);
         }
         Redirect toUs = agents.toUs();
@@ -193,8 +196,14 @@ final class StandbyAnnouncer {
             return call(session, toUs, nowMs).build();
         }
         boolean guest = checkIn.getWaiting() && isGuest(session, nowMs);
+        boolean standsIn = guest || agents.standsIn(nowMs);
+        // A viewer soon stops saying that it waits, once we have answered. A new id has it check in with its next retry.
+        boolean askAgain = !standsIn && agents.isBlind() && !agents.isCutOff() && waiting.containsKey(session);
         ToViewer.Builder answer = ToViewer.newBuilder()
-                .setStandby(agents.self().setNonce(checkIn.getNonce()).setStandsIn(guest || agents.standsIn(nowMs)));
+                .setStandby(
+                        askAgain
+                                ? agents.self().setId(nowMs)
+                                : agents.self().setNonce(checkIn.getNonce()).setStandsIn(standsIn));
         if (session != null && session.lostToOwner && !announcer.isLeftOut(session)) {
             answer.setAssignment(session.assignment());
         }
@@ -207,12 +216,20 @@ final class StandbyAnnouncer {
      * The owner may be well, so nobody else is called, and this one is soon sent back.
      */
     boolean isGuest(@Nullable Session session, long nowMs) {
-        return agents.isBlind() && waiting.containsKey(session) && nowMs - waiting.getLong(session) <= WAITING_MS;
+        if (session == null || !agents.isBlind() || !waiting.containsKey(session)) {
+            return false;
+        }
+        // At a site that is cut off the owner could only refuse it too, so there is nothing to wait for.
+        long saidMs = waiting.getLong(session);
+        return nowMs - saidMs <= WAITING_MS && (agents.isCutOff() || saidMs - session.waitingSinceMs >= UNANSWERED_MS);
     }
 
     /** Whether {@link #answer} would only name this agent. */
     boolean answersAsStandby(long clockId, long nowMs) {
-        return agents.toUs() == null && !agents.standsIn(nowMs) && redirectFrom(clockId) == null;
+        return agents.toUs() == null
+                && !agents.standsIn(nowMs)
+                && redirectFrom(clockId) == null
+                && (waiting.isEmpty() || !agents.isBlind());
     }
 
     /** For a viewer that is still with a replaced agent. The owner cannot call it if they have never met. */
