@@ -107,7 +107,8 @@ public final class AgentCommand implements Runnable {
         AgentFile file = config != null ? AgentFile.read(config) : fromFlags();
         file.requireSafeWeb();
         LargeNodeOptions.takeIfNeeded(
-                sitesOf(file).count(), spec.root().commandLine().getParseResult().originalArgs());
+                sitesOf(file).count(),
+                spec.root().commandLine().getParseResult().originalArgs());
         Credentials credentials = Credentials.load(file.keys());
         checkCertificate(credentials.identity(), file);
         CompletableFuture<Object> failed = new CompletableFuture<>();

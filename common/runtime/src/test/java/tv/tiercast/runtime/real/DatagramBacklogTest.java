@@ -6,8 +6,8 @@ import com.google.common.reflect.Reflection;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
-import tv.tiercast.testing.OpenBug;
 import tv.tiercast.runtime.Loop;
+import tv.tiercast.testing.OpenBug;
 
 class DatagramBacklogTest {
     private static final long MS = 1_000_000;

@@ -79,7 +79,9 @@ class RealLoopTest {
 
     private static boolean isRealTime() throws Exception {
         int policyField = 40;
-        return !Files.readString(Path.of("/proc/thread-self/stat")).split(" ", -1)[policyField].equals("0");
+        return !Files.readString(Path.of("/proc/thread-self/stat"))
+                .split(" ", -1)[policyField]
+                .equals("0");
     }
 
     private static ThreadScheduling onLastCore() throws Exception {

@@ -72,6 +72,7 @@ public final class Session extends SessionRow {
     long checkInHeardMs;
     /** When its check-ins began to say that its agent does not answer. */
     long waitingSinceMs;
+
     long passedReportMs;
 
     /** The agent that it may still be writing to, if it has not been heard since a takeover. */

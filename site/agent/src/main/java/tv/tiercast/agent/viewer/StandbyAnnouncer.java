@@ -197,7 +197,8 @@ final class StandbyAnnouncer {
         }
         boolean guest = checkIn.getWaiting() && isGuest(session, nowMs);
         boolean standsIn = guest || agents.standsIn(nowMs);
-        // A viewer soon stops saying that it waits, once we have answered. A new id has it check in with its next retry.
+        // A viewer soon stops saying that it waits, once we have answered. A new id has it check in with its next
+        // retry.
         boolean askAgain = !standsIn && agents.isBlind() && !agents.isCutOff() && waiting.containsKey(session);
         ToViewer.Builder answer = ToViewer.newBuilder()
                 .setStandby(
