@@ -33,7 +33,8 @@ def grow(c: Cluster) -> None:
 def lost(c: Cluster, seconds: float) -> tuple[int, list[int], list[int]]:
     """How much controller 0 confirms in this time, and the budgets and revocations of those that controller 1 lacks."""
     budgets: dict[int, int] = {}
-    viewers, end = [], now() + seconds
+    viewers: list[int] = []
+    end = now() + seconds
     while now() < end and not (len(budgets) == SITES and viewers):
         kbps = next(RATES)
         answer = c.ask("budgets", {"source": "noc", "budgets": [{"sites": "all", "kbps": kbps}]})[1]

@@ -106,6 +106,7 @@ class AcceptedChangesTest {
         send(Endpoints.TOKEN_REVOKE, "", "t" + random.nextInt(round + 1));
         send(Endpoints.TICKET_KEY_ADD, "");
         send(Endpoints.TICKET_KEY_RETIRE, "", number());
+        send(Endpoints.RETIRED_KEYS_TRUST, "");
         send(Endpoints.PRIORITY_SET, "{'revoked': true}", "1", number());
         send(Endpoints.PRIORITY_CLEAR, "", "1", number());
         changeTiers();
