@@ -49,7 +49,7 @@ final class HeadEnd {
     private final ByteBuffer datagram = ByteBuffer.allocateDirect(PaddedStream.MOST_BYTES);
     private final NetworkInterface feed;
 
-    /** @param lagFile gets a line whenever it runs late, which sends a burst that a short queue may not hold */
+    /** @param lagFile gets a line whenever it runs late */
     HeadEnd(Clips clips, Path lagFile) throws IOException {
         this.lagFile = Files.writeString(lagFile, "");
         this.clips = clips;
@@ -87,10 +87,11 @@ final class HeadEnd {
     /** Never returns. */
     void play() {
         try {
+            PlayClock clock = new PlayClock();
             long lastUs = nowUs();
             while (true) {
                 long beganUs = nowUs();
-                turn(beganUs - startUs);
+                turn(clock.advanceTo(beganUs - startUs));
                 long lagUs = nowUs() - lastUs;
                 if (lagUs > NOTED_LAG_US) {
                     Files.writeString(lagFile, beganUs + "," + lagUs + "\n", StandardOpenOption.APPEND);

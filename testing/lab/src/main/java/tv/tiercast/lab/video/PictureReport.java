@@ -36,8 +36,6 @@ public final class PictureReport {
     /** The last frames of the window may not have reached the recordings. */
     private static final long END_MARGIN_US = 500_000;
 
-    private static final long BURST_US = Shaper.QUEUE_MS * 1_000L;
-
     private final Map<Kind, DoubleSummaryStatistics> damageS = new EnumMap<>(Kind.class);
     private final DoubleSummaryStatistics lastPacketMs = new DoubleSummaryStatistics();
     private final List<String> strips = new ArrayList<>();
@@ -109,10 +107,6 @@ public final class PictureReport {
         lines.add(row("From a cut to its last packet, in ms", lastPacketMs));
         lines.add(String.format(
                 Locale.ROOT, "%-55s %8d", "The head-end ran late by at most, in ms", headEndLagUs / 1_000));
-        if (headEndLagUs > BURST_US) {
-            lines.add(
-                    "That is longer than the uplink's queue, so some damage may be this machine's and not Tiercast's.");
-        }
         return String.join("\n", lines) + "\n";
     }
 
