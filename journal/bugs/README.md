@@ -290,6 +290,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [paused-owner-jumps-the-line](paused-owner-jumps-the-line.md): A replaced owner went to the head of the standbys' line.
 - [pending-budget-hides-budget-in-force](pending-budget-hides-budget-in-force.md): A pending budget hid the one in force from a stale standby.
 - [phone-opens-a-group-beside-its-mates](phone-opens-a-group-beside-its-mates.md): A basic phone on a critical TV's channel lowered that TV for good.
+- [phone-takes-channel-back-from-other-player](phone-takes-channel-back-from-other-player.md): A phone that had been refused a channel undid another player's admission to it.
 - [phones-leave-is-refused](phones-leave-is-refused.md): After a relay's takeover, a phone's leave was refused.
 - [plan-switches-codecs](plan-switches-codecs.md): `tiercast plan` let every device switch codec.
 - [planned-share-of-an-old-uplink](planned-share-of-an-old-uplink.md): Planned work at 100% parked viewers once the uplink had been enlarged.

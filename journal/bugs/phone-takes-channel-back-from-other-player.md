@@ -1,9 +1,13 @@
 # A phone takes the channel back from another player, and then ends its session
 
-**Found by** the tester `players`, a model, as players-4. This is its report. **The bug is open, and CI has no test of it.** Its script is in `journal/unlanded/players`.
+**Found by** the tester `players`, a model, as players-4, with no fault. A phone on channel 1 tried 2, was refused, and went back. The viewer's TV then tuned 2. The relay tuned back to 1 at once, and ended the session when the phone closed.
 
-- **Harm:** lost data (the TV's admitted tune is undone at once, and its session is ended when the phone closes).
-- **Promise:** boxes.md, "The stream ends at once if another player changes the viewer's channel"; V5.
-- **Takes:** no fault. The phone on channel 1 tries 2, is refused, and goes back. The viewer's TV then tunes 2.
-- **Cause:** `ProxyViewer.asked` keeps the refused channel, so `onAssignment` takes the TV's move for its own, and does not set `replaced`.
-- **Script:** `phone-takes-channel-back-from-other-player.py`
+**Cause.** `ProxyViewer.asked` was the channel of the last request, whatever had become of it. So `onAssignment` took the TV's move for its own.
+
+**Fix.** `OwnRequests` keeps a channel with each request that can still have placed the viewer: the last admitted, and the unanswered ones. `isReplaced` asks it when it is called, so a move that comes while a request is open is judged once that is refused. A request stops counting once the viewer has had its channel and moved on.
+
+**Not taken.** Forgetting `asked` at a refusal misses the move that comes just before the refusal. It also takes the late admission of a request that was abandoned, at a renewal or a relay's takeover, for another player's.
+
+**Tests.** Both cases of `PhonesTest.soIsOneThatItHasTunedToAChannelThatThePhoneWasRefused` failed without the fix. `soIsOneThatItHasBegunOnTheChannelOfThePhonesEndedSession` passed before too, and guards the new design. The tester's script passes on real processes.
+
+**Cost.** None.

@@ -266,6 +266,40 @@ class PhonesTest {
         assertThat(rig.agent.requests).containsExactly("7:2");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneThatItHasTunedToAChannelThatThePhoneWasRefused(boolean beforeTheRefusal) {
+        call(TS, 2, TICKET);
+        rig.agent.refusal = Reason.BUDGET;
+        rig.agent.machine.pause();
+        call(TS, 3, TICKET);
+        Reply stream = call(TS, 2, TICKET);
+        rig.agent.onRequest = beforeTheRefusal ? () -> rig.agent.tune(7, 3) : () -> {};
+        rig.agent.machine.resume();
+        rig.run(50);
+        rig.agent.onRequest = () -> {};
+        rig.agent.refusal = null;
+        rig.agent.tune(7, 3);
+        rig.run(30_000);
+
+        assertThat(rig.agent.channelOf(7)).isEqualTo(3);
+        assertThat(stream.open).isFalse();
+    }
+
+    @Test
+    void soIsOneThatItHasBegunOnTheChannelOfThePhonesEndedSession() {
+        call(TS, 2, TICKET);
+        rig.agent.refusal = Reason.BUDGET;
+        call(TS, 3, TICKET);
+        rig.agent.tune(7, 0);
+        rig.run(2_000);
+        rig.agent.tune(7, 2);
+        rig.agent.refusal = null;
+        rig.run(30_000);
+
+        assertThat(rig.agent.channelOf(7)).isEqualTo(2);
+    }
+
     @Test
     void soIsOneThatItHasTunedToTheSameChannel() {
         call(TS, 2, TICKET).open = false;

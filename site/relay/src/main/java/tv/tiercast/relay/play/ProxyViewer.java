@@ -1,8 +1,6 @@
 package tv.tiercast.relay.play;
 
 import com.google.common.hash.Hashing;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -76,14 +74,15 @@ public final class ProxyViewer implements ViewerListener {
 
     /** Null unless its viewer may have other players. */
     private @Nullable Runnable beforeRequest;
-    /** If it may: that of a relay's last admission, and those of the requests since that have had no answer. */
-    private final Deque<Long> requestKeys = new ArrayDeque<>();
+
+    private final OwnRequests own = new OwnRequests();
 
     private BooleanSupplier isPresent = () -> true;
     /** The agent has said what the viewer holds, if only nothing, so any other channel is news. */
     private boolean welcomed;
 
-    private boolean replaced;
+    /** The channel that the viewer has moved to since one was last wanted or admitted here, or 0. */
+    private int movedTo;
     /** It has a phone's place from notes of any age, and has yet to hear what has become of it. */
     private boolean resuming;
 
@@ -149,7 +148,7 @@ public final class ProxyViewer implements ViewerListener {
 
     /** Whether another player has changed the viewer's channel since one was last wanted here. */
     public boolean isReplaced() {
-        return replaced && !asking;
+        return movedTo != 0 && !asking && !own.mayHaveMovedTo(movedTo);
     }
 
     /** Whether the agent has for a while said nothing but that the ticket is bad. */
@@ -180,17 +179,16 @@ public final class ProxyViewer implements ViewerListener {
 
     /** Its session is a relay's to end if it was last asked for under one of these. */
     public List<Long> requestKeys() {
-        return List.copyOf(requestKeys);
+        return own.keys();
     }
 
     public int askedChannel() {
-        return asked;
+        return own.lastChannel();
     }
 
     /** Takes those two from the last relay, and asks for nothing until the agent has been heard. */
     public void inheritRequests(List<Long> keys, int askedChannel) {
-        requestKeys.addAll(keys);
-        asked = askedChannel;
+        keys.forEach(key -> own.add(key, askedChannel));
         owner = !keys.isEmpty();
         resuming = true;
     }
@@ -232,7 +230,7 @@ public final class ProxyViewer implements ViewerListener {
     /** Asks for this channel, and reports one of these measurements every second. */
     public void want(int channel, Supplier<Measurement> measurements) {
         link = measurements;
-        replaced = false;
+        movedTo = 0;
         resuming = false;
         shutOut = false;
         unrecognisedAtMs = NEVER;
@@ -272,7 +270,7 @@ public final class ProxyViewer implements ViewerListener {
     public void close() {
         wanted = 0;
         owner = false;
-        requestKeys.clear();
+        own.clear();
         recalling = false;
         held = Assignment.getDefaultInstance();
         fallSilent();
@@ -311,11 +309,12 @@ public final class ProxyViewer implements ViewerListener {
     public void onAssignment(Assignment assignment) {
         int before = held.getChannel();
         held = assignment;
-        replaced |= (welcomed || resuming)
-                && held.getChannel() != 0
-                && held.getChannel() != before
-                && held.getChannel() != asked
-                && !(resuming && held.getChannel() == wanted);
+        if (held.getChannel() != before) {
+            own.onMovedFrom(before);
+            if (held.getChannel() != 0 && (resuming ? held.getChannel() != wanted : welcomed)) {
+                movedTo = held.getChannel();
+            }
+        }
         confirmed = true;
         renewing = false;
     }
@@ -334,7 +333,7 @@ public final class ProxyViewer implements ViewerListener {
     @Override
     public void onRequest(long requestKey) {
         if (beforeRequest != null && asked != 0) {
-            requestKeys.add(requestKey);
+            own.add(requestKey, asked);
             beforeRequest.run();
         }
     }
@@ -385,7 +384,7 @@ public final class ProxyViewer implements ViewerListener {
         asking = true;
         asked = channel;
         Viewer asker = connected();
-        (channel == 0 ? asker.leave(requestKeys.isEmpty() ? 0 : requestKeys.getLast()) : asker.tune(channel))
+        (channel == 0 ? asker.leave(own.lastKey()) : asker.tune(channel))
                 .thenAccept(answer -> onSettled(channel, answer));
     }
 
@@ -393,16 +392,16 @@ public final class ProxyViewer implements ViewerListener {
         asking = false;
         long key = answer.getMadeUnder() ^ answer.getId();
         boolean admitted = answer.getOutcome() == Answer.Outcome.ADMITTED;
-        requestKeys.removeIf(each -> admitted ? each != key : each == key);
+        own.onSettled(key, admitted);
         if (admitted) {
             termsChanged = false;
-            replaced = false;
-            owner = beforeRequest == null || !requestKeys.isEmpty();
+            movedTo = 0;
+            owner = beforeRequest == null || !own.isEmpty();
             refusal = channel == wanted ? null : refusal;
             held = channel == 0 ? Assignment.getDefaultInstance() : held;
         } else if (channel == 0 && beforeRequest != null && answer.getReason() == Reason.SUPERSEDED) {
-            requestKeys.pollLast();
-            owner = !requestKeys.isEmpty();
+            own.onSettled(own.lastKey(), false);
+            owner = !own.isEmpty();
         } else if (channel == wanted) {
             if (channel != 0 && answer.getReason() != refusal) {
                 LOG.info(
