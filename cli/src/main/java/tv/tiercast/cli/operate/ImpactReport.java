@@ -13,6 +13,11 @@ final class ImpactReport {
 
     static void print(Impact impact, Screen screen) {
         SiteImpact total = impact.getTotal();
+        if (!impact.getUnreported().isEmpty()) {
+            screen.line(
+                    "Sites " + impact.getUnreported()
+                            + " have yet to report, so their viewers are unknown. What follows holds for the other sites only.");
+        }
         if (total.getBudgetKbps() != total.getBudgetNowKbps()) {
             screen.line("The budget would " + (total.getBudgetKbps() > total.getBudgetNowKbps() ? "rise" : "fall")
                     + " from " + Screen.mbps(total.getBudgetNowKbps()) + " to " + Screen.mbps(total.getBudgetKbps())

@@ -9,6 +9,7 @@ import picocli.CommandLine.Parameters;
 import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.model.PriorityOutcome;
 import tv.tiercast.api.model.PriorityOverride;
+import tv.tiercast.api.model.PriorityOverrideList;
 import tv.tiercast.api.model.SiteRequest;
 import tv.tiercast.api.model.ViewerRequest;
 import tv.tiercast.api.wire.Endpoints;
@@ -109,14 +110,21 @@ public final class PriorityCommand extends ClientCommand {
                 client.call(
                         Endpoints.PRIORITIES,
                         SiteRequest.newBuilder().setSite(site).build()),
-                (list, screen) -> screen.table(
-                        "VIEWER|PRIORITY",
-                        list.getOverridesList(),
-                        each -> List.of(
-                                Long.toString(each.getViewer()),
-                                each.getStopped()
-                                        ? "stopped"
-                                        : each.getRevoked() ? "revoked" : Screen.words(each.getPriority()))));
+                PriorityCommand::print);
+    }
+
+    private static void print(PriorityOverrideList list, Screen screen) {
+        screen.table(
+                "VIEWER|PRIORITY",
+                list.getOverridesList(),
+                each -> List.of(
+                        Long.toString(each.getViewer()),
+                        each.getStopped()
+                                ? "stopped"
+                                : each.getRevoked() ? "revoked" : Screen.words(each.getPriority())));
+        if (list.getUnreported()) {
+            screen.line("The site has yet to report, and may hold others.");
+        }
     }
 
     private static String words(PriorityOutcome outcome) {

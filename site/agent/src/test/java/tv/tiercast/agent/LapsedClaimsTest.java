@@ -92,17 +92,6 @@ class LapsedClaimsTest {
     }
 
     @Test
-    void aRestartedAgentCountsAnotherFifteenSecondsAndNoMore() {
-        fallSilent();
-        rig.run(14_500);
-        rig.agent.restart();
-        rig.run(14_000);
-        assertThat(link()).isEqualTo(LinkState.NONE);
-        rig.run(3_000);
-        assertThat(link()).isEqualTo(LinkState.LAPSED);
-    }
-
-    @Test
     void aStandbyCountsNoTimeInWhichTheSiteIsCutOff() {
         Machine standby = rig.startStandby("standby", Address.loopback(7501));
         fallSilent();

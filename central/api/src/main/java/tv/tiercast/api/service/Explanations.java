@@ -24,10 +24,15 @@ import tv.tiercast.protocol.ticket.PriorityOverrides;
 final class Explanations {
     private Explanations() {}
 
-    static String absent(boolean unsure) {
-        return unsure
-                ? "Nobody can tell whether it is watching: without a quorum, the newest part of its story may be missing."
-                : "It is not admitted now.";
+    static String absent(String doubt) {
+        return doubt.isEmpty()
+                ? "It is not admitted now."
+                : "Nobody can tell whether it is watching: " + doubt
+                        + ", so the newest part of its story may be missing.";
+    }
+
+    static String unreported(String sites) {
+        return "sites " + sites + " have yet to report after a restore or a recovery";
     }
 
     /** The move that its site has stored, and has yet to deliver or void. */

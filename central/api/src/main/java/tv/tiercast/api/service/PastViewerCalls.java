@@ -145,7 +145,7 @@ public final class PastViewerCalls {
         int site = likeliestSite(story, day.toMs());
         Viewer.Builder viewer = Viewer.newBuilder()
                 .setViewer(request.getViewer())
-                .setExplanation(Explanations.absent(false) + " Its last moves are from the history.");
+                .setExplanation(Explanations.absent("") + " Its last moves are from the history.");
         story.stream()
                 .filter(event -> event.getSite() == site)
                 .forEach(event -> viewer.addEventsBuilder()

@@ -48,8 +48,10 @@ public final class PriorityCalls {
 
     public PriorityOverrideList list(SiteRequest request) {
         int site = backend.index().site(request.getSite()).getId();
-        PriorityOverrides overrides = SettingsEdits.overridesOf(backend.settings(), site);
-        PriorityOverrideList.Builder list = PriorityOverrideList.newBuilder();
+        Settings settings = backend.settings();
+        PriorityOverrides overrides = SettingsEdits.overridesOf(settings, site);
+        PriorityOverrideList.Builder list = PriorityOverrideList.newBuilder()
+                .setUnreported(SiteOrigins.inDoubt(settings).contains(site));
         for (int row = 0; row < overrides.viewers().size(); row++) {
             Priority priority = overrides.rulingIn(row);
             list.addOverridesBuilder()

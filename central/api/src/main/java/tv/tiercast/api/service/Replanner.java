@@ -115,12 +115,14 @@ public final class Replanner {
                     : Math.min(declaredKbps, index.site(site).getUplinkKbps());
         };
         Impact impact = impact(index, figures.keySet(), index.lineup(), new Later(budget, atMs));
-        SiteSet aboveNormal = SiteSet.of(impact.getBySiteList().stream()
+        if (!impact.getUnreported().isEmpty()) {
+            throw ApiException.unavailable(
+                    Explanations.unreported(impact.getUnreported()) + ", so their audience is unknown");
+        }
+        String aboveNormal = named(impact.getBySiteList().stream()
                 .filter(site -> site.getBudgetKbps() > Budgets.baseKbps(index.site(site.getSite())))
                 .mapToInt(SiteImpact::getSite));
-        return impact.toBuilder()
-                .setAboveNormal(aboveNormal.size() == 0 ? "" : aboveNormal.toString())
-                .build();
+        return impact.toBuilder().setAboveNormal(aboveNormal).build();
     }
 
     private static Declaration newest(String source, OptionalLong kbps) {
@@ -141,6 +143,7 @@ public final class Replanner {
         Queue<Supplier<SiteCopy>> copies = new ArrayDeque<>();
         long viewersAhead = 0;
         IntStream.Builder otherRelease = IntStream.builder();
+        IntStream.Builder unreported = IntStream.builder();
         for (SiteSummary site : order) {
             while (copies.size() < COPIES_AHEAD && viewersAhead < VIEWERS_AHEAD && toCopy.hasNext()) {
                 SiteSummary next = toCopy.next();
@@ -149,15 +152,24 @@ public final class Replanner {
             }
             viewersAhead -= site.getViewers();
             SiteCopy copy = copies.remove().get();
+            if (copy.getState().getUnreported()) {
+                unreported.add(site.getSite());
+                continue;
+            }
             if (isPlannedByAnotherRelease(copy.getState())) {
                 otherRelease.add(site.getSite());
             }
             done.add(new SiteReplan(site, copy, index.lineup(), lineup, budget, backend.wallMs()));
         }
-        SiteSet unlike = SiteSet.of(otherRelease.build());
         return summarise(done)
-                .setOtherRelease(unlike.size() == 0 ? "" : unlike.toString())
+                .setOtherRelease(named(otherRelease.build()))
+                .setUnreported(named(unreported.build()))
                 .build();
+    }
+
+    private static String named(IntStream sites) {
+        SiteSet set = SiteSet.of(sites);
+        return set.size() == 0 ? "" : set.toString();
     }
 
     static boolean isPlannedByAnotherRelease(SiteState site) {

@@ -31,11 +31,12 @@ import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
+import tv.tiercast.runtime.SiteSet;
 
 /** Finds a viewer and tells its story. */
 public final class ViewerCalls {
-    /** @param unsure how many of the shards that were asked gave no answer, or one without a quorum */
-    private record Found(ViewerTrace trace, boolean stale, int unsure) {}
+    /** @param doubt why the viewer may be watching unseen; empty if it cannot */
+    private record Found(ViewerTrace trace, boolean stale, String doubt) {}
 
     /**
      * A session outlives its viewer by minutes, and the site goes on moving it. So a viewer that is known at several sites is
@@ -102,7 +103,7 @@ public final class ViewerCalls {
         }
         int slot = ledger.slotOf(request.getViewer());
         if (slot == Ledger.NONE) {
-            return viewer.setExplanation(Explanations.absent(found.unsure() > 0) + stored + context)
+            return viewer.setExplanation(Explanations.absent(found.doubt()) + stored + context)
                     .build();
         }
         int link = SiteCalls.linksBySlot(copy, ledger)[slot];
@@ -141,7 +142,7 @@ public final class ViewerCalls {
             int site = index.site(request.getSite()).getId();
             List<ShardQueries.Answer> answers = List.of(shards.about(
                     site, Query.newBuilder().setViewer(find.setSite(site)).setAskOwner(true)));
-            return newest(answers, 1).orElseThrow(() -> missing(request, "site " + site, unsure(answers, 1)));
+            return newest(answers, 1).orElseThrow(() -> missing(request, "site " + site, doubt(answers, 1)));
         }
         int asked = backend.operator().shardCount();
         Optional<Found> admitted = newest(
@@ -156,26 +157,32 @@ public final class ViewerCalls {
         Collection<ShardQueries.Answer> stories = shards.sweep(
                         page -> Query.newBuilder().setViewer(find.setStories(page)))
                 .values();
-        return newest(stories, asked).orElseThrow(() -> missing(request, "any site", unsure(stories, asked)));
+        return newest(stories, asked).orElseThrow(() -> missing(request, "any site", doubt(stories, asked)));
     }
 
-    private static ApiException missing(ViewerRequest request, String where, int unsure) {
+    private static ApiException missing(ViewerRequest request, String where, String doubt) {
         String viewer = "viewer " + request.getViewer();
-        return unsure == 0
+        return doubt.isEmpty()
                 ? ApiException.notFound(viewer + " is not admitted or remembered at " + where)
-                : ApiException.unavailable("nothing is known of " + viewer + ", and it may be watching: "
-                        + (unsure == 1 ? "a shard has" : unsure + " shards have")
-                        + " no quorum; see 'tiercast status'");
+                : ApiException.unavailable("nothing is known of " + viewer + ", and it may be watching: " + doubt
+                        + "; see 'tiercast status'");
     }
 
-    private static int unsure(Collection<ShardQueries.Answer> answers, int asked) {
-        return asked - (int) answers.stream().filter(answer -> !answer.stale()).count();
+    private static String doubt(Collection<ShardQueries.Answer> answers, int asked) {
+        long silent = asked - answers.stream().filter(answer -> !answer.stale()).count();
+        if (silent > 0) {
+            return (silent == 1 ? "a shard has" : silent + " shards have") + " no quorum";
+        }
+        SiteSet unreported = SiteSet.of(answers.stream()
+                .flatMap(answer -> answer.reply().getUnreportedList().stream())
+                .mapToInt(Integer::intValue));
+        return unreported.size() == 0 ? "" : Explanations.unreported(unreported.toString());
     }
 
     private static Optional<Found> newest(Collection<ShardQueries.Answer> answers, int asked) {
         return answers.stream()
                 .flatMap(answer -> answer.reply().getViewersList().stream()
-                        .map(trace -> new Found(trace, answer.stale(), unsure(answers, asked))))
+                        .map(trace -> new Found(trace, answer.stale(), doubt(answers, asked))))
                 .max(Comparator.comparing(Found::trace, LIKELIEST_LAST));
     }
 

@@ -83,6 +83,21 @@ class RestoredClusterTest {
                         .contains("before a restore");
                 softly.assertThat(cluster.call("DELETE", tier, "").body()).contains("have not reported");
                 softly.assertThat(cluster.call("DELETE", rules, "").body()).contains("have not reported");
+                softly.assertThat(cluster.get("/v1/viewers/7").body()).contains("may be watching", "yet to report");
+                softly.assertThat(cluster.get("/v1/viewers/7?site=0").body()).contains("may be watching");
+                softly.assertThat(cluster.call("POST", "/v1/whatif", "{'budgets': [{'site': 0, 'kbps': 3000}]}")
+                                .body())
+                        .contains("yet to report");
+                softly.assertThat(cluster.call("POST", rules + "/preview", "{'priority': 'critical'}")
+                                .json()
+                                .path("unreported")
+                                .asText())
+                        .startsWith("0");
+                softly.assertThat(cluster.get("/v1/sites/0/priorities")
+                                .json()
+                                .path("unreported")
+                                .asBoolean())
+                        .isTrue();
             });
         }
     }

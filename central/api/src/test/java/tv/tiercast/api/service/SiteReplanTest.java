@@ -154,18 +154,8 @@ class SiteReplanTest {
         commit(Work.of(Budgets.of(BUDGET_KBPS / 2)));
         NetworkConfig.Builder network = lineup.config().toBuilder().setVersion(9);
         network.getChannelsBuilderList().forEach(channel -> channel.removeTiers(0));
-        SiteCopy copy = SiteCopy.newBuilder()
-                .setLedger(ledger.snapshot())
-                .addAllLinks(Collections.nCopies(ledger.size(), FAST))
-                .build();
 
-        SiteReplan replan = new SiteReplan(
-                SiteSummary.getDefaultInstance(),
-                copy,
-                lineup,
-                Lineup.of(network.build()),
-                (site, now) -> BUDGET_KBPS,
-                0);
+        SiteReplan replan = onFastLinks(network, BUDGET_KBPS);
         assertThat(replan.impact().getForcedUp())
                 .isPositive()
                 .isEqualTo(IntStream.range(0, ledger.size())
@@ -180,18 +170,8 @@ class SiteReplanTest {
         commit(Work.of(Budgets.of(lowestTiersKbps)));
         NetworkConfig.Builder network = lineup.config().toBuilder().setVersion(9);
         network.addDisabledTiersBuilder().setChannel(1).setKbps(400);
-        SiteCopy copy = SiteCopy.newBuilder()
-                .setLedger(ledger.snapshot())
-                .addAllLinks(Collections.nCopies(ledger.size(), FAST))
-                .build();
 
-        SiteReplan replan = new SiteReplan(
-                SiteSummary.getDefaultInstance(),
-                copy,
-                lineup,
-                Lineup.of(network.build()),
-                (site, now) -> lowestTiersKbps,
-                0);
+        SiteReplan replan = onFastLinks(network, lowestTiersKbps);
 
         assertThat(replan.impact().getParked()).isPositive();
     }
@@ -272,5 +252,19 @@ class SiteReplanTest {
     private SiteImpact foresee(SiteCopy.Builder copy, long kbps) {
         return new SiteReplan(SiteSummary.getDefaultInstance(), copy.build(), lineup, lineup, (site, now) -> kbps, 0)
                 .impact();
+    }
+
+    private SiteReplan onFastLinks(NetworkConfig.Builder network, long budgetKbps) {
+        SiteCopy copy = SiteCopy.newBuilder()
+                .setLedger(ledger.snapshot())
+                .addAllLinks(Collections.nCopies(ledger.size(), FAST))
+                .build();
+        return new SiteReplan(
+                SiteSummary.getDefaultInstance(),
+                copy,
+                lineup,
+                Lineup.of(network.build()),
+                (site, now) -> budgetKbps,
+                0);
     }
 }

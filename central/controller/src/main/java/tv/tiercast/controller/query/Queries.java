@@ -180,6 +180,7 @@ public final class Queries implements QueryHandler {
     }
 
     private static void trace(ShardView shard, SiteView site, long viewer, Reply.Builder reply) {
+        noteUnreported(site, reply);
         Ledger ledger = newestWith(site, viewer);
         int slot = ledger.slotOf(viewer);
         List<ViewerEvent> events = site.story(viewer);
@@ -198,14 +199,18 @@ public final class Queries implements QueryHandler {
         }
     }
 
+    private static void noteUnreported(SiteView site, Reply.Builder reply) {
+        if (site.isUnreported()) {
+            reply.addUnreported(site.ledger().site());
+        }
+    }
+
     private static void ports(ShardView shard, SiteView site, Reply.Builder reply) {
         reply.addStates(state(shard, site)).addPorts(site.ports());
     }
 
     private static void declarations(SiteView site, Reply.Builder reply) {
-        if (site.isUnreported()) {
-            reply.addUnreported(site.ledger().site());
-        }
+        noteUnreported(site, reply);
         if (site.lastOpener().getOwner().getClockId() != 0) {
             reply.addOpeners(site.lastOpener());
         }
