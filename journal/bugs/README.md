@@ -468,6 +468,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [slow-disk-delivers-a-late-move](slow-disk-delivers-a-late-move.md): A slow disk delivers a move after its deadline.
 - [slow-disks-block-withdrawals](slow-disks-block-withdrawals.md): With slow disks, cuts worked but no withdrawal did.
 - [slow-follower-probed](slow-follower-probed.md): A follower with slow syncs was probed, and so missed a sync.
+- [slow-hls-phone-loses-its-session](slow-hls-phone-loses-its-session.md): An HLS phone whose link slowed was taken for gone in the middle of a segment.
 - [slow-leader-fails-a-preview](slow-leader-fails-a-preview.md): A preview said that a healthy shard had no leader.
 - [slow-leader-shows-as-no-quorum](slow-leader-shows-as-no-quorum.md): A slow leader showed as a lost quorum.
 - [slow-round-trip-raises-nobody](slow-round-trip-raises-nobody.md): Behind a round trip of 1.2 s nobody was ever raised.

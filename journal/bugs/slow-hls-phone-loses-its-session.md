@@ -1,9 +1,13 @@
-# An HLS phone whose link slows is taken for gone while it reads, again and again
+# An HLS phone whose link slows is taken for gone while it reads
 
-**Found by** the tester `players`, a model, as players-2. This is its report. **The bug is open, and CI has no test of it.** Its script is in `journal/unlanded/players`.
+**Found by** the tester `players`, a model, as players-2, with no fault. ffmpeg played the relay's HLS at 8,000 kbit/s, and its link fell to 700. One segment then took over 15 s. The relay cut the connection and ended the session. The player joined again, unmeasured, on the top tier, and that repeated every 28 s.
 
-- **Harm:** lost session, and oscillation. Its connection is cut in mid-segment; it joins again unmeasured on the top tier, and the cycle repeats every 28 s. (At a full site or with an expired ticket it could not come back; not run.)
-- **Promise:** B3a; boxes.md, "its session ends 15 s after the player has gone".
-- **Takes:** no fault. ffmpeg on the relay's HLS at 8,000 kbit/s, and the link falls to 700, which carries the lowest tier (400).
-- **Cause:** `HlsOutlet.isRead` is true only for waiting playlist calls, so a segment that is still being written is no sign of life (`Phone.tend`, `isSilent`, `hasGone`). The new `Phone` has a new `TcpGauge`, so the rejoin is a guess.
-- **Script:** `slow-hls-phone-loses-its-session.py`
+**Cause.** Only a call, or a playlist's call that waited, was a sign of life. An answer on its way was none.
+
+**Fix.** `Phone` keeps the last call of each connection. If that was for the running channel, and the kernel has had more of its bytes acknowledged (`TcpCounters.hasAdvanced`), the phone is there. A paused player stops acknowledging once its window is full, so it still leaves. Answers to calls for a list do not count.
+
+**Not taken.** An open connection is no sign, since players keep idle ones. `backlog` is 0 while the kernel still holds half a megabyte. The phone's `TcpGauge` cannot tell a segment from a list.
+
+**Test.** `PhonesTest.aPhoneKeepsItsSessionForAsLongAsItTakesOneSegment` failed without the fix. Only the tester's script covered the kernel's part. On real processes the phone was lowered to 400 after 3 s, kept its session for the 80 s of the run, and ffmpeg played on.
+
+**Cost.** None.

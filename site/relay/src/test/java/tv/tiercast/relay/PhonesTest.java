@@ -220,6 +220,22 @@ class PhonesTest {
     }
 
     @Test
+    void aPhoneKeepsItsSessionForAsLongAsItTakesOneSegment() {
+        call(HLS_START, 2, TICKET);
+        rig.run(8_000);
+        Reply slow = segment(segmentsIn(call(HLS_PLAYLIST, 2, TICKET)).get(0));
+        slow.taking = true;
+        rig.run(40_000);
+        assertThat(slow.open).isTrue();
+        assertThat(rig.agent.requests).containsExactly("7:2");
+
+        slow.taking = false;
+        call(LIST_OF_HLS, 0, TICKET).taking = true;
+        rig.run(17_000);
+        assertThat(rig.agent.requests).containsExactly("7:2", "7:0");
+    }
+
+    @Test
     void requestsConnectionsAndMemoryAreBounded() {
         call(LIST_OF_TS, 0, TICKET);
         List<Reply> many = IntStream.range(0, 40)
@@ -628,6 +644,7 @@ class PhonesTest {
         ByteString body = ByteString.EMPTY;
         int backlog;
         boolean open = true;
+        boolean taking;
 
         String text() {
             return body.toStringUtf8();
@@ -670,6 +687,11 @@ class PhonesTest {
         @Override
         public int backlog() {
             return backlog;
+        }
+
+        @Override
+        public boolean hasTakenMore() {
+            return taking;
         }
 
         @Override

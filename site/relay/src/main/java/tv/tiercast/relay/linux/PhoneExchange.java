@@ -137,6 +137,11 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
     }
 
     @Override
+    public boolean hasTakenMore() {
+        return counters.hasAdvanced();
+    }
+
+    @Override
     public boolean isOpen() {
         return channel.isOpen();
     }

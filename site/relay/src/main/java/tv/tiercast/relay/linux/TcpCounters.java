@@ -8,10 +8,11 @@ import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.relay.phone.TcpGauge;
 
-/** Tells a gauge what the kernel has counted of one connection. Only that connection's thread may use it. */
+/** Tells a gauge what the kernel has counted of one connection. Only that connection's thread may read them. */
 final class TcpCounters {
     /** Netty's own reading of {@code struct tcp_info} ends before these fields. */
     private static final RawUnixChannelOption TCP_INFO = new RawUnixChannelOption("TCP_INFO_WHOLE", 6, 11, 184);
@@ -28,6 +29,7 @@ final class TcpCounters {
     private static final long READ_AFTER_MS = 200;
 
     private final EpollSocketChannel channel;
+    private final AtomicBoolean advanced = new AtomicBoolean();
     private @Nullable TcpGauge gauge;
     private @Nullable Future<?> nextReading;
     private long readNanos;
@@ -42,6 +44,11 @@ final class TcpCounters {
 
     void reportTo(TcpGauge next) {
         gauge = next;
+    }
+
+    /** Whether more has been acknowledged since the last call. Any thread may ask. */
+    boolean hasAdvanced() {
+        return advanced.getAndSet(false);
     }
 
     void beforeWriting() {
@@ -65,6 +72,9 @@ final class TcpCounters {
         // After a pause of this thread, nobody can tell when those bytes were sent.
         if (System.nanoTime() - readNanos < SECONDS.toNanos(1) && !waitsOnlyForDistance(info)) {
             gauge.add(acked - ackedBytes, busy - busyUs, beganIdle ? Math.max(0, info.getInt(MIN_RTT_AT)) : 0);
+        }
+        if (acked > ackedBytes) {
+            advanced.set(true);
         }
         readNanos = System.nanoTime();
         ackedBytes = acked;

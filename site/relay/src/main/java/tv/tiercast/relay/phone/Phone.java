@@ -29,7 +29,7 @@ final class Phone {
     /** Within this time a player that comes back has its place still, even at a site that is full or cut off. */
     private static final long LINGER_MS = 15_000;
 
-    /** An open stream is heard at each beat, and HLS at each call. */
+    /** An open stream is heard at each beat, and HLS at each call and while it takes the answer. */
     private static final long PRESENT_MS = 300;
 
     private static final int CALLS_PER_S = 10;
@@ -49,7 +49,9 @@ final class Phone {
     private final Loop loop;
     private final TcpGauge gauge;
     private final Allowance calls = new Allowance(CALLS_PER_S, CALLS_BURST_MS);
-    private final List<PhoneConnection> connections = new ArrayList<>();
+    /** The last of each connection. */
+    private final List<PhoneCall> lastCalls = new ArrayList<>();
+
     private final long createdMs;
     private @Nullable Playing playing;
     /** The one with which its player has begun the stream. The viewer may have shown a newer one since. */
@@ -119,10 +121,10 @@ final class Phone {
             calledMs = loop.nowMs();
             heardMs = call.channel() == channel() ? calledMs : heardMs;
         }
-        connections.removeIf(each -> !each.isOpen() || each.equals(call.connection()));
-        connections.add(call.connection());
-        if (connections.size() > MOST_CONNECTIONS) {
-            connections.remove(0).close();
+        lastCalls.removeIf(each -> !each.connection().isOpen() || each.connection().equals(call.connection()));
+        lastCalls.add(call);
+        if (lastCalls.size() > MOST_CONNECTIONS) {
+            lastCalls.remove(0).connection().close();
         }
         call.connection().belongTo(gauge);
         // The check has shown it to the agent, which will honour only the newest ticket once the others have ended.
@@ -213,7 +215,7 @@ final class Phone {
             viewer.close();
         }
         if (playing != null) {
-            heardMs = playing.outlet.isRead() ? loop.nowMs() : heardMs;
+            heardMs = playing.outlet.isRead() || takesAnAnswer() ? loop.nowMs() : heardMs;
             Reason refusal = playing.finalRefusal();
             if (refusal != null) {
                 stop(FINAL_REFUSALS.getOrDefault(refusal, HTTP_FORBIDDEN), Reasons.describe(refusal));
@@ -237,7 +239,7 @@ final class Phone {
 
     /** Leaves its session, if it has one, to the next relay. */
     void close() {
-        connections.forEach(PhoneConnection::close);
+        lastCalls.forEach(call -> call.connection().close());
         stop();
         viewer.close();
     }
@@ -246,8 +248,14 @@ final class Phone {
         return Optional.ofNullable(streamsTicket).filter(ticket -> !viewer.holds(ticket));
     }
 
+    /** On a link that has slowed, one segment can take longer than {@link #LINGER_MS}. */
+    private boolean takesAnAnswer() {
+        return lastCalls.stream()
+                .anyMatch(call -> call.channel() == channel() && call.connection().hasTakenMore());
+    }
+
     private boolean isPresent() {
-        return !connections.isEmpty() && loop.nowMs() - heardMs < PRESENT_MS;
+        return !lastCalls.isEmpty() && loop.nowMs() - heardMs < PRESENT_MS;
     }
 
     private boolean isSilent() {

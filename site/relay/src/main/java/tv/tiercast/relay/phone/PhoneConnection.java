@@ -22,6 +22,9 @@ public interface PhoneConnection {
     /** How many bursts the kernel has not yet taken. */
     int backlog();
 
+    /** Whether the phone has acknowledged more bytes since this was last asked. */
+    boolean hasTakenMore();
+
     boolean isOpen();
 
     void close();
