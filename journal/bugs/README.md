@@ -288,6 +288,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [paused-forwarder-keeps-handoff](paused-forwarder-keeps-handoff.md): A handoff outlasted its 2 s while the forwarder was paused or dead.
 - [paused-leader-loses-end-of-minute](paused-leader-loses-end-of-minute.md): A paused leader took the end of a minute out of the report.
 - [paused-owner-jumps-the-line](paused-owner-jumps-the-line.md): A replaced owner went to the head of the standbys' line.
+- [paused-relay-drops-watching-boxes](paused-relay-drops-watching-boxes.md): A relay took its own pause for the silence of its boxes and phones.
 - [pending-budget-hides-budget-in-force](pending-budget-hides-budget-in-force.md): A pending budget hid the one in force from a stale standby.
 - [phone-opens-a-group-beside-its-mates](phone-opens-a-group-beside-its-mates.md): A basic phone on a critical TV's channel lowered that TV for good.
 - [phone-takes-channel-back-from-other-player](phone-takes-channel-back-from-other-player.md): A phone that had been refused a channel undid another player's admission to it.

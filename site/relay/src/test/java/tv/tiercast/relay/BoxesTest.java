@@ -266,6 +266,36 @@ class BoxesTest {
     }
 
     @Test
+    void aRelaysOwnPauseIsNoSilenceOfItsBoxes() {
+        rig.join("two", BOX, 2);
+        rig.run(100);
+        first.pause();
+        rig.joined.removeAll("two");
+        rig.run(70_000);
+        first.resume();
+        rig.run(10_000);
+        assertThat(rig.seenOn("one")).containsExactly(1);
+        assertThat(agent.requests).containsExactly("1:1", "21:2");
+
+        rig.run(60_000);
+        assertThat(agent.requests).containsExactly("1:1", "21:2", "21:0");
+    }
+
+    @Test
+    void norDoesItUseUpTheTimeForAChannelChange() {
+        rig.leave("one", BOX, 1);
+        rig.run(1_100);
+        first.pause();
+        rig.run(5_000);
+        first.resume();
+        rig.run(300);
+        rig.join("one", BOX, 2);
+        rig.run(1_000);
+
+        assertThat(agent.requests).containsExactly("1:1", "1:2");
+    }
+
+    @Test
     void aRelayWithoutNotesFindsEachBoxsOwnSessionAtACutOffSite() {
         rig.join("two", BOX, 2);
         rig.join("two", OTHER_BOX, 3);

@@ -236,6 +236,19 @@ class PhonesTest {
     }
 
     @Test
+    void theRelaysOwnPauseIsNoSilenceOfItsPhones() {
+        call(HLS_START, 2, TICKET);
+        first.pause();
+        rig.run(20_000);
+        first.resume();
+        rig.run(10_000);
+        assertThat(rig.agent.requests).containsExactly("7:2");
+
+        rig.run(7_000);
+        assertThat(rig.agent.requests).containsExactly("7:2", "7:0");
+    }
+
+    @Test
     void requestsConnectionsAndMemoryAreBounded() {
         call(LIST_OF_TS, 0, TICKET);
         List<Reply> many = IntStream.range(0, 40)

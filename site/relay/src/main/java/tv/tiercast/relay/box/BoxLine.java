@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.protocol.BoxAddress;
@@ -44,6 +45,7 @@ final class BoxLine {
     private final LinePorts ports;
     private final Showings showings;
     private final RecentLines logged;
+    private final LongSupplier awakeMs;
     private final Map<Integer, LineMembership> byGroup = new LinkedHashMap<>();
     private List<ProxyViewer> screens = List.of();
     private int lineKbps;
@@ -57,11 +59,12 @@ final class BoxLine {
     private long joinSecond;
     private int joinsInSecond;
 
-    BoxLine(String port, LinePorts ports, Showings showings, RecentLines logged) {
+    BoxLine(String port, LinePorts ports, Showings showings, RecentLines logged, LongSupplier awakeMs) {
         this.port = port;
         this.ports = ports;
         this.showings = showings;
         this.logged = logged;
+        this.awakeMs = awakeMs;
     }
 
     /** @param next in the table's order */
@@ -78,16 +81,16 @@ final class BoxLine {
     void onJoin(IgmpRecord join, BoxAddress address, long nowMs) {
         LineMembership known = byGroup.get(address.address().group());
         if (known != null) {
-            known.onReport(join.host(), join.version(), nowMs);
+            known.onReport(join.host(), join.version());
         } else if (mayJoin(nowMs)) {
             // A lost leave, or none at all, may be why there is no room.
             if (byGroup.size() >= screens.size() && abandoned().isEmpty()) {
-                byGroup.values().forEach(each -> each.doubt(nowMs));
+                byGroup.values().forEach(each -> each.doubt());
             }
             if (nowMs - FIRST_ANSWERS_MS - LineMembership.slownessMs(join.version()) <= firstQueryMs) {
                 numbers.findBox(address.address().group());
             }
-            open(address, nowMs).ifPresent(opened -> opened.onReport(join.host(), join.version(), nowMs));
+            open(address, nowMs).ifPresent(opened -> opened.onReport(join.host(), join.version()));
             seatWaiting();
             List<LineMembership> waiting = waiting();
             waiting.subList(0, Math.max(0, waiting.size() - MOST_WAITING)).forEach(this::end);
@@ -98,8 +101,8 @@ final class BoxLine {
         LineMembership known = byGroup.get(group);
         if (known != null) {
             known.hosts.remove(host);
-            known.doubt(nowMs);
-            known.queryIfDue(ports, port, nowMs);
+            known.doubt();
+            known.queryIfDue(ports, port);
             seatWaiting();
         }
     }
@@ -109,14 +112,14 @@ final class BoxLine {
         followPort(nowMs);
         open(address, nowMs).ifPresent(resumed -> {
             int version = note.getIgmpVersion() == 0 ? 3 : note.getIgmpVersion();
-            note.getHostsList().forEach(host -> resumed.onReport(host, version, nowMs));
+            note.getHostsList().forEach(host -> resumed.onReport(host, version));
             resumed.showing.setViewer(screen);
             screen.inherit(note.getAssignment());
             screen.inheritTerms(note.getRow());
             if (note.hasPosition()) {
                 resumed.showing.resume(note.getPosition());
             }
-            resumed.awaitRollCall(nowMs);
+            resumed.awaitRollCall();
         });
     }
 
@@ -148,7 +151,7 @@ final class BoxLine {
         numbers.tend(byGroup.keySet(), screens.size() + MOST_WAITING);
         if (ports.flooding().contains(port)) {
             // Its answers would not be heard, so it keeps what it has, and is asked when the flood is over.
-            byGroup.values().forEach(each -> each.believe(nowMs));
+            byGroup.values().forEach(each -> each.believe());
             askAt(nowMs);
             return;
         }
@@ -159,14 +162,14 @@ final class BoxLine {
             queryAtMs = nowMs + (quickQueries > 0 ? 1_000 : QUERY_EVERY_MS);
         }
         for (LineMembership each : List.copyOf(byGroup.values())) {
-            if (each.hasEnded(nowMs)) {
+            if (each.hasEnded()) {
                 end(each);
             } else if (!each.address.isServedLike(
                     addresses.get(each.address.address().group()))) {
                 end(each);
                 askAt(nowMs);
             } else {
-                each.queryIfDue(ports, port, nowMs);
+                each.queryIfDue(ports, port);
                 if (each.showing.viewer() == null) {
                     tendWaiting(each, nowMs);
                 } else {
@@ -277,7 +280,7 @@ final class BoxLine {
                             address,
                             () -> lineKbps,
                             numbers.of(address.address().group())));
-            LineMembership opened = new LineMembership(address, showing, nowMs);
+            LineMembership opened = new LineMembership(address, showing, awakeMs);
             byGroup.put(address.address().group(), opened);
             return Optional.of(opened);
         } catch (OperationFailedException e) {

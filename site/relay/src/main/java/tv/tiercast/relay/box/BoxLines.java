@@ -71,7 +71,8 @@ public final class BoxLines {
         gone.clear();
         lineOfViewer.clear();
         for (String port : byPort.keySet()) {
-            BoxLine line = lines.computeIfAbsent(port, added -> new BoxLine(port, ports, showings, logged));
+            BoxLine line =
+                    lines.computeIfAbsent(port, added -> new BoxLine(port, ports, showings, logged, stalls::awakeMs));
             line.setScreens(List.copyOf(byPort.get(port)), rates.getOrDefault(port, 0));
             byPort.get(port).forEach(screen -> lineOfViewer.put(screen.number(), line));
         }
@@ -139,7 +140,7 @@ public final class BoxLines {
     private ProxyViewer screenFor(Ticket ticket, String device) {
         ProxyViewer screen = screens.get(ticket.viewer());
         if (screen == null) {
-            screen = new ProxyViewer(agent, stalls::mayAsk, loop, ticket, device);
+            screen = new ProxyViewer(agent, stalls, loop, ticket, device);
             screens.put(ticket.viewer(), screen);
             screen.recall();
             screen.inheritTerms(0); // unless a note follows

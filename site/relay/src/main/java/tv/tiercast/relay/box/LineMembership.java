@@ -2,6 +2,7 @@ package tv.tiercast.relay.box;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import tv.tiercast.protocol.BoxAddress;
 import tv.tiercast.relay.play.Showing;
 
@@ -23,16 +24,20 @@ final class LineMembership {
     /** Those that have reported and not left. In IGMPv2 others may keep quiet, and one may leave without a word. */
     final Set<Integer> hosts = new LinkedHashSet<>();
 
+    /** Hosts answer only a relay that runs. */
+    private final LongSupplier awakeMs;
+
     private long endsMs;
     private long queryAtMs;
     private boolean doubted;
     private int version = 3;
     private long versionUntilMs;
 
-    LineMembership(BoxAddress address, Showing showing, long nowMs) {
+    LineMembership(BoxAddress address, Showing showing, LongSupplier awakeMs) {
         this.address = address;
         this.showing = showing;
-        this.endsMs = nowMs + EXPIRY_MS;
+        this.awakeMs = awakeMs;
+        believe();
     }
 
     /** The oldest version of IGMP in which it has lately been reported. */
@@ -45,45 +50,45 @@ final class LineMembership {
         return version < 3 && address.address().source() == 0 ? 2 : 3;
     }
 
-    void onReport(int host, int itsVersion, long nowMs) {
-        if (itsVersion <= version || nowMs >= versionUntilMs) {
+    void onReport(int host, int itsVersion) {
+        if (itsVersion <= version || awakeMs.getAsLong() >= versionUntilMs) {
             version = itsVersion;
-            versionUntilMs = nowMs + EXPIRY_MS;
+            versionUntilMs = awakeMs.getAsLong() + EXPIRY_MS;
         }
         if (hosts.size() < MOST_HOSTS) {
             hosts.add(host);
         }
-        believe(nowMs);
+        believe();
     }
 
-    void believe(long nowMs) {
+    void believe() {
         doubted = false;
-        endsMs = nowMs + EXPIRY_MS;
+        endsMs = awakeMs.getAsLong() + EXPIRY_MS;
     }
 
     /** It is from notes that may be old, and ends unless a host answers the first general queries. */
-    void awaitRollCall(long nowMs) {
-        endsMs = nowMs + ROLL_CALL_MS + slownessMs(version);
+    void awaitRollCall() {
+        endsMs = awakeMs.getAsLong() + ROLL_CALL_MS + slownessMs(version);
     }
 
     /** It ends in about a second, unless a host answers a query. */
-    void doubt(long nowMs) {
+    void doubt() {
         if (!doubted) {
             doubted = true;
-            queryAtMs = nowMs;
-            endsMs = nowMs + (long) DOUBT_QUERIES * DOUBT_QUERY_MS + slownessMs(version);
+            queryAtMs = awakeMs.getAsLong();
+            endsMs = awakeMs.getAsLong() + (long) DOUBT_QUERIES * DOUBT_QUERY_MS + slownessMs(version);
         }
     }
 
-    void queryIfDue(LinePorts ports, String port, long nowMs) {
-        if (doubted && nowMs >= queryAtMs) {
+    void queryIfDue(LinePorts ports, String port) {
+        if (doubted && awakeMs.getAsLong() >= queryAtMs) {
             ports.query(port, address.address().group(), DOUBT_QUERY_MS - 100, queryVersion());
-            queryAtMs = nowMs + DOUBT_QUERY_MS;
+            queryAtMs = awakeMs.getAsLong() + DOUBT_QUERY_MS;
         }
     }
 
-    boolean hasEnded(long nowMs) {
-        return nowMs >= endsMs;
+    boolean hasEnded() {
+        return awakeMs.getAsLong() >= endsMs;
     }
 
     static long slownessMs(int version) {

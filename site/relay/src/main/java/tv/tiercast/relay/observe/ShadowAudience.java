@@ -30,6 +30,7 @@ import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.relay.observe.Observation.Fate;
 import tv.tiercast.relay.play.ProxyViewer;
+import tv.tiercast.relay.play.StallGuard;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.OperationFailedException;
 
@@ -51,6 +52,7 @@ public final class ShadowAudience {
     private final Supplier<Set<Entry>> bridge;
     private final ViewerPort agent;
     private final Loop loop;
+    private final StallGuard stalls;
     private final Consumer<String> rows;
     private final BoxTickets tickets;
 
@@ -78,7 +80,8 @@ public final class ShadowAudience {
         this.loop = loop;
         this.rows = rows;
         tickets = new BoxTickets(site, boxes, () -> plan.note);
-        loop.every(100, MILLISECONDS, () -> byViewer.values().forEach(screen -> screen.viewer.tend()));
+        stalls = new StallGuard(loop);
+        loop.every(100, MILLISECONDS, this::tend);
         loop.every(LOOK_MS, MILLISECONDS, this::look);
     }
 
@@ -95,6 +98,11 @@ public final class ShadowAudience {
     /** Any thread may call it. */
     void setPlan(SitePlan next) {
         plan = next;
+    }
+
+    private void tend() {
+        stalls.onAnswer(stalls.onBeat()); // nothing can have replaced it
+        byViewer.values().forEach(screen -> screen.viewer.tend());
     }
 
     private void look() {
@@ -126,7 +134,7 @@ public final class ShadowAudience {
         Ticket ticket = Ticket.parse(row.getTicket());
         ShadowScreen screen = byViewer.computeIfAbsent(
                 ticket.viewer(),
-                added -> new ShadowScreen(new ProxyViewer(agent, () -> true, loop, ticket, row.getDevice())));
+                added -> new ShadowScreen(new ProxyViewer(agent, stalls, loop, ticket, row.getDevice())));
         screen.viewer.renew(ticket, row.getDevice());
         screen.lineKbps = row.getLineKbps();
         return screen;

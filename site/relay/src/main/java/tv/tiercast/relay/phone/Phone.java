@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.client.Measurement;
 import tv.tiercast.protocol.Reasons;
@@ -47,6 +48,7 @@ final class Phone {
 
     private final Showings showings;
     private final Loop loop;
+    private final LongSupplier awakeMs;
     private final TcpGauge gauge;
     private final Allowance calls = new Allowance(CALLS_PER_S, CALLS_BURST_MS);
     /** The last of each connection. */
@@ -57,7 +59,7 @@ final class Phone {
     /** The one with which its player has begun the stream. The viewer may have shown a newer one since. */
     private @Nullable Ticket streamsTicket;
 
-    /** When its stream was last read or called for. */
+    /** When its stream was last read or called for, by {@link #awakeMs}. */
     private long heardMs;
     /** The same for any stream, even one that it is refused. */
     private long calledMs;
@@ -104,24 +106,26 @@ final class Phone {
         public void close() {}
     }
 
-    Phone(ProxyViewer viewer, Showings showings, Loop loop, Consumer<PhoneNote> noteNow) {
+    Phone(ProxyViewer viewer, Showings showings, Loop loop, LongSupplier awakeMs, Consumer<PhoneNote> noteNow) {
         this.viewer = viewer;
         viewer.expectOtherPlayers(() -> note().ifPresent(noteNow), this::isPresent);
         this.showings = showings;
         this.loop = loop;
         createdMs = loop.nowMs();
-        heardMs = createdMs;
-        calledMs = createdMs;
+        this.awakeMs = awakeMs;
+        heardMs = awakeMs.getAsLong();
+        calledMs = heardMs;
         gauge = new TcpGauge(createdMs);
     }
 
     /** Returns false, and refuses the call, if it is one too many. */
     boolean hear(PhoneCall call) {
         if (call.channel() != 0) {
-            calledMs = loop.nowMs();
+            calledMs = awakeMs.getAsLong();
             heardMs = call.channel() == channel() ? calledMs : heardMs;
         }
-        lastCalls.removeIf(each -> !each.connection().isOpen() || each.connection().equals(call.connection()));
+        lastCalls.removeIf(
+                each -> !each.connection().isOpen() || each.connection().equals(call.connection()));
         lastCalls.add(call);
         if (lastCalls.size() > MOST_CONNECTIONS) {
             lastCalls.remove(0).connection().close();
@@ -166,7 +170,7 @@ final class Phone {
     Showing play(int channel, Ticket ticket, PhoneOutlet outlet) {
         stop();
         streamsTicket = ticket;
-        heardMs = loop.nowMs();
+        heardMs = awakeMs.getAsLong();
         playing = new Playing(channel, outlet);
         return playing.showing;
     }
@@ -215,7 +219,7 @@ final class Phone {
             viewer.close();
         }
         if (playing != null) {
-            heardMs = playing.outlet.isRead() || takesAnAnswer() ? loop.nowMs() : heardMs;
+            heardMs = playing.outlet.isRead() || takesAnAnswer() ? awakeMs.getAsLong() : heardMs;
             Reason refusal = playing.finalRefusal();
             if (refusal != null) {
                 stop(FINAL_REFUSALS.getOrDefault(refusal, HTTP_FORBIDDEN), Reasons.describe(refusal));
@@ -234,7 +238,7 @@ final class Phone {
 
     /** Whether it has left, and can be forgotten. */
     boolean hasGone() {
-        return isSilent() && loop.nowMs() - calledMs >= LINGER_MS && viewer.isIdle();
+        return isSilent() && awakeMs.getAsLong() - calledMs >= LINGER_MS && viewer.isIdle();
     }
 
     /** Leaves its session, if it has one, to the next relay. */
@@ -251,15 +255,16 @@ final class Phone {
     /** On a link that has slowed, one segment can take longer than {@link #LINGER_MS}. */
     private boolean takesAnAnswer() {
         return lastCalls.stream()
-                .anyMatch(call -> call.channel() == channel() && call.connection().hasTakenMore());
+                .anyMatch(
+                        call -> call.channel() == channel() && call.connection().hasTakenMore());
     }
 
     private boolean isPresent() {
-        return !lastCalls.isEmpty() && loop.nowMs() - heardMs < PRESENT_MS;
+        return !lastCalls.isEmpty() && awakeMs.getAsLong() - heardMs < PRESENT_MS;
     }
 
     private boolean isSilent() {
-        return loop.nowMs() - heardMs >= LINGER_MS;
+        return awakeMs.getAsLong() - heardMs >= LINGER_MS;
     }
 
     private void stop() {

@@ -228,6 +228,10 @@ public final class Phones {
         return byViewer.computeIfAbsent(
                 ticket.viewer(),
                 viewer -> new Phone(
-                        new ProxyViewer(agent, stalls::mayAsk, loop, ticket, device), showings, loop, noteNow));
+                        new ProxyViewer(agent, stalls, loop, ticket, device),
+                        showings,
+                        loop,
+                        stalls::awakeMs,
+                        noteNow));
     }
 }

@@ -53,7 +53,7 @@ public final class ProxyViewer implements ViewerListener {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final ViewerPort port;
-    private final BooleanSupplier mayAsk;
+    private final StallGuard stalls;
     private final Loop loop;
     private Ticket ticket;
     private String device;
@@ -102,9 +102,9 @@ public final class ProxyViewer implements ViewerListener {
     private long releaseAtMs = NEVER;
 
     /** Only the port's loop may use it. */
-    public ProxyViewer(ViewerPort port, BooleanSupplier mayAsk, Loop loop, Ticket ticket, String device) {
+    public ProxyViewer(ViewerPort port, StallGuard stalls, Loop loop, Ticket ticket, String device) {
         this.port = port;
-        this.mayAsk = mayAsk;
+        this.stalls = stalls;
         this.loop = loop;
         this.ticket = ticket;
         this.device = device;
@@ -153,7 +153,7 @@ public final class ProxyViewer implements ViewerListener {
 
     /** Whether the agent has for a while said nothing but that the ticket is bad. */
     public boolean isUnrecognised() {
-        return loop.nowMs() >= unrecognisedAtMs;
+        return stalls.awakeMs() >= unrecognisedAtMs;
     }
 
     /** Whether the agent will tell this ticket nothing more, so that its {@link #assignment} may be out of date. */
@@ -218,13 +218,13 @@ public final class ProxyViewer implements ViewerListener {
 
     private void greet() {
         connected().greet();
-        askAtMs = loop.nowMs() + (wanted == 0 ? ROLL_CALL_MS : GREETING_MS);
+        askAtMs = stalls.awakeMs() + (wanted == 0 ? ROLL_CALL_MS : GREETING_MS);
     }
 
     /** Takes the last relay's word for its place, until the agent has been heard. */
     public void inherit(Assignment noted) {
         held = confirmed ? held : noted;
-        askAtMs = loop.nowMs() + GREETING_MS;
+        askAtMs = stalls.awakeMs() + GREETING_MS;
     }
 
     /** Asks for this channel, and reports one of these measurements every second. */
@@ -247,7 +247,7 @@ public final class ProxyViewer implements ViewerListener {
 
     /** Puts off the leave that {@link #wantNothing} has begun. */
     public void keepPlaceFor(long ms) {
-        askAtMs = Math.max(askAtMs, loop.nowMs() + ms);
+        askAtMs = Math.max(askAtMs, stalls.awakeMs() + ms);
     }
 
     /** Takes a new priority or key at once. For a new device it asks for its channel again. */
@@ -288,14 +288,14 @@ public final class ProxyViewer implements ViewerListener {
 
     /** Call it ten times a second. */
     public void tend() {
-        if (asking || awaitsWelcome() || isIdle() || loop.nowMs() < askAtMs || !mayAsk.getAsBoolean()) {
+        if (asking || awaitsWelcome() || isIdle() || stalls.awakeMs() < askAtMs || !stalls.mayAsk()) {
             return;
         }
         if (wanted == 0 && (held.getChannel() == 0 || !owner)) {
             fallSilent();
         } else if (!hasWhatItWants()) {
             boolean releases =
-                    owner && loop.nowMs() >= releaseAtMs && held.getChannel() != 0 && held.getChannel() != wanted;
+                    owner && stalls.awakeMs() >= releaseAtMs && held.getChannel() != 0 && held.getChannel() != wanted;
             releaseAtMs = releases ? NEVER : releaseAtMs;
             if (releases || wanted == 0) {
                 ask(0);
@@ -323,7 +323,7 @@ public final class ProxyViewer implements ViewerListener {
     public void onWelcome(boolean ticketLapsed) {
         unrecognisedAtMs = NEVER;
         if (recalling && wanted == 0 && held.getChannel() == 0) {
-            askAtMs = loop.nowMs() + ROLL_CALL_MS; // an agent that has just started may not have read its table
+            askAtMs = stalls.awakeMs() + ROLL_CALL_MS; // an agent that has just started may not have read its table
         }
         welcomed = true;
         recalling = false;
@@ -347,7 +347,7 @@ public final class ProxyViewer implements ViewerListener {
     public void onHint(Identify.Cause cause) {
         if (cause == Identify.Cause.BAD_TICKET) {
             shutOut |= isUnrecognised();
-            unrecognisedAtMs = Math.min(unrecognisedAtMs, loop.nowMs() + UNRECOGNISED_MS);
+            unrecognisedAtMs = Math.min(unrecognisedAtMs, stalls.awakeMs() + UNRECOGNISED_MS);
         }
     }
 
@@ -375,7 +375,7 @@ public final class ProxyViewer implements ViewerListener {
         refusal = null;
         retryMs = FIRST_RETRY_MS;
         releaseAtMs = NEVER;
-        askAtMs = loop.nowMs() + pauseMs;
+        askAtMs = stalls.awakeMs() + pauseMs;
         loop.execute(this::tend);
     }
 
@@ -414,10 +414,10 @@ public final class ProxyViewer implements ViewerListener {
             if (!confirmed && !WITHOUT_TABLE.contains(refusal)) {
                 held = Assignment.getDefaultInstance(); // the answer would have brought any place that it has
             }
-            releaseAtMs = Math.min(releaseAtMs, loop.nowMs() + KEEP_LAST_MS);
+            releaseAtMs = Math.min(releaseAtMs, stalls.awakeMs() + KEEP_LAST_MS);
         }
         if (channel == wanted && !hasWhatItWants()) {
-            askAtMs = loop.nowMs() + retryMs;
+            askAtMs = stalls.awakeMs() + retryMs;
             retryMs = Math.min(LONGEST_RETRY_MS, 2 * retryMs);
         }
         loop.execute(this::tend);

@@ -4,7 +4,8 @@ import tv.tiercast.runtime.Loop;
 
 /**
  * A relay that has stood still may have been replaced, and its devices' wishes are then out of date. So it asks the agent for
- * nothing until the forwarder has answered a later beat.
+ * nothing until the forwarder has answered a later beat. Nor has it asked or heard any device meanwhile, so it times their
+ * silence by {@link #awakeMs}.
  */
 public final class StallGuard {
     /** Less than the silence after which the forwarder replaces a relay. */
@@ -15,6 +16,7 @@ public final class StallGuard {
     private final Loop loop;
     private long beats;
     private long beatMs;
+    private long awakeAtBeatMs;
     private long firstBeatAwake;
     private long doubtUntilMs = Long.MIN_VALUE;
 
@@ -30,12 +32,18 @@ public final class StallGuard {
             firstBeatAwake = beats;
             doubtUntilMs = loop.nowMs() + PATIENCE_MS;
         }
+        awakeAtBeatMs = awakeMs();
         beatMs = loop.nowMs();
         return beats;
     }
 
     public void onAnswer(long beat) {
         doubtUntilMs = beat >= firstBeatAwake ? Long.MIN_VALUE : doubtUntilMs;
+    }
+
+    /** A clock that stands still while the relay does. */
+    public long awakeMs() {
+        return awakeAtBeatMs + Math.min(STALL_MS, loop.nowMs() - beatMs);
     }
 
     public boolean mayAsk() {
