@@ -8,7 +8,7 @@
 
 ## On a bridge
 
-The kernel now holds the deadline. Before the new entry is added, `HandoffDeadlines` has `HandoffSets` put the old entry in the set `ending`, and for 1.9 s in `overlapping`, and the new one in `entering`. A packet of an entering group marks its port as `fed` for a second. A rule drops what is ending, no longer overlapping, and on a fed port. So the kernel never takes the old group while the new one is silent, and gives it back if the new one stops. An entry that another screen of the port keeps is not armed.
+The kernel now holds the deadline. Before the new entry is added, `HandoffDeadlines` has `EntrySets` put the old entry in the set `ending`, and for 1.9 s in `overlapping`, and the new one in `entering`. A packet of an entering group marks its port as `fed` for a second. A rule drops what is ending, no longer overlapping, and on a fed port. So the kernel never takes the old group while the new one is silent, and gives it back if the new one stops. An entry that another screen of the port keeps is not armed.
 
 The earlier sketch armed the timer after the confirmation and the new group's first packet, which left both groups after a crash before that. Here the kernel sees the first packet itself, and the arming comes first, so no moment of a crash leaves two groups.
 

@@ -2,12 +2,16 @@ package tv.tiercast.forwarder.linux;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
@@ -50,9 +54,16 @@ final class BridgeKeeper implements AutoCloseable {
         return sets.upstreamVersion();
     }
 
-    /** What a forwarder has left the bridge's lines with. */
+    /**
+     * What a forwarder has left the bridge's lines and relays with. A join without an entry counts only if it still arrives,
+     * which takes a second to see, since a saved copy of the rules brings old joins along.
+     */
     Set<Flow> drawn(BridgeSurvey now) {
-        return sets.isMissing() ? Set.of() : flowsOf(table.read(now));
+        if (sets.isMissing()) {
+            return Set.of();
+        }
+        Set<Flow> arriving = flowsOf(table.read(now)).containsAll(joined()) ? Set.of() : arrivingFlows();
+        return Sets.union(flowsOf(table.read(now)), Sets.intersection(joined(), arriving));
     }
 
     /** The rules come first, so that no query ever leaves by the uplink. */
@@ -106,10 +117,11 @@ final class BridgeKeeper implements AutoCloseable {
                     + NftTable.nameFor(bridge) + ", or no right to see it");
         }
         Set<Entry> entries = table.read(now);
+        Set<Flow> drawn = Sets.union(flowsOf(entries), joined());
         table.change(now, List.of(), List.copyOf(entries));
         new BridgeSettings(links, now).release();
         rules.remove();
-        return flowsOf(entries);
+        return drawn;
     }
 
     @Override
@@ -140,6 +152,20 @@ final class BridgeKeeper implements AutoCloseable {
         }
         escapes.bindTo(now.uplinkIndex());
         return escapes.drain(scratch);
+    }
+
+    private Set<Flow> joined() {
+        return flowsOf(Set.copyOf(sets.entries(EntrySets.JOINED)));
+    }
+
+    /** Each with its source and without. */
+    private Set<Flow> arrivingFlows() {
+        Map<Flow, Long> before = sets.receivedBytes();
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+        return sets.receivedBytes().entrySet().stream()
+                .filter(count -> count.getValue() > before.getOrDefault(count.getKey(), Long.MAX_VALUE))
+                .flatMap(count -> Stream.of(count.getKey(), count.getKey().fromAnySource()))
+                .collect(toSet());
     }
 
     private static Set<Flow> flowsOf(Set<Entry> entries) {

@@ -32,12 +32,13 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
     private static final long SURVEY_EVERY_S = 1;
 
     private final String bridge;
+    private final String uplink;
     private final Set<Flow> passed;
     private final Set<Integer> passedGroups;
     private final BridgeKeeper keeper;
     private final MdbTable table;
     private final NftSets sets;
-    private final HandoffSets handoffs;
+    private final EntrySets entrySets;
     private final UplinkTap tap;
     private final PacketRing ring;
     /** A survey of a thousand ports takes milliseconds, which a cut must not wait for. */
@@ -66,6 +67,7 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored") // a survey keeps its own failure, as a fault
     public LinuxBridge(String bridge, String uplink, Set<Flow> passed) {
         this.bridge = bridge;
+        this.uplink = uplink;
         this.passed = passed;
         passedGroups = passed.stream().map(Flow::group).collect(toSet());
         keeper = keeperOf(bridge, uplink, passed);
@@ -78,7 +80,7 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
         tap = new UplinkTap(survey.uplinkIndex(), passed);
         table = new MdbTable();
         sets = new NftSets(bridge);
-        handoffs = new HandoffSets(bridge);
+        entrySets = new EntrySets(bridge);
         keeper.takeOver(survey);
         tendUplink();
         surveyor.scheduleWithFixedDelay(this::surveyAgain, SURVEY_EVERY_S, SURVEY_EVERY_S, SECONDS);
@@ -167,23 +169,24 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
 
     @Override
     public void armHandoffs(Map<Entry, Long> ending, Collection<Entry> entering) {
-        handoffs.arm(ending, entering);
+        entrySets.arm(ending, entering);
     }
 
     @Override
     public void disarmHandoffs(Collection<Entry> ending, Collection<Entry> entering) {
-        handoffs.disarm(ending, entering);
+        entrySets.disarm(ending, entering);
     }
 
     @Override
     public void disarmAllHandoffs() {
-        handoffs.disarmAll();
+        entrySets.disarmAll();
     }
 
     @Override
     public void join(Collection<Flow> flows) {
         keeper.cure.onAskedFor(flows);
         tap.reporter.join(flows, false);
+        entrySets.noteJoined(atUplink(flows));
         flows.stream().filter(flow -> passedGroups.contains(flow.group())).forEach(clashes::add);
     }
 
@@ -194,6 +197,7 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
 
     @Override
     public void leave(Collection<Flow> flows, Set<Flow> kept) {
+        entrySets.noteLeft(atUplink(flows)); // first, so that no crash can leave a cut group to be rejoined
         tap.reporter.leave(flows, Sets.union(kept, passed));
     }
 
@@ -214,9 +218,13 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
         tap.close();
         ring.close();
         sets.close();
-        handoffs.close();
+        entrySets.close();
         table.close();
         keeper.close();
+    }
+
+    private List<Entry> atUplink(Collection<Flow> flows) {
+        return flows.stream().map(flow -> new Entry(uplink, flow)).toList();
     }
 
     private synchronized void surveyAgain() {

@@ -82,7 +82,7 @@ final class NftSets implements AutoCloseable {
                 .collect(toSet());
     }
 
-    /** One of the {@link HandoffSets}. */
+    /** One of the {@link EntrySets}. */
     List<Entry> entries(String set) {
         return elements(set).stream()
                 .map(NftSets::keyOf)

@@ -40,7 +40,7 @@ final class NftTable {
 
     /**
      * A query of IGMPv2 has 8 bytes after its IP header. The bridge's own queries skip the forward hook. ICMPv6 type
-     * 151 is a multicast router advertisement. The {@link HandoffSets} hold a port, a group and a source, which is 0.0.0.0
+     * 151 is a multicast router advertisement. The {@link EntrySets} hold a port, a group and a source, which is 0.0.0.0
      * for any.
      *
      * <p>A port that has just joined the bridge is not among the lines yet. No rule keeps video from a port for its name,
@@ -62,6 +62,7 @@ final class NftTable {
               set queried_V2 { type ifname; flags dynamic, timeout; timeout 260s; size 4; }
               set queried_V3 { type ifname; flags dynamic, timeout; timeout 260s; size 4; }
               set reporting { type ifname; flags dynamic, timeout; timeout 260s; size 4096; }
+              set joined { type ifname . ipv4_addr . ipv4_addr; }
               set ending { type ifname . ipv4_addr . ipv4_addr; }
               set entering { type ifname . ipv4_addr . ipv4_addr; }
               set overlapping { type ifname . ipv4_addr . ipv4_addr; flags timeout; timeout 2s; }
@@ -176,7 +177,7 @@ final class NftTable {
             LOG.info(
                     "the kernel lacks nft_meta_bridge, so a new port of any bridge on this host has no IGMP until the forwarder has seen it");
         }
-        install(now, carriedOver(HandoffSets.ENDING) + carriedOver(HandoffSets.ENTERING));
+        install(now, carriedOver(EntrySets.ENDING) + carriedOver(EntrySets.ENTERING));
     }
 
     /**

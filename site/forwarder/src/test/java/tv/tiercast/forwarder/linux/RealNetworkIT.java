@@ -50,6 +50,7 @@ class RealNetworkIT {
                 "otherMulticastPasses",
                 "aFirewallIsNamed",
                 "aBridgeThatIgnoresItsTableIsNamed",
+                "aRelaysGroupIsRejoinedUnlessItWasLeft",
                 "whatVanishesIsServedAgain",
                 "aReleasedBridgeIsPlain"
             })
@@ -432,6 +433,29 @@ class RealNetworkIT {
 
             LinuxBridge.release("br0", "up0");
             assertThat(LinuxBridge.rejoin("br0", "up0")).isZero();
+        }
+
+        /** A relay reads its groups from the uplink, so they have no entries. */
+        static void aRelaysGroupIsRejoinedUnlessItWasLeft(BridgedSite site) throws Exception {
+            String saved;
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                await("both groups", () -> {
+                    bridge.join(List.of(TIER, OTHER));
+                    return gets("up0", TIER) && gets("up0", OTHER);
+                });
+                saved = sh("nft list ruleset");
+                bridge.leave(List.of(OTHER), Set.of());
+            }
+            assertThat(LinuxBridge.rejoin("br0", "up0")).isEqualTo(1);
+
+            await("the leave", () -> !gets("up0", OTHER));
+            sh("nft -f - <<'END'\nflush ruleset\n" + saved + "\nEND");
+            assertThat(LinuxBridge.rejoin("br0", "up0"))
+                    .as("under an old copy of the rules")
+                    .isEqualTo(1);
+
+            LinuxBridge.release("br0", "up0");
+            await("the last leave", () -> !gets("up0", TIER));
         }
 
         static void whatVanishesIsServedAgain(BridgedSite site) throws Exception {

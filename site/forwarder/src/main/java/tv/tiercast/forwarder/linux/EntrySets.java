@@ -16,12 +16,14 @@ import java.util.Map;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 
 /**
- * Writes the sets by which the rules of an {@link NftTable} end handoffs. A write fails only while the table is missing,
- * and is then repeated. One thread uses it.
+ * Writes the sets of an {@link NftTable} that must outlive the forwarder: those by which its rules end handoffs, and the
+ * joins. A write fails only while the table is missing, and is then repeated. One thread uses it.
  */
-final class HandoffSets implements AutoCloseable {
+final class EntrySets implements AutoCloseable {
     static final String ENDING = "ending";
     static final String ENTERING = "entering";
+    /** What the site has joined upstream, under the uplink's name. No rule reads it. */
+    static final String JOINED = "joined";
     /** The ending entries whose time is not up. */
     private static final String OVERLAPPING = "overlapping";
 
@@ -39,7 +41,7 @@ final class HandoffSets implements AutoCloseable {
     private final String table;
     private boolean inBatch;
 
-    HandoffSets(String bridge) {
+    EntrySets(String bridge) {
         table = NftTable.nameFor(bridge);
     }
 
@@ -50,10 +52,17 @@ final class HandoffSets implements AutoCloseable {
             write(ADD, ENDING, entry, 0);
             commitIfFull();
         });
-        for (Entry entry : entering) {
-            write(ADD, ENTERING, entry, 0);
-            commitIfFull();
-        }
+        addAll(ENTERING, entering);
+        commit();
+    }
+
+    void noteJoined(Collection<Entry> joins) {
+        addAll(JOINED, joins);
+        commit();
+    }
+
+    void noteLeft(Collection<Entry> joins) {
+        removeAll(JOINED, joins);
         commit();
     }
 
@@ -72,6 +81,13 @@ final class HandoffSets implements AutoCloseable {
     @Override
     public void close() {
         netlink.close();
+    }
+
+    private void addAll(String set, Collection<Entry> entries) {
+        for (Entry entry : entries) {
+            write(ADD, set, entry, 0);
+            commitIfFull();
+        }
     }
 
     private void removeAll(String set, Collection<Entry> entries) {
