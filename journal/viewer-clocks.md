@@ -72,3 +72,9 @@ A report under a second late counted as in step, so a fast clock could eat up a 
 Reports are dated earlier by that sum. Past half a second the viewer is asked for a new reading, at the slow pace of late viewers. It fits in spare bits of the viewer's row (`ClockSyncTest`).
 
 A raise that a slow disk delivers late was in the same list, but is no wrong answer. It was accepted in time, and once it is on the disk a restart would deliver it too. Its test now shows that the viewer hears of it only with its delivery.
+
+## Ticks: built, and taken out for lack of testing
+
+The commit "Date each report by a round trip" has it. A report bears `not_before_ms`: a time that the agent told its viewer, plus 12/13 of what the viewer has counted since. The agent answers with a Tick when that is 300 ms behind, which on a quick path is every fourth report. An older client is dated from its reading in the same way, and takes a new one every 10 s. The guesses from lateness are deleted.
+
+Both expected failures then ceased to show: the clock that gains as its path slows, and the viewer whose reports take 3 s. Two tests in `ClocksTest` still expected Hellos that are no longer needed, and one in `ViewerSessionTest` failed on a report's fields. No simulation and no load was run with it, and it adds a datagram for every four reports, so it was reverted. Nothing has shown it wrong.

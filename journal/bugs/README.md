@@ -67,7 +67,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [cmcd-player-on-its-own-track-is-lowered](cmcd-player-on-its-own-track-is-lowered.md): A CMCD player on its own track was lowered.
 - [cmcd-raises-viewer-past-its-link](cmcd-raises-viewer-past-its-link.md): A CMCD player was raised far past its link.
 - [cmcd-set-ups-flood-during-outage](cmcd-set-ups-flood-during-outage.md): The CMCD set-ups made ever more calls while the agent was away.
-- [collapse-of-a-narrow-home-inverts-priority](collapse-of-a-narrow-home-inverts-priority.md): A narrow home's collapse puts a critical screen below its mate (open).
+- [collapse-of-a-narrow-home-inverts-priority](collapse-of-a-narrow-home-inverts-priority.md): A narrow home's collapse puts a critical screen below its mate.
 - [collector-pause-costs-the-site](collector-pause-costs-the-site.md): Needless takeovers.
 - [configuration-number-used-twice](configuration-number-used-twice.md): A number of the configuration was used twice.
 - [console-history-small-faults](console-history-small-faults.md): Small faults of the console's history pages.
@@ -119,6 +119,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [fast-clock-deletes-rules](fast-clock-deletes-rules.md): One fast clock deleted running rules and disabled tiers.
 - [fenced-standbys-ledger-adopted](fenced-standbys-ledger-adopted.md): After a restore, an older ledger could be adopted for good.
 - [findings-of-fresh-seeds](findings-of-fresh-seeds.md): Rare findings of the simulation that were traced and left.
+- [findings-of-the-lines-mix](findings-of-the-lines-mix.md): What fresh seeds of the lines mix found.
 - [firewall-reload-parks-viewers](firewall-reload-parks-viewers.md): Reloading a saved firewall parked viewers.
 - [first-move-after-a-restart-is-abrupt](first-move-after-a-restart-is-abrupt.md): The first move after a forwarder's restart does not wait for a key frame.
 - [first-slate-has-other-codecs](first-slate-has-other-codecs.md): A refused box stayed on the slate after its admission.

@@ -26,3 +26,19 @@ Two reports each are needed, or one just after a raise or a request. Paced scree
 **Tests.** `LinePriorityTest.aRateOnAHomesOwnPortLeavesItsReportsInForce` had two expected failures. That the critical TV is never lowered now passes. That the line never overflows again is what the proof rules out, and `andTheTriesThatOverflowItsLineAreShortAndEverRarer` bounds it. `homesWhoseLossLooksLikeAnOverflowAreSoonApartAgain` is the other history. `tools/rechecks/priority-on-ports-and-groups.py` plays the home on real processes.
 
 **The second reader, a model, put it back among the known issues.** The fix is real, but partial. The proof needs tickets that name no home, and a site could refuse a second such screen on a port with a rate. No proof covers screens whose losses differ, and the tester's script still fails.
+
+## The fix that stands
+
+Both earlier fixes rested on a misreading. The manual of 0.6.0 says that viewers "whose tickets name the same port share a line, which is as fast as its best screen reports", and shows a PON's homes as `pon3/home17`. Only its code took screens that name a rated port for separate homes. So nothing has to be inferred from loss: the ticket says who is one home.
+
+`PortLines` now keeps two limits for a port. Those that name it share a line that their reports measure, and its rate holds them and all inside it. `JointOverflow`, its cell in each viewer's row and the mark for inner lines are deleted. The same mistake was in two more places. The forwarder gave such a home handoffs up to the port's rate, and the checker excused its raises up to that rate.
+
+We did not build the other lead, refusing a second ticket that names no home. It would refuse the second TV of every DSL home that follows the manual.
+
+**Cost.** Homes whose tickets all name their PON port now share the best one's reports, and the 65th screen is refused as `LINE_FULL`. The changelog has the upgrade step. If all of a home's screens are paced, only an overflow can measure it, as on any line.
+
+**A slower first version.** `JointOverflow` had followed a shrinking home in 2 s, and the rules for other lines took 3 to 4. Two tests were first given more time for that. They were not wrong, so their times are back, and every shared line now has the two short cuts that one viewer has. Two reports that agree are enough while packets are lost (`LinkFilter.throughKbps`), and one each is enough when a try makes all paced screens overflow (`LineReports.readOverflow`). Both tests were seen to fail without these.
+
+One assertion did change. It demanded 13,000 kbit/s two seconds after the second TV's join, which only an overflow could give so soon. Where a screen reports its capacity, it now demands a peak of 11,000, and so no overflow at all. `SharedLineTest.aPortCarriesItsRateWhateverItsScreensReport` keeps its figures, with its TVs in homes of their own.
+
+**Tests.** `CrowdedLineTest.aRateOnThePortLeavesAJoinHeldToWhatItsHomeReports` and `ForwarderTest.aRateOnItsPortGivesASharedLineNoHandoffs` were seen to fail without the fix. The tester's script passes, and the recheck again allows no overflow, now not even a first one. The two tests of homes that `JointOverflow` had to tell apart went with it.

@@ -65,7 +65,7 @@ def home_is_narrower_than_its_port(cluster: Cluster) -> tuple[bool, list[Screen]
     time.sleep(5)
     home.append(Screen(cluster, 22, "basic", "dsl1", report).tune(4))
     time.sleep(30)
-    return home[0].held == [0, 10000] and home[1].held[:3] == [0, 10000, 3000] and len(home[1].held) <= 7, home
+    return home[0].held == [0, 10000] and 0 < max(home[1].held) <= 3000, home
 
 
 def seldom_screen_keeps_its_tier(cluster: Cluster) -> tuple[bool, list[Screen]]:

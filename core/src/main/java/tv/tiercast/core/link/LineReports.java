@@ -42,9 +42,7 @@ final class LineReports {
         if (gauges.isEmpty() && (paced.size() < 2 || !overflows)) {
             return null;
         }
-        LineRate rate = gauges.isEmpty()
-                ? rateOf(LineDivision.loadKbps(screens, screen -> screen.heldKbps, this::carriedKbps), 0, true)
-                : readCapacity(gauges, paced);
+        LineRate rate = gauges.isEmpty() ? readOverflow(paced) : readCapacity(gauges, paced);
         boolean narrow = gauges.stream().allMatch(screen -> screen.filter.kbps(0) < loadKbps);
         for (LineScreen screen : paced) {
             if ((overflows && narrow) || (overflows(screen) && predatesRelief(screen))) {
@@ -74,13 +72,28 @@ final class LineReports {
         return kbps;
     }
 
+    /** As for one viewer, a single report each is enough if a tier that is not yet known to fit has made them all overflow. */
+    private LineRate readOverflow(List<LineScreen> paced) {
+        long movedMs = paced.stream()
+                .mapToLong(screen -> screen.filter.movedMs())
+                .max()
+                .orElseThrow();
+        boolean tryFailed = paced.stream().anyMatch(screen -> screen.filter.isOnUntriedTier(nowMs))
+                && paced.stream().allMatch(screen -> screen.filter.overflowsSince(movedMs, screen.kbpsUpTo(0)));
+        long kbps = LineDivision.loadKbps(
+                screens,
+                screen -> screen.heldKbps,
+                screen -> tryFailed && screen.isMeasured() ? screen.filter.kbps(0) : carriedKbps(screen));
+        return rateOf(kbps, 0, true);
+    }
+
     /** As for one viewer: tiers are kept while any report has room for them, and raised when all show headroom. */
     private LineRate readCapacity(List<LineScreen> gauges, List<LineScreen> paced) {
         long keepKbps = awaitsAScreen(screens) ? loadKbps : 0;
         boolean canLower = false;
         for (LineScreen screen : gauges) {
             int count = count(screen);
-            keepKbps = Math.max(keepKbps, screen.filter.mostKbps(count));
+            keepKbps = Math.max(keepKbps, throughKbps(screen));
             canLower |= screen.filter.isEnough(count)
                     && !LinkState.has(screen.state, LinkState.UNPROVEN)
                     && !screen.filter.sitsOutOutage(count, screen.kbpsUpTo(0), nowMs);
@@ -119,8 +132,12 @@ final class LineReports {
     }
 
     private int carriedKbps(LineScreen screen) {
-        int mostKbps = screen.filter.mostKbps(count(screen));
-        return screen.isAboveItsCeiling() ? mostKbps : Math.max(screen.costKbps(screen.heldKbps), mostKbps);
+        int kbps = throughKbps(screen);
+        return screen.isAboveItsCeiling() ? kbps : Math.max(screen.costKbps(screen.heldKbps), kbps);
+    }
+
+    private int throughKbps(LineScreen screen) {
+        return screen.filter.throughKbps(screen.kbpsUpTo(0), nowMs);
     }
 
     private boolean receivesAll(LineScreen screen) {

@@ -14,7 +14,6 @@ public final class LineScreen {
     final double minScore;
     int state;
     boolean showsRoom = true;
-    boolean onInnerLine;
     /** Screens with the same one share a group when they have the same tier. It is the channel's number, or else negative. */
     int feed;
 
@@ -67,11 +66,6 @@ public final class LineScreen {
     /** Its reports may be of any age, so they show no room for another screen's raise. */
     public void doubtReports() {
         showsRoom = false;
-    }
-
-    /** Its ticket names a line inside this port, so its reports speak for that one. */
-    public void placeOnInnerLine() {
-        onInnerLine = true;
     }
 
     /** A relay sends it a copy of its own. No two screens of a line may have the same index. */

@@ -452,10 +452,22 @@ public final class LinkFilter extends LossWindow {
 
     /** Whether the newest two reports agree on a rate below the present tier. In a passing fade they seldom do. */
     private boolean hasSteppedDown(int count, int lowestTierKbps) {
+        return newestTwoAgree(count, lowestTierKbps) && isSurelyBelowTier(2);
+    }
+
+    private boolean newestTwoAgree(int count, int lowestTierKbps) {
         return count > 2
-                && isSurelyBelowTier(2)
                 && measuredMs(0) - measuredMs(1) >= AGREEMENT_MS
                 && leastKbps(2, 0) >= Math.max(lowestTierKbps, mostKbps(2) - AGREEMENT_KBPS);
+    }
+
+    /** The most that still gets through to it on a shared line. Older reports cease to count just when they would on its own. */
+    int throughKbps(int lowestTierKbps, long nowMs) {
+        int count = count(nowMs);
+        boolean steppedDown = has(0, CAPACITY)
+                ? losesPackets() && has(1, CAPACITY) && newestTwoAgree(count, lowestTierKbps)
+                : hasSteppedDown(count, lowestTierKbps);
+        return mostKbps(steppedDown ? 2 : count);
     }
 
     /**
@@ -463,11 +475,11 @@ public final class LinkFilter extends LossWindow {
      * of an outage, which says nothing about the tier.
      */
     private boolean hasFailedItsTry(int lowestTierKbps, long nowMs) {
-        return has(0, OVERFLOW)
-                && isOnUntriedTier(nowMs)
-                && measuredMs(0) > movedMs()
-                && kbps(0) >= lowestTierKbps
-                && isSurelyBelowTier(1);
+        return isOnUntriedTier(nowMs) && overflowsSince(movedMs(), lowestTierKbps);
+    }
+
+    boolean overflowsSince(long sinceMs, int lowestTierKbps) {
+        return has(0, OVERFLOW) && measuredMs(0) > sinceMs && kbps(0) >= lowestTierKbps && isSurelyBelowTier(1);
     }
 
     boolean isOnUntriedTier(long nowMs) {

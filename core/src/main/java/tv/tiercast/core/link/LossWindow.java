@@ -34,8 +34,6 @@ abstract class LossWindow extends ReportWindow {
     private static final int UPSTREAM = LAYOUT.addCells(1);
 
     private static final int MOVED_MS = LAYOUT.addCells(1);
-    /** The loss in earlier reports is that of a {@link JointOverflow}. */
-    private static final int RELIEVED_MS = LAYOUT.addCells(1);
 
     LossWindow(long[] cells, int at) {
         super(cells, at);
@@ -44,11 +42,6 @@ abstract class LossWindow extends ReportWindow {
     /** Reports up to a second from now may be of another group. */
     final void changedGroup(long nowMs) {
         setCell(MOVED_MS, nowMs);
-    }
-
-    /** Its line is relieved now. What it has lost so far, and will report for the present second, is not its own. */
-    final void blameLine(long nowMs) {
-        setCell(RELIEVED_MS, nowMs + REPORT_COVERS_MS);
     }
 
     final long movedMs() {
@@ -141,7 +134,7 @@ abstract class LossWindow extends ReportWindow {
     /** The share that it lost of the packets that reached the site. */
     final int ownPpm(int index) {
         long upstreamPpm = (cell(UPSTREAM) >>> (index * Short.SIZE) & 0xFFFF) * UPSTREAM_UNIT_PPM;
-        return is(UNEXPLAINED) || lossPpm(index) <= MARGIN * upstreamPpm || measuredMs(index) < cell(RELIEVED_MS)
+        return is(UNEXPLAINED) || lossPpm(index) <= MARGIN * upstreamPpm
                 ? 0
                 : (int) ((lossPpm(index) - upstreamPpm) * PPM / (PPM - upstreamPpm));
     }

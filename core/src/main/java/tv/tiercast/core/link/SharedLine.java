@@ -51,13 +51,9 @@ public final class SharedLine {
      * @param ratedKbps 0 if only reports say what the line carries
      */
     public static void divide(List<LineScreen> screens, int ratedKbps, long nowMs, Consumer<LineLimit> limits) {
-        List<LineScreen> mates = ratedKbps > 0 ? JointOverflow.witnessesAmong(screens) : screens;
-        LineRate reported = ratedKbps > 0 ? JointOverflow.read(mates, nowMs) : new LineReports(mates, nowMs).read();
-        if (reported != null) {
-            new SharedLine(mates, 0, nowMs).divide(reported, limits);
-        }
-        if (ratedKbps > 0) {
-            new SharedLine(screens, ratedKbps, nowMs).divide(LineRate.declared(ratedKbps), limits);
+        LineRate rate = ratedKbps > 0 ? LineRate.declared(ratedKbps) : new LineReports(screens, nowMs).read();
+        if (rate != null) {
+            new SharedLine(screens, ratedKbps, nowMs).divide(rate, limits);
         }
     }
 

@@ -5,7 +5,6 @@ import static tv.tiercast.protocol.ledger.Priority.BASIC;
 import static tv.tiercast.protocol.ledger.Priority.CRITICAL;
 import static tv.tiercast.protocol.ledger.Priority.PREMIUM;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -20,7 +19,6 @@ import tv.tiercast.core.link.ScriptedSite.Tv;
 import tv.tiercast.core.plan.SmallLineups;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Reason;
-import tv.tiercast.testing.OpenBug;
 
 /** The ways in which one TV of a home could harm a better one. A TV's goal is its channel's top tier. */
 class LinePriorityTest {
@@ -184,7 +182,11 @@ class LinePriorityTest {
 
         Tv basic = site.join(2, BASIC, site.sharedLine(second -> 14_000, basicIsPaced));
         site.runUntil(7);
-        assertThat(site.loadKbps()).isEqualTo(13_000);
+        // Only an overflow measures a line on which all are paced. A report of capacity avoids it, with a join's
+        // headroom.
+        boolean overflows = criticalIsPaced && basicIsPaced;
+        assertThat(site.peakKbps).isEqualTo(overflows ? 20_000 : 11_000);
+        assertThat(site.loadKbps()).isEqualTo(overflows ? 13_000 : 11_000);
         site.runUntil(60);
         site.tune(basic, 3);
         site.runUntil(120);
@@ -204,33 +206,19 @@ class LinePriorityTest {
         site.runUntil(25);
 
         assertThat(site.loadKbps()).isLessThanOrEqualTo(4_500);
-        OpenBug.breaks(
-                "The paced screen falls to what reached it, and the one that reports its capacity takes the room.",
-                () -> assertThat(critical.kbps).isEqualTo(2_500));
+        assertThat(critical.moves).extracting(Move::kbps).containsExactly(2_500);
     }
 
-    /** Two homes on that port would report the same until the load passes 14,000, so only a try can tell. */
     @Test
-    void andTheTriesThatOverflowItsLineAreShortAndEverRarer() {
+    void aHomeThatIsNarrowerThanItsPortNeverOverflows() {
         site.ratedKbps = 30_000;
         Tv critical = site.join(1, CRITICAL, steady(14_000));
         site.runUntil(5);
         site.join(2, BASIC, steady(14_000));
-
-        List<Integer> overfull = new ArrayList<>();
-        for (int second = 6; second <= 3_600; second++) {
-            site.runUntil(second);
-            if (site.loadKbps() > 14_000) {
-                overfull.add(second);
-            }
-        }
+        site.runUntil(3_600);
 
         assertThat(critical.moves).isEmpty();
-        assertThat(overfull).noneMatch(second -> overfull.contains(second + 2));
-        assertThat(overfull).filteredOn(second -> second > 600).hasSizeLessThanOrEqualTo(8);
-        OpenBug.breaks(
-                "A home that is narrower than its port's rate overflows again at each try of a higher tier.",
-                () -> assertThat(overfull).noneMatch(second -> second > 7));
+        assertThat(site.peakKbps).isLessThanOrEqualTo(14_000);
     }
 
     @ParameterizedTest
@@ -248,38 +236,9 @@ class LinePriorityTest {
         assertThat(critical.moves).isEmpty();
     }
 
-    @ParameterizedTest
-    @CsvSource({"1, 0", "2, 2"})
-    void homesWhoseLossLooksLikeAnOverflowAreSoonApartAgain(int lossySeconds, int moves) {
-        site.ratedKbps = 2_300_000;
-        Line ownLine = (second, tier) -> Reading.of(18_000, second >= 10 && second < 10 + lossySeconds ? 10 : 0);
-        Tv critical = site.join(1, CRITICAL, ownLine);
-        Tv basic = site.join(2, BASIC, ownLine);
-
-        site.runUntil(25);
-
-        assertThat(critical.moves).isEmpty();
-        assertThat(basic.moves).hasSize(moves);
-        assertThat(site.loadKbps()).isEqualTo(20_000);
-    }
-
-    @Test
-    void aHomesOverflowLowersNoSilentScreenThatMayBeInAnother() {
-        site.ratedKbps = 2_300_000;
-        Tv silent = site.join(3, BASIC, SILENT);
-        Line home =
-                (second, tier) -> Reading.paced(tier * 14_000 / Math.max(14_000, site.loadKbps() - silent.kbps), tier);
-        Tv critical = site.join(1, CRITICAL, home);
-        site.runUntil(5);
-        Tv premium = site.join(2, PREMIUM, home);
-
-        site.runUntil(8);
-
-        assertThat(List.of(critical.kbps, premium.kbps, silent.kbps)).containsExactly(10_000, 3_000, 10_000);
-    }
-
     @Test
     void aSecondOfLossThatTwoHomesShareLowersNeither() {
+        site.oneLine = false;
         site.ratedKbps = 2_300_000;
         Line ownLine = (second, tier) -> Reading.of(18_000, second == 10 ? 3 : 0);
         site.join(1, CRITICAL, ownLine);
@@ -321,7 +280,8 @@ class LinePriorityTest {
     }
 
     @Test
-    void homesThatNameOnePortAreNotHeldToEachOthersReports() {
+    void homesInsideOnePortAreNotHeldToEachOthersReports() {
+        site.oneLine = false;
         site.ratedKbps = 20_000;
         site.join(1, CRITICAL, (second, tier) -> Reading.of(14_000, second == 10 ? 5 : 0));
         Tv basic = site.join(2, BASIC, (second, tier) -> Reading.of(14_000, second == 10 ? 5 : 0));

@@ -53,6 +53,7 @@ final class ScriptedSite {
         final List<Move> moves = new ArrayList<>();
         int kbps;
         int state;
+        int reportsInTenth;
         Priority priority = Priority.STANDARD;
         private String device = "tv";
 
@@ -74,9 +75,9 @@ final class ScriptedSite {
     private final List<Tv> tvs = new ArrayList<>();
     private long nowMs;
 
-    /** Whether all its TVs are behind one port. */
+    /** Whether all its TVs are in one home. */
     boolean oneLine;
-    /** That of the port, if it has one. */
+    /** That of the port around them all, if it has one. */
     int ratedKbps;
     /** The highest load after any record. */
     int peakKbps;
@@ -120,6 +121,7 @@ final class ScriptedSite {
         Tv tv = new Tv(line);
         tv.device = device;
         tv.priority = priority;
+        tv.reportsInTenth = tvs.size() % 10;
         tvs.add(tv);
         report(tv);
         tune(tv, channel);
@@ -135,7 +137,7 @@ final class ScriptedSite {
                 .setPriority(tv.priority)
                 .setDevice(tv.device)
                 .setOldestMeasurementMs(nowMs);
-        if (oneLine && tvs.size() > 1 && ratedKbps == 0) {
+        if (oneLine && tvs.size() > 1) {
             request.addLines(withAllTvs(SharedLine.limitByReports(screens(), tv.filter, nowMs)));
         }
         if (ratedKbps > 0) {
@@ -171,9 +173,7 @@ final class ScriptedSite {
         while (nowMs < second * 1000L) {
             nowMs += 100;
             upstream.onMeasured(upstreamLoss.apply((int) (nowMs / 1000)), nowMs);
-            for (int i = (int) (nowMs / 100 % 10); i < tvs.size(); i += 10) {
-                report(tvs.get(i));
-            }
+            tvs.stream().filter(tv -> tv.reportsInTenth == nowMs / 100 % 10).forEach(this::report);
             if (nowMs % 500 == 0) {
                 listing();
             }
@@ -191,6 +191,9 @@ final class ScriptedSite {
         tvs.forEach(tv -> tv.state = survey.survey(tv.filter, tv.channel, rates(tv), tv.kbps));
         List<LineScreen> screens = screens();
         if (oneLine) {
+            SharedLine.divide(screens, 0, nowMs, listing::addLines);
+        }
+        if (ratedKbps > 0) {
             SharedLine.divide(screens, ratedKbps, nowMs, listing::addLines);
         }
         for (int i = 0; i < tvs.size(); i++) {

@@ -52,10 +52,11 @@ class SharedLineTest {
         assertThat(tvs).extracting(tv -> tv.kbps).containsOnly(2500);
     }
 
-    /** Without a rate, TVs that each report 10,000 would be taken to share that. */
+    /** Each TV is in a home of its own inside the port. */
     @ParameterizedTest
     @CsvSource({"13500, 4500, 4500", "8000, 800, 2500"})
     void aPortCarriesItsRateWhateverItsScreensReport(int ratedKbps, int basicKbps, int standardKbps) {
+        site.oneLine = false;
         site.ratedKbps = ratedKbps;
         Line home = (second, tier) -> Reading.of(10_000, 0);
         List<Tv> tvs = List.of(site.join(1, BASIC, home), site.join(2, STANDARD, home), site.join(3, CRITICAL, home));

@@ -157,6 +157,18 @@ class CrowdedLineTest {
         assertThat(rig.ratesHeld.get(2L)).allMatch(kbps -> kbps <= 6_500 - RAISED_KBPS);
     }
 
+    @Test
+    void aRateOnThePortLeavesAJoinHeldToWhatItsHomeReports() {
+        rig.controllers.ratePorts("pon*", 50_000);
+        watching(1, Priority.CRITICAL, JOIN_KBPS + 1_500);
+        watching(2, Priority.BASIC, JOIN_KBPS + 1_500);
+        rig.controllers.raiseGoals();
+        rig.run(30_000);
+
+        assertThat(rig.ratesHeld.get(1L)).containsOnly(JOIN_KBPS);
+        assertThat(rig.ratesHeld.get(2L)).isNotEmpty().allMatch(kbps -> kbps <= 1_500);
+    }
+
     /** Half of them are on each of two channels, and the line carries only one of those groups. */
     @Test
     void membersThatComeToItByNewTicketsAllShareItsLine() {

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.chain.StepLimits;
-import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.ticket.SiteKey;
@@ -25,9 +24,7 @@ class QuietScreenTest {
 
     @BeforeEach
     void rateThePorts() {
-        NetworkConfig.Builder next = rig.controllers.network.toBuilder();
-        next.setVersion(next.getVersion() + 1).getPolicyBuilder().putPortKbps("pon*", JOIN_KBPS + SPARE_KBPS);
-        rig.controllers.publish(next.build());
+        rig.controllers.ratePorts("pon*", JOIN_KBPS + SPARE_KBPS);
         rig.run(1_000);
     }
 

@@ -240,6 +240,12 @@ final class ScriptedControllers {
         replicaOf.keySet().forEach(link -> send(link, standing().clearDeclared()));
     }
 
+    void ratePorts(String pattern, int kbps) {
+        NetworkConfig.Builder next = network.toBuilder();
+        next.setVersion(next.getVersion() + 1).getPolicyBuilder().putPortKbps(pattern, kbps);
+        publish(next.build());
+    }
+
     /** Makes {@link #RAISED_KBPS} everyone's goal. */
     void raiseGoals() {
         NetworkConfig.Builder next = network.toBuilder().setVersion(network.getVersion() + 1);

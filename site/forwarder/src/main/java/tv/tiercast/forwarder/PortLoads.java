@@ -38,7 +38,7 @@ final class PortLoads {
 
     /** Counts a handoff that is about to begin, unless one of its viewer's ports has no room for it. Returns whether it did. */
     boolean admit(Handoff wanted) {
-        if (sharesLineOfUnknownRate(table.port(table.slotOf(wanted.viewer())))) {
+        if (isSharedLine(table.port(table.slotOf(wanted.viewer())))) {
             return false;
         }
 
@@ -57,9 +57,9 @@ final class PortLoads {
         return overfull;
     }
 
-    /** Only the agent knows what such a line carries, and it fills that with one group for each screen. */
-    private boolean sharesLineOfUnknownRate(String port) {
-        if (port.isEmpty() || rates.kbps(port) > 0) {
+    /** Such a line may carry less than its port's rate. Only the agent knows how much, and it fills that with one group for each screen. */
+    private boolean isSharedLine(String port) {
+        if (port.isEmpty()) {
             return false;
         }
         if (screensByPort.isEmpty()) {

@@ -147,6 +147,17 @@ class ForwarderTest {
         assertThat(handoffOfViewerOne()).containsExactly(2_500);
     }
 
+    @Test
+    void aRateOnItsPortGivesASharedLineNoHandoffs() {
+        installOnOneLine(2, place(1, 7, 4_500, REQUESTED));
+        installOnOneLine(3, place(2, 8, 400, REQUESTED));
+        Change.Builder lowered = place(1, 7, 2_500, BUDGET).toBuilder();
+        lowered.getTicketBuilder().setPort("dsl1");
+        agent.install(install(5, record(0, 4, 10_000, lowered.build())).putPortKbps("dsl*", 20_000));
+
+        assertThat(handoffOfViewerOne()).isEmpty();
+    }
+
     private void installOnOneLine(long version, Change placed) {
         Change.Builder change = placed.toBuilder();
         change.getTicketBuilder().setPort("dsl1");

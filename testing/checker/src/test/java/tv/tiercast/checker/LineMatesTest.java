@@ -1,6 +1,7 @@
 package tv.tiercast.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.checker.Story.exactly;
 import static tv.tiercast.checker.Story.holds;
 import static tv.tiercast.protocol.ledger.Reason.OWN_LINK;
 import static tv.tiercast.protocol.ledger.Reason.SHARED_PORT;
@@ -45,6 +46,23 @@ class LineMatesTest {
         assertThat(givesWay(pair("p1", 12_500).fallsSilent(4), 4)).contains("priority");
         assertThat(givesWay(pair("p1", 7_000).fallsSilent(1), 1)).contains("priority", "fresh");
         assertThat(givesWay(pair("p1", 7_000).fallsSilent(1).fallsSilent(4), 4)).contains("fresh");
+    }
+
+    @Test
+    void besideAPacedMateLateReportsGiveAScreenNoMoreRightThanPromptOnes() {
+        for (int missed : new int[] {0, 2, 3}) {
+            assertThat(givesWay(besidePaced(1, 4, 7_000, missed), 4)).isEmpty();
+            assertThat(givesWay(besidePaced(1, 4, 18_000, missed), 4)).contains("priority");
+            assertThat(givesWay(besidePaced(4, 1, 11_000, missed), 1)).contains("priority");
+        }
+        assertThat(givesWay(besidePaced(1, 4, 7_000, 0).fallsSilent(4), 4)).contains("priority");
+    }
+
+    @Test
+    void aRateOnAHomesOwnPortExcusesNoRaisePastItsReports() {
+        assertThat(raised("pon1", 50_000, 9_000)).isEmpty();
+        assertThat(raised("pon1", 50_000, 8_900)).containsExactly("fresh");
+        assertThat(raised("pon1", 8_900, 50_000)).containsExactly("budget", "fresh");
     }
 
     @Test
@@ -125,6 +143,12 @@ class LineMatesTest {
         return story.waitsUntil(20)
                 .delivers(holds(viewer, viewer == 1 ? 1 : 2, 1_500, SHARED_PORT))
                 .broken();
+    }
+
+    private static Story besidePaced(long paced, long other, int lineKbps, int missed) {
+        return pair("p1", lineKbps)
+                .reportsWithin(paced, exactly(4_500).setPaced(true))
+                .reportsWithin(other, exactly(lineKbps).setMissed(missed));
     }
 
     private static Story onAPort(int ponKbps) {

@@ -142,22 +142,20 @@ final class Story {
     }
 
     Story measures(long viewer, int kbps, int lossPpm) {
-        return site(SiteEvent.newBuilder()
-                .setViewer(viewer)
-                .setBounds(ReportBounds.newBuilder()
-                        .setLeastKbps(kbps)
-                        .setMostKbps(kbps)
-                        .setLossPpm(lossPpm)));
+        return reportsWithin(viewer, exactly(kbps).setLossPpm(lossPpm));
+    }
+
+    static ReportBounds.Builder exactly(int kbps) {
+        return ReportBounds.newBuilder().setLeastKbps(kbps).setMostKbps(kbps);
+    }
+
+    Story reportsWithin(long viewer, ReportBounds.Builder bounds) {
+        return site(SiteEvent.newBuilder().setViewer(viewer).setBounds(bounds));
     }
 
     /** Its link is ample, but no report arrives. */
     Story fallsSilent(long viewer) {
-        return site(SiteEvent.newBuilder()
-                .setViewer(viewer)
-                .setBounds(ReportBounds.newBuilder()
-                        .setLeastKbps(50_000)
-                        .setMostKbps(0)
-                        .setMissed(3)));
+        return reportsWithin(viewer, exactly(50_000).setMostKbps(0).setMissed(3));
     }
 
     /** The forwarder is heard from every second, and nothing changes. */

@@ -18,8 +18,8 @@ import tv.tiercast.core.link.SharedLine;
 import tv.tiercast.protocol.site.LineLimit;
 
 /**
- * The sessions whose tickets name a port, as of the last survey. Those with the same one share a line. So do those inside a port
- * that has a rate, as {@code pon3/home17} is inside {@code pon3}.
+ * The sessions whose tickets name a port, as of the last survey. Those that name the same one share a line, which their reports
+ * measure. A port's rate is a further limit, on them and on all that are inside it, as {@code pon3/home17} is inside {@code pon3}.
  */
 final class PortLines {
 
@@ -39,6 +39,10 @@ final class PortLines {
 
     /** {@code ratedKbps} is 0 if only reports say what it carries. */
     private record Line(String port, int ratedKbps, List<Member> members) {
+
+        Line(String port, int ratedKbps) {
+            this(port, ratedKbps, new ArrayList<>(2));
+        }
 
         boolean isLimited() {
             return members.size() > 1 || ratedKbps > 0;
@@ -71,6 +75,7 @@ final class PortLines {
 
     private final Ladders ladders;
     private final Map<String, Line> byPort = new LinkedHashMap<>(0);
+    private final Map<String, Line> ratedByPort = new LinkedHashMap<>(0);
     private final List<Member> surveyed = new ArrayList<>(0);
 
     PortLines(Ladders ladders) {
@@ -83,6 +88,7 @@ final class PortLines {
 
     void clear() {
         byPort.clear();
+        ratedByPort.clear();
         surveyed.clear();
     }
 
@@ -113,7 +119,9 @@ final class PortLines {
     /** Gives each added session its state, and the planner the limits of the lines that those could overfill. */
     void divide(long nowMs, ObjIntConsumer<Session> states, Consumer<LineLimit> limits) {
         List<Line> innerFirst = new ArrayList<>(byPort.values());
-        innerFirst.sort(Comparator.comparingInt(line -> -line.port.length()));
+        innerFirst.addAll(ratedByPort.values());
+        innerFirst.sort(
+                Comparator.<Line>comparingInt(line -> -line.port.length()).thenComparingInt(Line::ratedKbps));
         for (Line line : innerFirst) {
             if (line.isLimited()) {
                 divide(line, nowMs, limits);
@@ -161,7 +169,7 @@ final class PortLines {
         return session.isMember() || !session.requests.idle();
     }
 
-    /** Its own, and then those around it. */
+    /** Its own, and then the rates around it. */
     private List<Line> linesOf(Session session) {
         String port = session.port;
         if (port == null) {
@@ -169,11 +177,12 @@ final class PortLines {
         }
         Lineup lineup = ladders.lineup();
         PortRates rates = lineup == null ? PortRates.NONE : lineup.portRates();
-        return Stream.concat(Stream.of(port), rates.around(port).stream())
-                .distinct()
-                .map(name ->
-                        byPort.computeIfAbsent(name, unused -> new Line(name, rates.kbps(name), new ArrayList<>(2))))
-                .toList();
+        List<Line> lines = new ArrayList<>(2);
+        lines.add(byPort.computeIfAbsent(port, name -> new Line(name, 0)));
+        for (String rated : rates.around(port)) {
+            lines.add(ratedByPort.computeIfAbsent(rated, name -> new Line(name, rates.kbps(name))));
+        }
+        return lines;
     }
 
     private void divide(Line line, long nowMs, Consumer<LineLimit> limits) {
@@ -190,9 +199,6 @@ final class PortLines {
             if (screen != null) {
                 if (session.mayHoldUndated()) {
                     screen.doubtReports();
-                }
-                if (!line.port.equals(session.port)) {
-                    screen.placeOnInnerLine();
                 }
                 if (session.relayed) {
                     screen.sendOwnCopy(screens.size());

@@ -43,7 +43,7 @@ public final class LineMates {
     private final String port;
     private final boolean named;
 
-    /** A port that is only around others, and not {@code named} itself, limits nobody unless it has a rate. */
+    /** Screens that have {@code named} the same port are held to their reports. All that are in or inside one are held to its rate. */
     LineMates(ReplayedSite site, String port, boolean named) {
         this.site = site;
         this.port = port;
@@ -159,8 +159,8 @@ public final class LineMates {
         if (ratedKbps != ALL) {
             return (int) Math.max(0, ratedKbps * purpose.ratedShare - takenKbps);
         }
-        if (link.missedAll()) {
-            // The line is then what the higher priorities report.
+        if (link.missedAll() && !pacedAlike) {
+            // The line may then be what the higher priorities report. Paced ones report no rate.
             link = above(viewer)
                     .map(mate -> mate.link().between(sinceUs, untilUs))
                     .map(link::besideMate)
@@ -177,7 +177,10 @@ public final class LineMates {
 
     private IntSummaryStatistics ratesIn(Catalog catalog) {
         return ratesByCatalog.computeIfAbsent(
-                catalog, unused -> catalog.portKbps(port).summaryStatistics());
+                catalog,
+                unused -> named
+                        ? new IntSummaryStatistics()
+                        : catalog.portKbps(port).summaryStatistics());
     }
 
     private boolean canBeMoved(ReplayedViewer mate, long fromUs, long untilUs) {

@@ -15,6 +15,7 @@ public final class SiteReplay {
     private final List<PromiseRule> rules;
     private final DeliveryFeed feed;
     private final Map<String, LineMates> lines = new HashMap<>();
+    private final Map<String, LineMates> ports = new HashMap<>();
 
     public SiteReplay(
             int id,
@@ -75,9 +76,11 @@ public final class SiteReplay {
     private void onRequest(ReplayedViewer viewer, RequestSent sent, long atUs) {
         viewer.describe(sent.getDevice(), sent.getPriorityValue());
         String port = viewer.lines().isEmpty() ? sent.getPort() : "";
+        if (!port.isEmpty()) {
+            viewer.share(lines.computeIfAbsent(port, name -> new LineMates(site, name, true)));
+        }
         for (int end = port.length(); end > 0; end = port.lastIndexOf('/', end - 1)) {
-            viewer.share(lines.computeIfAbsent(
-                    port.substring(0, end), name -> new LineMates(site, name, name.equals(port))));
+            viewer.share(ports.computeIfAbsent(port.substring(0, end), name -> new LineMates(site, name, false)));
         }
         if (sent.getMadeUnder() != 0 || sent.getId() != 0) {
             viewer.requests().add(new Request(sent, atUs));
