@@ -166,7 +166,7 @@ class TiercastViewer {
     } else if (message.type === "answer" && message.id === this.#request?.id) {
       if (message.reason === "agent_changed") {
         this.#ask({ ...this.#request, id: undefined });
-      } else if (message.outcome !== "pending") {
+      } else if (message.outcome !== "pending" || message.reason === "too_old") {
         this.#request = null;
         this.#player.onAnswer(message);
       }

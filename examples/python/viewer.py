@@ -16,7 +16,7 @@ from wire import Ticket, fixed64, nested, number, parse, repeated
 HELLO, REPORT, REQUEST, CONFIRM, CHECK_IN = 3, 4, 5, 6, 7  # FromViewer
 WELCOME, ANSWER, ASSIGNMENT, IDENTIFY, REDIRECT, STANDBY = 1, 2, 3, 4, 5, 6  # ToViewer
 ADMITTED, REFUSED = 1, 2
-AGENT_CHANGED = 26
+TOO_OLD, AGENT_CHANGED = 25, 26
 REASONS = dict(enumerate(
     "requested own_link loss budget priority hold_down consolidation recovery trial catalog left expired".split(), 1))
 REASONS.update(enumerate(
@@ -222,7 +222,7 @@ class Viewer:
         ours = self.request and (answer.get(1, 0), answer.get(2, 0)) == (self.made_under, self.request_id)
         if ours and answer.get(4) == AGENT_CHANGED:
             self.request = None  # the channel is still wanted, so a new request follows
-        elif ours and answer.get(3) in (ADMITTED, REFUSED):
+        elif ours and (answer.get(3) in (ADMITTED, REFUSED) or answer.get(4) == TOO_OLD):
             self.request, self.channel, self.answer = None, None, answer
         elif ours:
             self.request.since = now()  # it is pending, so the agent is there

@@ -39,7 +39,7 @@ public interface SessionHost {
     /** A datagram has come in answer to {@link ViewerSession#probe}. */
     default void onTrain(Train train) {}
 
-    /** The open request was admitted or refused. The session is ready for another. */
+    /** The open request was admitted or refused, or stays pending for good as {@code TOO_OLD}. The session is ready for another. */
     void onSettled(Answer answer);
 
     /** Datagrams go to this agent from now on. See {@link KnownAgents} for what becomes of the others. */

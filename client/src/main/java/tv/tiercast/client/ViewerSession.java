@@ -351,8 +351,9 @@ public final class ViewerSession {
 
     private void onAnswer(Answer answer, long nowUs) {
         host.onAnswerHeard(answer);
-        boolean isFinal =
-                answer.getOutcome() == Answer.Outcome.ADMITTED || answer.getOutcome() == Answer.Outcome.REFUSED;
+        boolean isFinal = answer.getOutcome() == Answer.Outcome.ADMITTED
+                || answer.getOutcome() == Answer.Outcome.REFUSED
+                || answer.getReason() == Reason.TOO_OLD;
         if (!requestMade || answer.getMadeUnder() != madeUnder || answer.getId() != requestId) {
             return;
         }

@@ -158,6 +158,17 @@ class ViewerSessionTest implements SessionHost {
     }
 
     @Test
+    void aRequestWhoseOutcomeNobodyWillEverKnowIsGivenUp() {
+        Request request = ask();
+        hear(ToViewer.newBuilder().setAnswer(answer(request, Outcome.PENDING, Reason.TOO_OLD)));
+        sent.clear();
+        passMs(10_000);
+
+        assertThat(session.busy()).isFalse();
+        assertThat(sent).noneMatch(FromViewer::hasRequest);
+    }
+
+    @Test
     void aPendingRequestIsRepeatedRarelyAndNeverToTheStandby() {
         hasStandby = true;
         Request request = ask();

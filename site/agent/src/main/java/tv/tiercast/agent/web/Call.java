@@ -35,10 +35,17 @@ record Call(
 
     /** The same call, known only to have been sent after this {@link System#nanoTime}. */
     Call sentAfter(long nanos) {
-        if (reading == null || !hasUndatedReading()) {
-            return this;
-        }
-        return new Call(wish, new Reading(reading.reportOnTier(), 0, reading.ageMs(), nanos), checkIn, unmeasured);
+        return new Call(
+                wish == null ? null : new Wish(wish.channel(), wish.device(), wish.id(), nanos),
+                reading == null || !hasUndatedReading()
+                        ? reading
+                        : new Reading(reading.reportOnTier(), 0, reading.ageMs(), nanos),
+                checkIn,
+                unmeasured);
+    }
+
+    boolean hasUndatedWish() {
+        return wish != null && wish.id() == null;
     }
 
     boolean leaves() {
@@ -79,8 +86,19 @@ record Call(
      * A join, channel change or leave.
      *
      * @param id null to have the agent name the request
+     * @param sentNanos as a {@link Reading}'s
      */
-    record Wish(int channel, String device, @Nullable RequestId id) {}
+    record Wish(int channel, String device, @Nullable RequestId id, long sentNanos) {
+        Wish(int channel, String device, @Nullable RequestId id) {
+            this(channel, device, id, System.nanoTime());
+        }
+
+        /** Whether it may have been sent more than this long ago. One whose wait nothing bounds passes for new. */
+        boolean mayBeOlderThan(long us) {
+            long waitedUs = NANOSECONDS.toMicros(System.nanoTime() - sentNanos);
+            return waitedUs > us && waitedUs / 1_000 < Reading.LONGEST_WAIT_MS;
+        }
+    }
 
     /**
      * A measurement.

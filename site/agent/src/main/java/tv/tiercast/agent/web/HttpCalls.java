@@ -121,6 +121,7 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
                 call,
                 after,
                 context.channel(),
+                uri,
                 (agent, passUntilS) -> scheme + "://" + agent
                         + withWait(
                                 keepsProof ? uri : with(uri, "pass=" + Proof.toPass(proof.ticket(), passUntilS, path)),

@@ -37,6 +37,7 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
     private final Call call;
     private final boolean showsAssignment;
     private long afterNumber;
+    private final String uri;
     private final Onwards onwards;
     private final Consumer<FullHttpResponse> respond;
     private Future<?> timeout;
@@ -56,6 +57,7 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
      *
      * @param afterNumber respond only once the viewer has an assignment above this, or after a long wait
      */
+    @SuppressWarnings("FutureReturnValueIgnored") // the timeout answers a call that never begins
     HttpExchange(
             WebProtocolAdapter door,
             Proof proof,
@@ -63,6 +65,7 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
             Call call,
             long afterNumber,
             Channel channel,
+            String uri,
             Onwards onwards,
             Consumer<FullHttpResponse> respond) {
         this.door = door;
@@ -71,12 +74,30 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
         this.showsAssignment = !proof.onlyReports();
         this.unmeasured = call.unmeasured() == null ? null : call.unmeasured().why();
         this.afterNumber = afterNumber;
+        this.uri = uri;
         this.onwards = onwards;
         this.respond = respond;
         timeout = afterNumber == NO_WAIT
                 ? channel.eventLoop().schedule(this::conclude, ANSWER_WITHIN_MS, MILLISECONDS)
                 : channel.eventLoop().schedule(() -> stopWaiting(channel), LONG_POLL_MS, MILLISECONDS);
-        door.call(visit, call, Math.max(0, afterNumber));
+        if (call.hasUndatedWish()) {
+            // By then the connection has been read once more, which shows a caller that had hung up while the call waited.
+            channel.eventLoop().schedule(this::begin, 1, MILLISECONDS);
+        } else {
+            begin();
+        }
+    }
+
+    private void begin() {
+        if (!over) {
+            door.call(visit, call, Math.max(0, afterNumber));
+        }
+    }
+
+    /** Only a player that still waits follows this, and its new connection dates the call. */
+    @Override
+    public void onOvertaken() {
+        redirect(uri, PlayerJson.object().put("error", WebProtocolAdapter.OVERTAKEN));
     }
 
     @Override
@@ -86,12 +107,7 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
             return;
         }
         if (message.hasRedirect()) {
-            String agent = message.getRedirect().getAddress();
-            FullHttpResponse moved = Responses.json(HttpResponseStatus.TEMPORARY_REDIRECT, PlayerJson.whither(message));
-            moved.headers().set(HttpHeaderNames.LOCATION, onwards.urlAt(agent, passUntilS));
-            // A player with a fixed URL comes back with its next report, which would be dated from this response.
-            keepsConnection = false;
-            finish(moved);
+            redirect(onwards.urlAt(message.getRedirect().getAddress(), passUntilS), PlayerJson.whither(message));
             return;
         }
         if (message.hasWelcome()) {
@@ -219,6 +235,14 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
         return call.reading() == null
                 && call.unmeasured() == null
                 && (assignment == null || assignment.getChannel() == 0);
+    }
+
+    private void redirect(String location, ObjectNode body) {
+        FullHttpResponse moved = Responses.json(HttpResponseStatus.TEMPORARY_REDIRECT, body);
+        moved.headers().set(HttpHeaderNames.LOCATION, location);
+        // A player with a fixed URL comes back with its next call, which would be dated from this response.
+        keepsConnection = false;
+        finish(moved);
     }
 
     private void finish(FullHttpResponse response) {

@@ -39,6 +39,7 @@ final class WebProtocolAdapter {
             " date it with 'clock' and 'measured_ms', or in CMCD with 'clock' and 'sent_ms'";
 
     private static final String ENDED = "the ticket has expired, or its key has been retired";
+    static final String OVERTAKEN = "a later request may have overtaken this one; ask again";
     static final int MAX_VISITS_PER_VIEWER = 8;
     /** Set by a proxy that follows each site's owner. Its players have one address, and must hear of no other. */
     static final String PROXY_HEADER = "Tiercast-Proxy";
@@ -68,6 +69,11 @@ final class WebProtocolAdapter {
 
         void onRejected(Rejection rejection);
 
+        /** The request has no id, and may be older than its viewer's last. It is not taken unless its player repeats it. */
+        default void onOvertaken() {
+            onRejected(new Rejection(SERVICE_UNAVAILABLE, OVERTAKEN));
+        }
+
         /** A new ticket was not taken, and the visit goes on under the old one. */
         default void onNotRenewed(Rejection rejection) {}
     }
@@ -82,6 +88,7 @@ final class WebProtocolAdapter {
         // These belong to the lane's loop.
         private Proof proof;
         private @Nullable Credential proven;
+        private long lastRequestId;
 
         Visit(Proof proof, Visitor visitor, Channel channel, boolean proxied) {
             this.proof = proof;
@@ -212,6 +219,10 @@ final class WebProtocolAdapter {
         if (session == null) {
             throw new Rejection(SERVICE_UNAVAILABLE, "site " + ticket.site() + " has no room for another session");
         }
+        if (mayBeOvertaken(visit, call.wish(), session)) {
+            visit.channel.eventLoop().execute(visit.visitor::onOvertaken);
+            return;
+        }
         call = reviewDating(visit, call, session, nowUs / 1_000);
         TierInUse tier = session.tierInUse(lane.ladders(), nowUs / 1_000);
         FromViewer message = translate(visit, call, tier, reception.clockId(session), nowUs)
@@ -223,6 +234,16 @@ final class WebProtocolAdapter {
         if (session.isOutOfStep()) {
             visit.channel.eventLoop().execute(visit.visitor::onOutOfStep);
         }
+    }
+
+    /** One connection's calls keep their order. But TCP can deliver a call long after its player has gone on to another. */
+    private boolean mayBeOvertaken(Visit visit, Call.@Nullable Wish wish, Session session) {
+        long newestId = session.newestRequestId();
+        return wish != null
+                && wish.id() == null
+                && newestId != 0
+                && newestId != visit.lastRequestId
+                && wish.mayBeOlderThan(lane.siteTimeUs() - newestId);
     }
 
     /** From now on the visit hears what is sent to its viewer. Those whose tickets are of no more use make room for it. */
@@ -349,6 +370,7 @@ final class WebProtocolAdapter {
         }
         lastRequestId = Math.max(lastRequestId + 1, nowUs);
         RequestId id = wish.id() != null ? wish.id() : new RequestId(clockId, lastRequestId);
+        visit.lastRequestId = id.id();
         visit.channel.eventLoop().execute(() -> visit.visitor.onRequest(id));
         Request.Builder request = Request.newBuilder()
                 .setMadeUnder(id.madeUnder())
