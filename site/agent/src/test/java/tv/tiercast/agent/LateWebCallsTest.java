@@ -27,7 +27,9 @@ class LateWebCallsTest extends WebPlayerRig {
     void soMustOneThatCameThroughAProxy() throws IOException {
         String status = leaveLate("Via: 1.1 proxy\r\n");
 
-        OpenBug.breaks("A proxy hides when a call was sent, so it is taken as new.", () -> assertThat(status).contains("307"));
+        OpenBug.breaks(
+                "A proxy hides when a call was sent, so it is taken as new.",
+                () -> assertThat(status).contains("307"));
     }
 
     @Test
@@ -60,7 +62,11 @@ class LateWebCallsTest extends WebPlayerRig {
                     .write(("POST /v1/leave HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + ticket + "\r\n" + headers
                                     + "Content-Length: 2\r\n\r\n{}")
                             .getBytes(US_ASCII));
-            return responses.lines().filter(line -> line.startsWith("HTTP/")).findFirst().orElseThrow();
+            return responses
+                    .lines()
+                    .filter(line -> line.startsWith("HTTP/"))
+                    .findFirst()
+                    .orElseThrow();
         }
     }
 }

@@ -81,7 +81,8 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
                 ? channel.eventLoop().schedule(this::conclude, ANSWER_WITHIN_MS, MILLISECONDS)
                 : channel.eventLoop().schedule(() -> stopWaiting(channel), LONG_POLL_MS, MILLISECONDS);
         if (call.hasUndatedWish()) {
-            // By then the connection has been read once more, which shows a caller that had hung up while the call waited.
+            // By then the connection has been read once more, which shows a caller that had hung up while the call
+            // waited.
             channel.eventLoop().schedule(this::begin, 1, MILLISECONDS);
         } else {
             begin();
