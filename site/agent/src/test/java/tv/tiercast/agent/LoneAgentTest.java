@@ -44,18 +44,16 @@ class LoneAgentTest {
     }
 
     @Test
-    void aViewersSilenceAddsUpOverRestarts() {
+    void aSilentViewerExpires260SecondsAfterARestart() {
         rig.keepSomeoneHeard();
         Player viewer = rig.watching(1, 5);
         viewer.reporting = false;
         viewer.deaf = true;
-        for (int restart = 0; restart < 4; restart++) {
-            rig.run(64_000);
-            rig.agent.restart();
-        }
-        rig.run(3_000);
+        rig.run(64_000);
+        rig.agent.restart();
+        rig.run(260_000);
         assertThat(rig.holdings).containsKey(1L);
-        rig.run(30_000);
+        rig.run(15_000);
         assertThat(rig.holdings).isEmpty();
     }
 
@@ -77,6 +75,28 @@ class LoneAgentTest {
         rig.forwarder.restart();
         rig.agent.restart();
         rig.run(200_000);
+        assertThat(rig.holdings).containsKey(1L);
+    }
+
+    @Test
+    void soDoesOneThatEndedInAShortOutageOfTheForwarder() {
+        rig.keepSomeoneHeard();
+        speakOnceAfterALongSilence(rig.forwarder::kill);
+        rig.agent.kill();
+        rig.forwarder.restart();
+        rig.agent.restart();
+        rig.run(255_000);
+        assertThat(rig.holdings).containsKey(1L);
+    }
+
+    @Test
+    void soDoesOneThatEndedWhileARunningForwarderWasOutOfReach() {
+        rig.keepSomeoneHeard();
+        speakOnceAfterALongSilence(() -> rig.world.network().partition(rig.agent, rig.forwarder));
+        rig.agent.kill();
+        rig.world.network().healAll();
+        rig.agent.restart();
+        rig.run(255_000);
         assertThat(rig.holdings).containsKey(1L);
     }
 

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.viewer.Identify;
@@ -74,14 +75,34 @@ class OwnerSuccessionTest {
     }
 
     @Test
-    void aViewersSilenceAddsUpOverTakeovers() {
+    void aSilentViewerExpires260SecondsAfterTheLastTakeover() {
         rig.keepSomeoneHeard();
         viewer.reporting = false;
         viewer.deaf = true;
         takeTurns(4, 64_000);
+        rig.run(255_000);
         assertThat(rig.holdings).containsKey(1L);
-        rig.run(45_000);
+        rig.run(20_000);
         assertThat(rig.holdings).isEmpty();
+    }
+
+    @Test
+    void aViewerThatOnlyTheLastOwnerHeardHasItsWhole260Seconds() {
+        rig.keepSomeoneHeard();
+        viewer.checksIn = false;
+        viewer.reporting = false;
+        rig.run(240_000);
+        rig.world.network().partition(rig.agent, rig.forwarder);
+        viewer.changeAddress();
+        viewer.ask(Ledger.MAX_CHANNEL + 1); // the agent refuses this by itself
+        viewer.outcome(100);
+        viewer.deaf = true;
+        viewer.mute = true;
+        rig.agent.kill();
+        rig.world.network().healAll();
+        rig.agent.restart();
+        rig.run(255_000);
+        assertThat(rig.holdings).containsKey(1L);
     }
 
     @Test
