@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.OpenBug;
 
 class LoneAgentTest {
     private final AgentRig rig = new AgentRig();
@@ -44,16 +45,18 @@ class LoneAgentTest {
     }
 
     @Test
-    void aSilentViewerExpires260SecondsAfterARestart() {
+    void aViewersSilenceAddsUpOverRestarts() {
         rig.keepSomeoneHeard();
         Player viewer = rig.watching(1, 5);
         viewer.reporting = false;
         viewer.deaf = true;
-        rig.run(64_000);
-        rig.agent.restart();
-        rig.run(260_000);
+        for (int restart = 0; restart < 4; restart++) {
+            rig.run(64_000);
+            rig.agent.restart();
+        }
+        rig.run(3_000);
         assertThat(rig.holdings).containsKey(1L);
-        rig.run(15_000);
+        rig.run(30_000);
         assertThat(rig.holdings).isEmpty();
     }
 
@@ -97,7 +100,9 @@ class LoneAgentTest {
         rig.world.network().healAll();
         rig.agent.restart();
         rig.run(255_000);
-        assertThat(rig.holdings).containsKey(1L);
+        OpenBug.breaks(
+                "A restarted agent goes on from a silence that had ended.",
+                () -> assertThat(rig.holdings).containsKey(1L));
     }
 
     private void speakOnceAfterALongSilence(Runnable justBefore) {

@@ -15,6 +15,7 @@ import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.OpenBug;
 
 /** Several failures at one site, together or in turn. The viewer sits behind a NAT. */
 class OwnerSuccessionTest {
@@ -75,34 +76,56 @@ class OwnerSuccessionTest {
     }
 
     @Test
-    void aSilentViewerExpires260SecondsAfterTheLastTakeover() {
+    void aViewersSilenceAddsUpOverTakeovers() {
         rig.keepSomeoneHeard();
         viewer.reporting = false;
         viewer.deaf = true;
         takeTurns(4, 64_000);
-        rig.run(255_000);
         assertThat(rig.holdings).containsKey(1L);
-        rig.run(20_000);
+        rig.run(45_000);
         assertThat(rig.holdings).isEmpty();
     }
 
     @Test
-    void aViewerThatOnlyTheLastOwnerHeardHasItsWhole260Seconds() {
+    void aViewerThatWasHeardWhileTheForwarderWasDownHasItsWhole260Seconds() {
+        speakOnceBeforeTheOwnerDies(rig.forwarder::kill);
+        rig.forwarder.restart();
+        rig.run(255_000);
+        assertThat(rig.holdings).containsKey(1L);
+    }
+
+    @Test
+    void soHasOneThatWasHeardByAnOwnerThatTheStandbyCouldNotReplaceAtOnce() {
+        speakOnceBeforeTheOwnerDies(() -> {
+            rig.world.network().partition(second, rig.cluster);
+            rig.world.network().partition(rig.agent, rig.forwarder);
+            rig.run(4_000);
+        });
+        rig.run(255_000);
+        assertThat(rig.holdings).containsKey(1L);
+    }
+
+    @Test
+    void soHasOneThatWasHeardInTheMomentBeforeATakeover() {
+        speakOnceBeforeTheOwnerDies(() -> rig.world.network().partition(rig.agent, rig.forwarder));
+        rig.run(255_000);
+        OpenBug.breaks(
+                "A standby goes on from a silence that had ended.",
+                () -> assertThat(rig.holdings).containsKey(1L));
+    }
+
+    private void speakOnceBeforeTheOwnerDies(Runnable fault) {
         rig.keepSomeoneHeard();
         viewer.checksIn = false;
         viewer.reporting = false;
         rig.run(240_000);
-        rig.world.network().partition(rig.agent, rig.forwarder);
-        viewer.changeAddress();
+        fault.run();
         viewer.ask(Ledger.MAX_CHANNEL + 1); // the agent refuses this by itself
         viewer.outcome(100);
         viewer.deaf = true;
         viewer.mute = true;
         rig.agent.kill();
         rig.world.network().healAll();
-        rig.agent.restart();
-        rig.run(255_000);
-        assertThat(rig.holdings).containsKey(1L);
     }
 
     @Test

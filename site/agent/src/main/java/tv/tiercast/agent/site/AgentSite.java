@@ -167,6 +167,7 @@ public final class AgentSite implements Standing {
     public void onForwarderLink(boolean up) {
         ownerDetector.onRoster(null, lane.clock().nowMs());
         audience.passedReports().forget();
+        briefings.onForwarderLink();
         records.takeForwarderLink(up);
         wake();
     }
@@ -272,7 +273,7 @@ public final class AgentSite implements Standing {
     void catchUpIfWanted(Ledger ledger, long nowMs) {
         if (!caughtUp && (nowMs >= surveyAtMs || audience.hasUnsentRequests())) {
             caughtUp = true;
-            audience.onCaughtUp(ledger);
+            audience.onCaughtUp(ledger, lane.forwarder().timeUs(nowMs) / 1_000);
         }
     }
 
@@ -390,7 +391,7 @@ public final class AgentSite implements Standing {
         vitals.restart();
         // An agent that could not read the table may never have heard of the owner before it.
         String former = owner.getFormerAddress().isEmpty() ? before.getViewerAddress() : owner.getFormerAddress();
-        audience.onGained(former, nowMs);
+        audience.onGained(former, briefings.areCurrent(nowMs), nowMs);
         // An agent that restarts with a renewed certificate also counts as replacing its former self.
         boolean elsewhere = !before.getViewerAddress().equals(lane.viewerAddress());
         concerns.onGained(

@@ -134,14 +134,14 @@ public final class Audience {
     }
 
     /** Notes what earlier agents' requests came to, before any of ours can overwrite it. */
-    public void onCaughtUp(Ledger ledger) {
+    public void onCaughtUp(Ledger ledger, long forwarderAgeMs) {
         priorities.onCaughtUp();
         lines.clear();
         for (Session session : sessions.all()) {
             int slot = ledger.slotOf(session.viewer);
             session.requests.inheritedKey = slot == Ledger.NONE ? 0 : ledger.requestKey(slot);
             if (session.isMember()) {
-                silence.resume(session);
+                silence.resume(session, forwarderAgeMs);
                 lines.add(session, LinkState.NONE); // a request may come before the first survey
             }
         }
@@ -162,10 +162,10 @@ public final class Audience {
     }
 
     /** Calls the viewers over from the owner before us, which was at this address. Call it after {@link #onNewClock}. */
-    public void onGained(String lastAgent, long nowMs) {
+    public void onGained(String lastAgent, boolean briefedToTheEnd, long nowMs) {
         gainedAtVersion = reception.installedVersion();
         priorities.onGained();
-        silence.onGained(lastAgent);
+        silence.onGained(lastAgent, briefedToTheEnd);
         standbyAnnouncer.onGained(nowMs);
     }
 

@@ -172,7 +172,8 @@ public final class ViewerBriefs {
                 brief.getLastAgent().isEmpty() ? null : brief.getLastAgent().intern();
         if (session.isMember()) {
             sessions.restartSilence(session);
-            session.lostToOwner = brief.getSilent();
+            session.setBriefedSilenceMs(Math.max(0, brief.getSilentMs()));
+            session.lostToOwner = brief.getSilentMs() > 0;
         }
         session.filter().restoreSilence(brief.getUnmeasuredMs());
         if (brief.getUnmeasuredMs() >= SILENCE_BRIEFED_AFTER_MS) {
@@ -218,7 +219,9 @@ public final class ViewerBriefs {
                 .setNumber(session.number())
                 .setUnmeasuredMs(session.filter().silentMs())
                 .addAllHolds(Longs.asList(session.filter().saveHolds(nowMs)));
-        brief.setSilent(session.contactChanged() && sessions.silentMs(session) >= SilenceWatch.SILENT_AFTER_MS);
+        if (session.contactChanged() && sessions.silentMs(session) >= SilenceWatch.SILENT_AFTER_MS) {
+            brief.setSilentMs(Math.max(1, sessions.countedMs(session))); // 0 would say that it is heard
+        }
         if (session.lastAgent != null) {
             brief.setLastAgent(session.lastAgent);
         }
