@@ -327,6 +327,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [refused-join-blocks-a-site](refused-join-blocks-a-site.md): One join that a switch refused blocked its site.
 - [refused-phone-takes-another-players-session](refused-phone-takes-another-players-session.md): A phone that was only ever refused retuned or ended another player's session.
 - [refused-withdrawal-takes-effect](refused-withdrawal-takes-effect.md): A refused withdrawal took effect.
+- [refused-zap-at-cut-off-site-ends-session](refused-zap-at-cut-off-site-ends-session.md): A relay's leave waited out a cut-off, and then ended a session that was playing again.
 - [region-cut-misses-sites](region-cut-misses-sites.md): A region's cut missed sites whose region differed in punctuation.
 - [relay-before-agent-leaves-a-ghost](relay-before-agent-leaves-a-ghost.md): A relay that started long before its agent left a session that nobody used.
 - [relay-blames-the-line-for-its-own-faults](relay-blames-the-line-for-its-own-faults.md): The relay took its machine's faults for the line's loss, and missed the real loss.

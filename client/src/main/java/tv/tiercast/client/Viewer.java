@@ -67,7 +67,7 @@ public final class Viewer {
     /** The port's, as this viewer last read or wrote them. */
     private ViewerPort.Whereabouts shared;
 
-    private record Wish(int channel, long endsKey, CompletableFuture<Answer> answer) {}
+    private record Wish(int channel, long endsKey, boolean tentative, CompletableFuture<Answer> answer) {}
 
     /** @param device a name that the operator defined, such as {@code tv} */
     public Viewer(Platform platform, Address agent, Ticket ticket, String device, ViewerListener listener) {
@@ -141,7 +141,7 @@ public final class Viewer {
         if (channel < 1 || channel > MAX_CHANNEL) {
             throw new BadInputException("channel " + channel + " is not from 1 to " + MAX_CHANNEL);
         }
-        return ask(channel, 0);
+        return ask(channel, 0, false);
     }
 
     /** Ends the session. Without it the site keeps the viewer's place for 260 s. */
@@ -155,7 +155,12 @@ public final class Viewer {
      * @param requestKey {@code made_under ^ id} of the answer that admitted this player; 0 for any
      */
     public CompletableFuture<Answer> leave(long requestKey) {
-        return ask(0, requestKey);
+        return ask(0, requestKey, false);
+    }
+
+    /** The same, for a viewer that may yet watch on: a site that is cut off refuses it, and does not keep it for its return. */
+    public CompletableFuture<Answer> tryToLeave(long requestKey) {
+        return ask(0, requestKey, true);
     }
 
     /** Says Hello without asking for anything. If the viewer has a place from before, the listener is told of it. */
@@ -175,8 +180,8 @@ public final class Viewer {
         abandon();
     }
 
-    private CompletableFuture<Answer> ask(int channel, long endsKey) {
-        Wish wish = new Wish(channel, endsKey, new CompletableFuture<>());
+    private CompletableFuture<Answer> ask(int channel, long endsKey, boolean tentative) {
+        Wish wish = new Wish(channel, endsKey, tentative, new CompletableFuture<>());
         owed.add(wish);
         if (stopped) {
             abandon();
@@ -209,7 +214,8 @@ public final class Viewer {
     private void askNext() {
         noticeSleep();
         if (!session.busy() && !wishes.isEmpty()) {
-            session.request(wishes.get(0).channel(), wishes.get(0).endsKey(), nowUs());
+            Wish next = wishes.get(0);
+session.request(next.channel(), next.endsKey(), next.tentative(), nowUs());
         }
     }
 

@@ -99,6 +99,7 @@ public final class ViewerSession {
     private boolean heardPending;
     private long madeUnder;
     private long endsKey;
+    private boolean tentative;
     private long requestId;
     private long requestSinceUs;
     private long requestAtUs = NEVER;
@@ -158,11 +159,17 @@ public final class ViewerSession {
 
     /** Unless {@code endedKey} is 0, a leave ends only a session that was last asked for under that key. */
     public void request(int channel, long endedKey, long nowUs) {
+        request(channel, endedKey, false, nowUs);
+    }
+
+    /** A tentative leave is refused while the site cannot carry it out. Any other waits for that. */
+    public void request(int channel, long endedKey, boolean isTentative, long nowUs) {
         if (busy() || channel < 0) {
             throw new IllegalStateException("cannot ask for channel " + channel + (busy() ? " while busy" : ""));
         }
         wantedChannel = channel;
         endsKey = endedKey;
+        tentative = isTentative;
         firstRetryUs = nowUs - repliedUs > SLOW_REPLY_COUNTS_US ? FIRST_RETRY_US : firstRetryUs;
         if (welcomed && !moving) {
             sendRequest(nowUs);
@@ -511,6 +518,7 @@ public final class ViewerSession {
                 .setId(requestId)
                 .setChannel(wantedChannel)
                 .setEndsKey(endsKey)
+.setTentative(tentative)
                 .setDevice(device);
         Report report = newestReport();
         Request request = (report == null ? builder : builder.setReport(report)).build();

@@ -124,6 +124,12 @@ final class Player implements SessionHost {
         return outcome(2_000);
     }
 
+    Answer tryToLeave() {
+        settled = null;
+        loop.execute(() -> session.request(0, 0, true, nowUs()));
+        return outcome(2_000);
+    }
+
     Answer outcome(long limitMs) {
         rig.await("a final answer", limitMs, () -> settled != null);
         return settled;

@@ -171,6 +171,20 @@ class RequestsTest {
     }
 
     @Test
+    void aTentativeOneIsRefusedAndHasNoEffect() {
+        Player viewer = rig.watching(1, 5);
+        SimNetwork.Partition cut = rig.cutOff();
+        rig.run(2_000);
+        assertThat(viewer.tryToLeave().getReason()).isEqualTo(Reason.CUT_OFF);
+        cut.heal();
+        rig.run(10_000);
+        assertThat(rig.controllers.ledger.size()).isOne();
+        assertThat(rig.controllers.localRefusals).isEmpty();
+
+        assertThat(viewer.tryToLeave().getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
     void aCrashAtAnyStepOfAJoinGivesOneEffectAndLeaksNothing() {
         for (int crashUs = 0; crashUs < 16_000; crashUs += 500) {
             AgentRig fresh = new AgentRig();

@@ -159,6 +159,35 @@ class BoxesTest {
         assertThat(agent.channelOf(1)).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBoxThatComesBackToItsChannelInACutOffKeepsItsSessionAfterwards(boolean wasOff) {
+        agent.setCutOff(true);
+        rig.leave("one", BOX, 1);
+        if (!wasOff) {
+            rig.join("one", BOX, 2);
+        }
+        rig.run(15_000);
+        change(2, 1);
+        rig.run(5_000);
+        agent.refusal = Reason.BUDGET;
+        agent.setCutOff(false);
+
+        assertSeenThroughout(10_000, "one", 1);
+        assertThat(agent.channelOf(1)).isOne();
+    }
+
+    @Test
+    void oneThatStaysOffLeavesOnceTheSiteIsBack() {
+        agent.setCutOff(true);
+        rig.leave("one", BOX, 1);
+        rig.run(60_000);
+        agent.setCutOff(false);
+        rig.run(4_200);
+
+        assertThat(agent.channelOf(1)).isZero();
+    }
+
     @Test
     void aChangedRowShowsItsTicketAndARemovedOneLeaves() throws Exception {
         rig.rows.clear();

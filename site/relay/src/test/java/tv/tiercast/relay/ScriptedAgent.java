@@ -42,6 +42,7 @@ final class ScriptedAgent {
     boolean refusesOnlyJoins;
     ByteString lapsedClaims;
     boolean keyRetired;
+    private boolean cutOff;
     boolean shutsOut;
     Runnable onRequest = () -> {};
 
@@ -49,6 +50,7 @@ final class ScriptedAgent {
     private final DatagramPort port;
     private final Map<Long, Assignment> places = new HashMap<>();
     private final Map<Long, Long> requestKeys = new HashMap<>();
+    private final Map<Long, Runnable> waitingLeaves = new HashMap<>();
     private InetSocketAddress relay;
     private long version;
 
@@ -66,6 +68,13 @@ final class ScriptedAgent {
     void move(long viewer, int kbps) {
         place(viewer, channelOf(viewer), kbps);
         send(viewer, ToViewer.newBuilder());
+    }
+
+    /** Meanwhile it refuses every request but a plain leave, which waits. */
+    void setCutOff(boolean is) {
+        cutOff = is;
+        waitingLeaves.values().forEach(Runnable::run);
+        waitingLeaves.clear();
     }
 
     /** As if the session had ended before this agent started. */
@@ -116,7 +125,13 @@ final class ScriptedAgent {
                     .setMadeUnder(1)
                     .setId(message.getRequest().getId());
             long endsKey = message.getRequest().getEndsKey();
-            if (endsKey != 0 && endsKey != requestKeys.get(viewer)) {
+            if (cutOff && channel == 0 && !message.getRequest().getTentative()) {
+                byte[] kept = data.clone();
+waitingLeaves.put(viewer, () -> onDatagram(from, kept, length));
+                answer.setOutcome(Answer.Outcome.PENDING);
+            } else if (cutOff) {
+                answer.setOutcome(Answer.Outcome.REFUSED).setReason(Reason.CUT_OFF);
+            } else if (endsKey != 0 && endsKey != requestKeys.get(viewer)) {
                 answer.setOutcome(Answer.Outcome.REFUSED).setReason(Reason.SUPERSEDED);
             } else if (refusal == null || channel == 0 || (refusesOnlyJoins && channelOf(viewer) != 0)) {
                 requestKeys.put(viewer, answer.getMadeUnder() ^ answer.getId());

@@ -218,10 +218,12 @@ final class AgentRequestQueue {
             if (!ask.isLeave()) {
                 tally.requests().add((nowMs - ask.arrivedMs) * 1_000);
             }
-            if (answer.getOutcome() == Answer.Outcome.REFUSED) {
+            // A tentative leave is made again and again, and its refusal denies nobody a picture.
+            boolean denies = answer.getOutcome() == Answer.Outcome.REFUSED && (!ask.isLeave() || ask.outwaitsObstacles());
+            if (denies) {
                 tally.addRefusals(answer.getReason(), ask.priority, 1);
             }
-            if (ask.seq == 0 && answer.getOutcome() == Answer.Outcome.REFUSED) {
+            if (ask.seq == 0 && denies) {
                 localRefusals.add(ask, answer.getReason(), nowMs);
             }
             reply(ask.session, answer, nowMs);
@@ -260,7 +262,7 @@ final class AgentRequestQueue {
         return ask.awaitsReport(nowMs) && ask.arrivedMs - sleptUntilMs.getAsLong() < LinkFilter.WINDOW_MS;
     }
 
-    /** Returns whether the request has stopped waiting. No obstacle refuses a leave: its viewer may not ask twice. */
+    /** Returns whether the request has stopped waiting. */
     private boolean dispose(PendingRequest ask, boolean open, @Nullable Reason obstacle, long nowMs) {
         RequestHistory history = ask.session.requests;
         boolean ready = open && history.underWay == null && underWay.size() < MAX_UNDER_WAY;
@@ -277,7 +279,7 @@ final class AgentRequestQueue {
             start(ask);
         } else if (ask.isOurs() && !ready) {
             settle(ask, ask.pending(), nowMs); // it is made again later, if it is still called for
-        } else if (!ask.isLeave() && (obstacle != null || nowMs - ask.arrivedMs > MAX_WAIT_MS)) {
+        } else if (!ask.outwaitsObstacles() && (obstacle != null || nowMs - ask.arrivedMs > MAX_WAIT_MS)) {
             settle(ask, ask.refused(obstacle != null ? obstacle : Reason.OVERLOAD), nowMs);
         } else {
             return false;

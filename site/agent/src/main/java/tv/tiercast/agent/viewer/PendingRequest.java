@@ -30,6 +30,7 @@ final class PendingRequest {
     boolean cameMeasured;
 
     private final long endsKey;
+    private final boolean tentative;
 
     long seq;
 
@@ -50,6 +51,7 @@ final class PendingRequest {
         this.channel = request.getChannel();
         this.device = request.getDevice();
         this.endsKey = request.getEndsKey();
+        this.tentative = request.getTentative();
         this.priority = priority;
         this.arrivedMs = arrivedMs;
     }
@@ -84,6 +86,11 @@ final class PendingRequest {
 
     boolean isLeave() {
         return channel == 0;
+    }
+
+    /** No obstacle refuses a plain leave, since its viewer may not ask twice. */
+    boolean outwaitsObstacles() {
+        return isLeave() && !tentative;
     }
 
     /** Whether it is a leave for one player's own session, and another has asked for a channel since. */

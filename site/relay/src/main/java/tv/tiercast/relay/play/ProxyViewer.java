@@ -384,7 +384,7 @@ public final class ProxyViewer implements ViewerListener {
         asking = true;
         asked = channel;
         Viewer asker = connected();
-        (channel == 0 ? asker.leave(own.lastKey()) : asker.tune(channel))
+        (channel == 0 ? asker.tryToLeave(own.lastKey()) : asker.tune(channel))
                 .thenAccept(answer -> onSettled(channel, answer));
     }
 
