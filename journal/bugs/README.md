@@ -78,6 +78,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [corrected-rate-enables-a-disabled-tier](corrected-rate-enables-a-disabled-tier.md): Correcting a tier's rate put it back in service, and ended its reserve.
 - [counters-come-before-the-table](counters-come-before-the-table.md): A restarted forwarder sent counters before its table.
 - [crash-during-add-strands-shard](crash-during-add-strands-shard.md): A follower's crash at the start of a move stranded its shard.
+- [crash-forgets-a-phones-last-request](crash-forgets-a-phones-last-request.md): A crash of the site's machine forgot the phones' requests of its last half second.
 - [cut-off-controller-confirms-rollback](cut-off-controller-confirms-rollback.md): Answers from an old copy of the settings.
 - [cut-off-controller-says-in-force](cut-off-controller-says-in-force.md): A cut-off controller confirmed a budget that had been lifted.
 - [cut-parks-for-a-weak-link](cut-parks-for-a-weak-link.md): A cut parks neighbours for one viewer's weak link.

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -163,6 +164,20 @@ public final class Viewer {
         return ask(0, requestKey, true);
     }
 
+    /**
+     * For a listener that must first store the key that {@link ViewerListener#onRequest} is giving it, and only there. The
+     * request is sent once this is true. If it is false, the request is refused as {@code FORWARDER_DOWN}, unsent.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // nothing follows from it
+    public void holdRequestUntil(CompletionStage<Boolean> stored) {
+        session.holdRequest();
+        stored.whenComplete((isStored, failure) -> loop.execute(() -> {
+            if (!stopped) {
+                session.releaseRequest(failure == null && isStored, nowUs());
+            }
+        }));
+    }
+
     /** Says Hello without asking for anything. If the viewer has a place from before, the listener is told of it. */
     public void greet() {
         loop.execute(() -> session.onAgentFound(nowUs()));
@@ -213,9 +228,9 @@ public final class Viewer {
 
     private void askNext() {
         noticeSleep();
-        if (!session.busy() && !wishes.isEmpty()) {
+        if (!stopped && !session.busy() && !wishes.isEmpty()) {
             Wish next = wishes.get(0);
-session.request(next.channel(), next.endsKey(), next.tentative(), nowUs());
+            session.request(next.channel(), next.endsKey(), next.tentative(), nowUs());
         }
     }
 

@@ -95,6 +95,7 @@ public final class ViewerSession {
 
     private int wantedChannel = NO_REQUEST;
     private boolean requestMade;
+    private boolean requestHeld;
     private boolean heardAnswer;
     private boolean heardPending;
     private long madeUnder;
@@ -175,6 +176,30 @@ public final class ViewerSession {
             sendRequest(nowUs);
         } else {
             greet(nowUs);
+        }
+    }
+
+    /** Called from {@link SessionHost#onRequest}, it keeps that request from being sent. */
+    void holdRequest() {
+        requestHeld = true;
+        requestAtUs = NEVER;
+    }
+
+    /** Sends the request that was held, or else refuses it. */
+    void releaseRequest(boolean sends, long nowUs) {
+        requestHeld = false;
+        requestSinceUs = nowUs;
+        if (!sends) {
+            requestMade = false;
+            wantedChannel = NO_REQUEST;
+            host.onSettled(Answer.newBuilder()
+                    .setMadeUnder(madeUnder)
+                    .setId(requestId)
+                    .setOutcome(Answer.Outcome.REFUSED)
+                    .setReason(Reason.FORWARDER_DOWN)
+                    .build());
+        } else if (welcomed && !moving) {
+            sendRequest(nowUs);
         }
     }
 
@@ -518,12 +543,15 @@ public final class ViewerSession {
                 .setId(requestId)
                 .setChannel(wantedChannel)
                 .setEndsKey(endsKey)
-.setTentative(tentative)
+                .setTentative(tentative)
                 .setDevice(device);
         Report report = newestReport();
         Request request = (report == null ? builder : builder.setReport(report)).build();
         if (first) {
             host.onRequest(request);
+        }
+        if (requestHeld) {
+            return;
         }
         heardPending = false;
         requestAtUs = retryAt(requestSinceUs, nowUs);

@@ -224,6 +224,7 @@ final class ForwarderLane {
                         () -> site.validator().note(),
                         site.colleagues()::viewerAddresses,
                         phones,
+                        () -> folder.log().failure() != null,
                         clockUs.getAsLong()));
     }
 

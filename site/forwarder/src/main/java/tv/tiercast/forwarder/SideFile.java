@@ -17,16 +17,21 @@ import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.storage.SnapshotFile;
 
-/** A file beside the tables, whose contents can be had again. Nothing waits for it, and it is written on a loop of its own. */
+/** A file beside the tables, whose contents can be had again. It is written on a loop of its own. */
 final class SideFile {
     private static final Logger LOG = LoggerFactory.getLogger(SideFile.class);
     private static final long RETRY_S = 5;
+
+    /** @param whenSaved runs on the writer's loop */
+    record Draft(List<ByteBuffer> chunks, Runnable whenSaved) {}
 
     private final Disk disk;
     private final String name;
     private final Supplier<Loop> writer;
     /** Not null while a write is due, so that those for a failing disk do not pile up. */
-    private final AtomicReference<@Nullable Supplier<List<ByteBuffer>>> unsaved = new AtomicReference<>();
+    private final AtomicReference<@Nullable Supplier<Draft>> unsaved = new AtomicReference<>();
+
+    private volatile boolean failing;
 
     SideFile(Platform platform, Disk disk, String name) {
         this.disk = disk;
@@ -46,16 +51,29 @@ final class SideFile {
 
     /** Saves whatever the contents are by then, and tries until it can. */
     void saveSoon(Supplier<List<ByteBuffer>> contents) {
+        saveDraftSoon(() -> new Draft(contents.get(), () -> {}));
+    }
+
+    void saveDraftSoon(Supplier<Draft> contents) {
         if (unsaved.getAndSet(contents) == null) {
             writer.get().execute(this::save);
         }
     }
 
+    /** Whether the last write has failed. */
+    boolean isFailing() {
+        return failing;
+    }
+
     private void save() {
-        Supplier<List<ByteBuffer>> contents = requireNonNull(unsaved.getAndSet(null));
+        Supplier<Draft> contents = requireNonNull(unsaved.getAndSet(null));
         try {
-            SnapshotFile.write(disk, name, contents.get());
+            Draft draft = contents.get();
+            SnapshotFile.write(disk, name, draft.chunks);
+            writer.get().execute(draft.whenSaved);
+            failing = false;
         } catch (IOException e) {
+            failing = true;
             LOG.warn("Cannot save the {} yet: {}", name, e.getMessage());
             if (unsaved.compareAndSet(null, contents)) {
                 writer.get().schedule(RETRY_S, SECONDS, this::save);

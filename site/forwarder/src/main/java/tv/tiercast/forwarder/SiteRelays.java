@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,6 +72,7 @@ final class SiteRelays {
     private final Supplier<List<String>> agents;
     private final BoxTickets tickets;
     private final SitesFile<SavedRelayNotes> saved;
+    private final BooleanSupplier diskHasFailed;
     private final Map<Long, KnownRelay> byRun = new HashMap<>();
     private final long openedUs;
     private @Nullable KnownRelay serving;
@@ -93,8 +95,10 @@ final class SiteRelays {
             Supplier<ByteString> agentsNote,
             Supplier<List<String>> agents,
             SitesFile<SavedRelayNotes> saved,
+            BooleanSupplier diskHasFailed,
             long nowUs) {
         this.saved = saved;
+        this.diskHasFailed = diskHasFailed;
         earlierHolder = saved.of(site)
                 .map(SavedRelayNotes::getHolder)
                 .filter(holder -> holder.getId() != 0)
@@ -142,8 +146,14 @@ final class SiteRelays {
                         .setSite(site)
                         .setNotes(beat.getLastingNotes())
                         .setHolder(beat.getProcess())
+                        .setRun(beat.getRun())
+                        .setRequestsNoted(beat.getRequestsNoted())
                         .build());
             }
+            // Without a disk the forwarder goes on from memory, for phones as for all others.
+            (diskHasFailed.getAsBoolean() ? saved.of(site) : saved.writtenOf(site))
+                    .filter(last -> last.getRun() == beat.getRun())
+                    .ifPresent(last -> orders.setRequestsSaved(last.getRequestsNoted()));
         } else {
             orders.setNotes(notes);
         }

@@ -126,6 +126,36 @@ class SiteRelaysTest {
     }
 
     @Test
+    void aRelayHearsThatItsRequestsAreSavedOnlyOnceAPowerCutWouldLeaveThem() {
+        beatBothFor(15);
+        rig.forwarder.disk().setSyncTime(ofMillis(100));
+        assertThat(noteRequests(5)).isZero();
+        for (int waitedMs = 0; noteRequests(5) != 5; waitedMs++) {
+            assertThat(waitedMs).isLessThan(5_000);
+            rig.world.runFor(ofMillis(1));
+        }
+        rig.forwarder.powerLoss();
+        rig.forwarder.disk().setSyncTime(ofMillis(1));
+        rig.restart();
+        first = rig.connect(Role.RELAY, "again", "0");
+        beat(first, false);
+        rig.world.runFor(ofMillis(1_100));
+
+        assertThat(beat(first, false).getNotes().toStringUtf8()).isEqualTo("5");
+    }
+
+    @Test
+    void aDiskThatFailsHoldsUpNoRequest() {
+        beatBothFor(15);
+        rig.forwarder.disk().failSyncs(true);
+        for (int count = 1; count <= 3; count++) {
+            noteRequests(count);
+            rig.world.runFor(ofMillis(100));
+            assertThat(noteRequests(count)).isEqualTo(count);
+        }
+    }
+
+    @Test
     void aSilentRelayIsReplacedAndThenStandsBy() {
         beatBothFor(15);
         for (int beats = 0; beats < 8; beats++) {
@@ -260,6 +290,19 @@ class SiteRelaysTest {
             rig.world.runFor(ofMillis(80));
         }
         return named;
+    }
+
+    /** Returns how many are saved. */
+    private long noteRequests(int count) {
+        first.call(
+                0,
+                ForwarderCall.newBuilder()
+                        .setRelayBeat(RelayBeat.newBuilder()
+                                .setRun(1)
+                                .setServing(true)
+                                .setLastingNotes(ByteString.copyFromUtf8(Integer.toString(count)))
+                                .setRequestsNoted(count)));
+        return ordersOf(first).getRequestsSaved();
     }
 
     private void beatBothFor(int beats) {

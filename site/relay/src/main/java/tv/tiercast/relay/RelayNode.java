@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +27,7 @@ import tv.tiercast.relay.box.BoxLines;
 import tv.tiercast.relay.box.IgmpRecord;
 import tv.tiercast.relay.box.LinePorts;
 import tv.tiercast.relay.phone.PhoneDoor;
+import tv.tiercast.relay.phone.PhoneNotes;
 import tv.tiercast.relay.phone.Phones;
 import tv.tiercast.relay.play.ChannelSlates;
 import tv.tiercast.relay.play.Showings;
@@ -45,7 +47,7 @@ import tv.tiercast.runtime.Release;
  * One of a site's relays. It always caches the uplink's tiers, and serves the boxes and phones while the forwarder says so. Without
  * a forwarder it goes on as it was.
  */
-public final class RelayNode implements LinkHandler {
+public final class RelayNode implements LinkHandler, PhoneNotes {
     private static final Logger LOG = LoggerFactory.getLogger(RelayNode.class);
     private static final long BEAT_MS = 100;
     private static final int BEATS_PER_NOTE = 5;
@@ -64,6 +66,7 @@ public final class RelayNode implements LinkHandler {
     private final Showings showings;
     private final ViewerPort agent;
     private final StallGuard stalls;
+    private final HeldRequests held = new HeldRequests();
     private final long run;
     private @Nullable Link forwarder;
 
@@ -78,6 +81,9 @@ public final class RelayNode implements LinkHandler {
     private List<String> faults = List.of();
     private List<Long> darkViewers = List.of();
     private long beats;
+    /** The disk is asked for at most one write between two beats. */
+    private boolean savedSinceBeat;
+
     private long skips;
     private long behindUntilMs = Long.MIN_VALUE;
 
@@ -130,6 +136,7 @@ public final class RelayNode implements LinkHandler {
 
     private void obey(RelayOrders orders) throws InvalidProtocolBufferException {
         stalls.onAnswer(orders.getBeat());
+        held.onSaved(orders.getRequestsSaved());
         agent.learnOf(orders.getAgentsList().stream().map(Address::parse).toList());
         boxes = orders.hasBoxes() ? orders.getBoxes() : boxes;
         guide = orders.hasGuide() ? orders.getGuide() : guide;
@@ -159,8 +166,7 @@ public final class RelayNode implements LinkHandler {
 
     private void openDoor(BoxLines served, RelayNotes notes) {
         if (door != null) {
-            Phones opened =
-                    new Phones(loop, agent, stalls, showings, settings, () -> guide, served::hasViewer, this::noteNow);
+            Phones opened = new Phones(loop, agent, stalls, showings, settings, () -> guide, served::hasViewer, this);
             opened.resume(notes.getPhonesList());
             door.open(call -> loop.execute(() -> opened.onCall(call)));
             phones = opened;
@@ -183,26 +189,52 @@ public final class RelayNode implements LinkHandler {
 
     private void beat() {
         RelayBeat.Builder beat = nextBeat();
+        held.tend(forwarder != null, loop.nowMs());
         if (phones != null) {
             phones.tend();
         }
         if (lines != null) {
             lines.tend();
             if (++beats % BEATS_PER_NOTE == 0) {
-                List<PhoneNote> ofPhones = phones == null ? List.of() : phones.notes();
-                beat.setNotes(
-                        lines.notes().toBuilder().addAllPhones(ofPhones).build().toByteString());
-                beat.setLastingNotes(Phones.lastingPartOf(ofPhones).toByteString());
+                beat.setNotes(lines.notes().toBuilder()
+                        .addAllPhones(notesOfPhones())
+                        .build()
+                        .toByteString());
                 reviewFaults();
+            }
+            savedSinceBeat = false;
+            if (beat.hasNotes() || !held.isEmpty()) {
+                addLastingNotes(beat);
             }
         }
         send(beat);
     }
 
-    /** The forwarder has it even if this process dies at once. */
-    private void noteNow(PhoneNote note) {
-        send(nextBeat()
-                .setMoreNotes(RelayNotes.newBuilder().addPhones(note).build().toByteString()));
+    @Override
+    public void note(PhoneNote note) {
+        send(beatWith(note));
+    }
+
+    @Override
+    public CompletionStage<Boolean> save(PhoneNote note) {
+        CompletionStage<Boolean> saved = held.add(loop.nowMs());
+        send(savedSinceBeat ? beatWith(note) : addLastingNotes(beatWith(note)));
+        savedSinceBeat = true;
+        return saved;
+    }
+
+    private RelayBeat.Builder beatWith(PhoneNote note) {
+        return nextBeat()
+                .setMoreNotes(RelayNotes.newBuilder().addPhones(note).build().toByteString());
+    }
+
+    private RelayBeat.Builder addLastingNotes(RelayBeat.Builder beat) {
+        return beat.setLastingNotes(Phones.lastingPartOf(notesOfPhones()).toByteString())
+                .setRequestsNoted(held.count());
+    }
+
+    private List<PhoneNote> notesOfPhones() {
+        return phones == null ? List.of() : phones.notes();
     }
 
     private RelayBeat.Builder nextBeat() {

@@ -559,6 +559,43 @@ class PhonesTest {
         assertThat(rig.agent.requests).containsExactly("7:2", "8:3", "8:0");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRequestOutlivesACrashOfTheMachineThatFollowsAtOnce(boolean changes) {
+        call(changes ? HLS_START : LIST_OF_HLS, 2, TICKET);
+        rig.startRelay("second");
+        rig.run(250); // between two regular notes
+        rig.agent.onRequest = () -> rig.world.after(Duration.ZERO, first::kill);
+        call(HLS_START, 3, TICKET);
+        rig.agent.onRequest = () -> {};
+        assertThat(rig.agent.channelOf(7)).isEqualTo(3);
+        rig.forgetNotes();
+        rig.serving = "second";
+        rig.run(2_000);
+        if (changes) {
+            Reply playlist = call(HLS_PLAYLIST, 3, TICKET);
+            rig.run(8_000);
+            assertThat(playlist.status).isEqualTo(200);
+        }
+        rig.run(30_000);
+
+        assertThat(rig.agent.channelOf(7)).isZero();
+    }
+
+    @Test
+    void aRequestIsNotSentUntilItsNoteIsSavedNorIfThePhoneHasMovedOnByThen() {
+        call(TS, 2, TICKET);
+        rig.diskHangs = true;
+        call(TS, 3, TICKET);
+        rig.run(12_000);
+        call(TS, 1, TICKET);
+        assertThat(rig.agent.requests).containsExactly("7:2");
+
+        rig.diskHangs = false;
+        rig.run(500);
+        assertThat(rig.agent.requests).containsExactly("7:2", "7:1");
+    }
+
     @Test
     void aStreamsOlderTicketNeedsNoAgentAndWorksUntilItEnds() {
         call(HLS_START, 2, TICKET);

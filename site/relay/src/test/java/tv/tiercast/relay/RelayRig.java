@@ -91,6 +91,7 @@ final class RelayRig {
     Address agentFlag = ScriptedAgent.ADDRESS;
     String serving = "first";
     boolean answersBeats = true;
+    boolean diskHangs;
     List<String> faults = List.of();
     List<Long> dark = List.of();
     String sendFailure;
@@ -108,6 +109,7 @@ final class RelayRig {
     private final List<MulticastSwitch.Tap> taps = new ArrayList<>();
     private final List<WatchedSink> sinks = new ArrayList<>();
 
+    private final Map<Long, Long> requestsSaved = new HashMap<>();
     private ByteString notes = ByteString.EMPTY;
     private ByteString lastingNotes = ByteString.EMPTY;
 
@@ -333,15 +335,19 @@ final class RelayRig {
             boolean serves = link.peer().name().equals(serving);
             if (serves && beat.hasNotes()) {
                 notes = beat.getNotes();
-                lastingNotes = beat.getLastingNotes();
                 faults = beat.getFaultsList();
                 dark = beat.getDarkViewersList();
+            }
+            if (serves && beat.hasLastingNotes() && !diskHangs) {
+                lastingNotes = beat.getLastingNotes();
+                requestsSaved.put(beat.getRun(), beat.getRequestsNoted());
             }
             notes = serves ? notes.concat(beat.getMoreNotes()) : notes;
             RelayOrders.Builder orders = RelayOrders.newBuilder()
                     .setServe(serves)
                     .addAgents(ScriptedAgent.ADDRESS.toString())
                     .setBeat(beat.getNumber())
+                    .setRequestsSaved(requestsSaved.getOrDefault(beat.getRun(), 0L))
                     .setBoxes(rows)
                     .setGuide(guide)
                     .setNotes(notes);

@@ -127,7 +127,7 @@ final class ScriptedAgent {
             long endsKey = message.getRequest().getEndsKey();
             if (cutOff && channel == 0 && !message.getRequest().getTentative()) {
                 byte[] kept = data.clone();
-waitingLeaves.put(viewer, () -> onDatagram(from, kept, length));
+                waitingLeaves.put(viewer, () -> onDatagram(from, kept, length));
                 answer.setOutcome(Answer.Outcome.PENDING);
             } else if (cutOff) {
                 answer.setOutcome(Answer.Outcome.REFUSED).setReason(Reason.CUT_OFF);

@@ -219,7 +219,8 @@ final class AgentRequestQueue {
                 tally.requests().add((nowMs - ask.arrivedMs) * 1_000);
             }
             // A tentative leave is made again and again, and its refusal denies nobody a picture.
-            boolean denies = answer.getOutcome() == Answer.Outcome.REFUSED && (!ask.isLeave() || ask.outwaitsObstacles());
+            boolean denies =
+                    answer.getOutcome() == Answer.Outcome.REFUSED && (!ask.isLeave() || ask.outwaitsObstacles());
             if (denies) {
                 tally.addRefusals(answer.getReason(), ask.priority, 1);
             }

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.client.Measurement;
@@ -106,9 +105,9 @@ final class Phone {
         public void close() {}
     }
 
-    Phone(ProxyViewer viewer, Showings showings, Loop loop, LongSupplier awakeMs, Consumer<PhoneNote> noteNow) {
+    Phone(ProxyViewer viewer, Showings showings, Loop loop, LongSupplier awakeMs, PhoneNotes notes) {
         this.viewer = viewer;
-        viewer.expectOtherPlayers(() -> note().ifPresent(noteNow), this::isPresent);
+        viewer.expectOtherPlayers(() -> notes.save(note().orElseThrow()), this::isPresent);
         this.showings = showings;
         this.loop = loop;
         createdMs = loop.nowMs();
@@ -189,7 +188,7 @@ final class Phone {
         }
         viewer.recall();
         viewer.inherit(note.getAssignment());
-        viewer.inheritRequests(note.getRequestKeysList(), note.getAskedChannel());
+        viewer.inheritRequests(note.getRequestsList());
         if (playing == null) {
             viewer.keepPlaceFor(LINGER_MS);
         }
@@ -200,13 +199,12 @@ final class Phone {
                 .setTicket(viewer.ticket().toText())
                 .setDevice(viewer.device())
                 .setChannel(channel())
-                .addAllRequestKeys(viewer.requestKeys())
-                .setAskedChannel(viewer.askedChannel())
+                .addAllRequests(viewer.requests())
                 .setAssignment(viewer.assignment());
         Optional.ofNullable(playing).map(stream -> stream.showing.position()).ifPresent(note::setPosition);
         olderTicket().map(Ticket::toText).ifPresent(note::setStreamTicket);
         Optional.ofNullable(hls()).ifPresent(hls -> note.setNextSegment(hls.unusedNumber()));
-        return playing == null && note.getRequestKeysCount() == 0 ? Optional.empty() : Optional.of(note.build());
+        return playing == null && note.getRequestsCount() == 0 ? Optional.empty() : Optional.of(note.build());
     }
 
     /** Call it ten times a second. */

@@ -8,7 +8,6 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import tv.tiercast.client.ViewerPort;
@@ -36,7 +35,7 @@ public final class Phones {
     private final RelaySettings settings;
     private final Supplier<ChannelGuide> guide;
     private final LongPredicate isBox;
-    private final Consumer<PhoneNote> noteNow;
+    private final PhoneNotes forNextRelay;
     private final TicketChecks checks;
     private final Map<Long, Phone> byViewer = new LinkedHashMap<>();
     private long fullUntilMs = Long.MIN_VALUE;
@@ -50,8 +49,8 @@ public final class Phones {
             RelaySettings settings,
             Supplier<ChannelGuide> guide,
             LongPredicate isBox,
-            Consumer<PhoneNote> noteNow) {
-        this.noteNow = noteNow;
+            PhoneNotes forNextRelay) {
+        this.forNextRelay = forNextRelay;
         this.loop = loop;
         this.agent = agent;
         this.stalls = stalls;
@@ -102,10 +101,6 @@ public final class Phones {
     public static RelayNotes lastingPartOf(List<PhoneNote> notes) {
         RelayNotes.Builder lasting = RelayNotes.newBuilder();
         notes.forEach(note -> lasting.addPhones(note.toBuilder()
-                .setAskedChannel(
-                        note.getAssignment().getChannel() == 0
-                                ? note.getAskedChannel()
-                                : note.getAssignment().getChannel())
                 .clearChannel()
                 .clearAssignment()
                 .clearPosition()
@@ -200,7 +195,7 @@ public final class Phones {
         }
         phone.viewer.renew(call.ticket(), call.device());
         phone.play(call.channel(), call.ticket(), outlet);
-        phone.note().ifPresent(noteNow);
+        phone.note().ifPresent(forNextRelay::note);
         return true;
     }
 
@@ -232,6 +227,6 @@ public final class Phones {
                         showings,
                         loop,
                         stalls::awakeMs,
-                        noteNow));
+                        forNextRelay));
     }
 }

@@ -2,27 +2,26 @@ package tv.tiercast.relay.play;
 
 import java.util.ArrayList;
 import java.util.List;
+import tv.tiercast.protocol.relay.RequestNote;
 
 /**
  * The requests by which a relay may have placed a viewer that has other players too: the last that was admitted, and those
  * since that have had no answer. Any other place is another player's.
  */
 final class OwnRequests {
-    /** @param channel 0 once the viewer has had it and moved on */
-    private record Made(long key, int channel) {}
-
-    private final List<Made> made = new ArrayList<>();
+    private final List<RequestNote> made = new ArrayList<>();
 
     void add(long key, int channel) {
-        made.add(new Made(key, channel));
+        made.add(RequestNote.newBuilder().setKey(key).setChannel(channel).build());
     }
 
     void onSettled(long key, boolean admitted) {
-        made.removeIf(each -> admitted ? each.key != key : each.key == key);
+        made.removeIf(each -> admitted ? each.getKey() != key : each.getKey() == key);
     }
 
     void onMovedFrom(int channel) {
-        made.replaceAll(each -> each.channel == channel ? new Made(each.key, 0) : each);
+        made.replaceAll(each ->
+                each.getChannel() == channel ? each.toBuilder().clearChannel().build() : each);
     }
 
     void clear() {
@@ -34,19 +33,15 @@ final class OwnRequests {
     }
 
     boolean mayHaveMovedTo(int channel) {
-        return made.stream().anyMatch(each -> each.channel == channel);
+        return made.stream().anyMatch(each -> each.getChannel() == channel);
     }
 
-    List<Long> keys() {
-        return made.stream().map(Made::key).toList();
+    List<RequestNote> notes() {
+        return List.copyOf(made);
     }
 
     /** 0 if there is none. */
     long lastKey() {
-        return made.isEmpty() ? 0 : made.get(made.size() - 1).key;
-    }
-
-    int lastChannel() {
-        return made.isEmpty() ? 0 : made.get(made.size() - 1).channel;
+        return made.isEmpty() ? 0 : made.get(made.size() - 1).getKey();
     }
 }

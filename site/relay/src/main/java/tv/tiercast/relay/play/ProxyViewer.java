@@ -3,6 +3,7 @@ package tv.tiercast.relay.play;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import tv.tiercast.client.ViewerListener;
 import tv.tiercast.client.ViewerPort;
 import tv.tiercast.protocol.Reasons;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.relay.RequestNote;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Assignment;
@@ -73,7 +75,7 @@ public final class ProxyViewer implements ViewerListener {
     private boolean owner;
 
     /** Null unless its viewer may have other players. */
-    private @Nullable Runnable beforeRequest;
+    private @Nullable Supplier<CompletionStage<Boolean>> beforeRequest;
 
     private final OwnRequests own = new OwnRequests();
 
@@ -148,7 +150,7 @@ public final class ProxyViewer implements ViewerListener {
 
     /** Whether another player has changed the viewer's channel since one was last wanted here. */
     public boolean isReplaced() {
-        return movedTo != 0 && !asking && !own.mayHaveMovedTo(movedTo);
+        return !asking && hasAnotherMovedIt();
     }
 
     /** Whether the agent has for a while said nothing but that the ticket is bad. */
@@ -169,27 +171,23 @@ public final class ProxyViewer implements ViewerListener {
     /**
      * From now on it ends no session that another player has asked for after it.
      *
-     * @param noteKeys must pass the {@link #requestKeys} on to the next relay
+     * @param noteRequests must pass the {@link #requests} on to the next relay. The last is sent only if it says that it has.
      * @param present whether the device is there now. For one that has gone, a request could undo another player's.
      */
-    public void expectOtherPlayers(Runnable noteKeys, BooleanSupplier present) {
+    public void expectOtherPlayers(Supplier<CompletionStage<Boolean>> noteRequests, BooleanSupplier present) {
         isPresent = present;
-        beforeRequest = noteKeys;
+        beforeRequest = noteRequests;
     }
 
     /** Its session is a relay's to end if it was last asked for under one of these. */
-    public List<Long> requestKeys() {
-        return own.keys();
+    public List<RequestNote> requests() {
+        return own.notes();
     }
 
-    public int askedChannel() {
-        return own.lastChannel();
-    }
-
-    /** Takes those two from the last relay, and asks for nothing until the agent has been heard. */
-    public void inheritRequests(List<Long> keys, int askedChannel) {
-        keys.forEach(key -> own.add(key, askedChannel));
-        owner = !keys.isEmpty();
+    /** Takes those from the last relay, and asks for nothing until the agent has been heard. */
+    public void inheritRequests(List<RequestNote> noted) {
+        noted.forEach(each -> own.add(each.getKey(), each.getChannel()));
+        owner = !noted.isEmpty();
         resuming = true;
     }
 
@@ -334,7 +332,7 @@ public final class ProxyViewer implements ViewerListener {
     public void onRequest(long requestKey) {
         if (beforeRequest != null && asked != 0) {
             own.add(requestKey, asked);
-            beforeRequest.run();
+            connected().holdRequestUntil(beforeRequest.get().thenApply(saved -> saved && isStillDue()));
         }
     }
 
@@ -360,6 +358,15 @@ public final class ProxyViewer implements ViewerListener {
     /** Whether an agent has yet to say what an earlier relay has left it. */
     public boolean isRecalling() {
         return recalling && !isUnrecognised();
+    }
+
+    private boolean hasAnotherMovedIt() {
+        return movedTo != 0 && !own.mayHaveMovedTo(movedTo);
+    }
+
+    /** Whether a request that has waited for its note would be made now too. */
+    private boolean isStillDue() {
+        return asked == wanted && !hasAnotherMovedIt() && stalls.mayAsk();
     }
 
     private boolean awaitsWelcome() {
