@@ -2,6 +2,7 @@ package tv.tiercast.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,20 +76,39 @@ class LauncherIT {
         try (Distribution tiercast = new Distribution(home)) {
             tiercast.run("keys", "create", "keys", "--controller=127.0.0.1:1");
             tiercast.run("keys", "enrol", "keys", "agent", "agent", "--sites=1-" + sites);
-            Distribution.Command agent = tiercast.startProgram(List.of(
-                    "env",
-                    "TIERCAST_JAVA_OPTS=-Xlog:gc -Xmx200m -Dtiercast.noRehearsals=true",
-                    Distribution.LAUNCHER.toString(),
-                    "agent",
-                    "--keys=keys/agent",
-                    "--controller=127.0.0.1:2",
-                    "--forwarder=127.0.0.1:3",
-                    "--listen=127.0.0.1:0"));
+            Distribution.Command agent = startAgent(tiercast, "-Xlog:gc");
 
             agent.says("viewers at");
             assertThat(agent.all().contains("Using The Z Garbage Collector")).isEqualTo(sites > 30);
             assertThat(agent.process().info().command().orElseThrow()).endsWith("java");
         }
+    }
+
+    @Test
+    void aLargeAgentKeepsNoPortOfItsFirstStart() throws Exception {
+        int port;
+        try (ServerSocket free = new ServerSocket(0)) {
+            port = free.getLocalPort();
+        }
+        try (Distribution tiercast = new Distribution(home)) {
+            tiercast.run("keys", "create", "keys", "--controller=127.0.0.1:1");
+            tiercast.run("keys", "enrol", "keys", "agent", "agent", "--sites=1-31");
+
+            startAgent(tiercast, "-agentlib:jdwp=transport=dt_socket,server=y,suspend=n,address=127.0.0.1:" + port)
+                    .says("viewers at");
+        }
+    }
+
+    private static Distribution.Command startAgent(Distribution tiercast, String option) throws Exception {
+        return tiercast.startProgram(List.of(
+                "env",
+                "TIERCAST_JAVA_OPTS=-Xmx200m -Dtiercast.noRehearsals=true " + option,
+                Distribution.LAUNCHER.toString(),
+                "agent",
+                "--keys=keys/agent",
+                "--controller=127.0.0.1:2",
+                "--forwarder=127.0.0.1:3",
+                "--listen=127.0.0.1:0"));
     }
 
     @ParameterizedTest

@@ -261,6 +261,29 @@ class LostDeclarationsTest {
     }
 
     @Test
+    void aControllerThatLaggedOverAChangeOfKeysRefusesNoSiteOnceItHasCaughtUp() {
+        agent.keepsKeys = true;
+        var lag = cluster.world
+                .network()
+                .partition(cluster.controllers.subList(2, 3), cluster.controllers.subList(0, 2));
+        cluster.run(5_000);
+        change(settings -> SettingsEdits.withTicketKeys(
+                settings, List.of(settings.getTicketKeys(0), MasterKeys.generate(2, () -> 8))));
+        replaceTheKey();
+        TestAgent again = agent.restarted();
+        again.keys = agent.keys;
+        cluster.run(3_000);
+        assertThat(again.received).anyMatch(message -> message.getError().contains("trust-retired-keys"));
+
+        lag.heal();
+        cluster.run(10_000);
+        again.received.clear();
+        cluster.run(5_000);
+
+        assertThat(again.received).noneMatch(message -> message.getError().contains("trust-retired-keys"));
+    }
+
+    @Test
     void trustEndsByItself() {
         change(SettingsEdits::trustingRetiredKeys);
         cluster.run(62_000);

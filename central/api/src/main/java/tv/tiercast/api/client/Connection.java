@@ -117,12 +117,13 @@ final class Connection {
                     endpoint.answer(), endpoint.answer().newBuilderForType().mergeFrom(body));
         }
         boolean explained = Endpoint.PROTOBUF.equals(http.getContentType()) && endpoint.kind() != Endpoint.Kind.OPEN;
-        throw refusal(
-                endpoint.kind(),
-                status,
-                explained
-                        ? Problem.parseFrom(body)
-                        : Problem.newBuilder().setError("HTTP status " + status).build());
+        Problem problem = explained
+                ? Problem.parseFrom(body)
+                : Problem.newBuilder().setError("HTTP status " + status).build();
+        if (status == 401 && keys != null && Endpoints.regainsAccess(endpoint) && Permit.isOfANode(keys)) {
+            throw new Unavailable(this + ": " + problem.getError(), true); // the key may be another controller's
+        }
+        throw refusal(endpoint.kind(), status, problem);
     }
 
     private RuntimeException refusal(Endpoint.Kind kind, int status, Problem problem) {

@@ -86,7 +86,7 @@ final class ApiAuthorizer {
         try {
             return authorize(kind, authorization);
         } catch (ApiException refusal) {
-            if (refusal.status() == 401 && keyWillDo.getAsBoolean()) {
+            if ((refusal.status() == 401 || refusal.status() == 403) && keyWillDo.getAsBoolean()) {
                 return AuditLog.KEY_HOLDER;
             }
             throw refusal;

@@ -9,7 +9,12 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tv.tiercast.api.client.ClientProfile;
+import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.model.Backup;
+import tv.tiercast.api.model.Role;
+import tv.tiercast.api.model.Token;
+import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.service.AuditLog;
 import tv.tiercast.api.setup.ClusterInit;
 import tv.tiercast.api.setup.RestoreChoices;
@@ -173,6 +178,29 @@ class RestoredClusterTest {
             assertThat(cluster.call(granted.json().get("token").asText(), "GET", "/v1/audit", "")
                             .body())
                     .contains(AuditLog.KEY_HOLDER);
+        }
+    }
+
+    @Test
+    void eachControllersKeyDoesSoAndSoDoesAKeyBesideAWeakToken(@TempDir Path folder) throws Exception {
+        try (ThreeControllers cluster = new ThreeControllers(folder)) {
+            restore(cluster, cluster.get("/v1/backup").body(), folder);
+            Path authority = cluster.keys.profile().getParent();
+            ClientProfile lost = cluster.profile().withToken(BearerTokens.generate());
+
+            for (int id = 0; id < 3; id++) {
+                assertThat(grantWith(lost, cluster.keys.controllerKeys(id), "mine-" + id))
+                        .isNotEmpty();
+            }
+            assertThat(grantWith(ClientProfile.load(authority.resolve("read-only.json")), authority, "strong"))
+                    .isNotEmpty();
+        }
+    }
+
+    private static String grantWith(ClientProfile profile, Path keys, String name) {
+        try (OperatorClient client = new OperatorClient(profile, keys)) {
+            return client.call(Endpoints.TOKEN_ADD, Token.newBuilder().setName(name).setRole(Role.OPERATOR).build())
+                    .getToken();
         }
     }
 

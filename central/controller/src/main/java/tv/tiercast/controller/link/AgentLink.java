@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import tv.tiercast.controller.operator.Settings;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.Counters;
@@ -27,7 +28,7 @@ public final class AgentLink {
     private final Link link;
     private final Counters counters;
     private final Int2LongOpenHashMap savedRevisions = new Int2LongOpenHashMap();
-    private final SealDoubts doubts = new SealDoubts();
+    private final SealDoubts doubts;
     private volatile boolean open = true;
     private volatile long configVersion;
     private byte @Nullable [] refusal;
@@ -45,7 +46,8 @@ public final class AgentLink {
 
     long readMs;
 
-    public AgentLink(Link link, Counters counters) {
+    public AgentLink(Link link, Counters counters, Settings settings) {
+        this.doubts = new SealDoubts(settings);
         this.link = link;
         this.counters = counters;
     }

@@ -17,7 +17,6 @@ import tv.tiercast.controller.node.ClusterView;
 import tv.tiercast.controller.node.Counter;
 import tv.tiercast.controller.node.NodeContext;
 import tv.tiercast.controller.node.RefusedAgents;
-import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigin;
 import tv.tiercast.controller.restore.LostSettings;
 import tv.tiercast.controller.site.OutdatedTables;
@@ -120,7 +119,7 @@ final class LinkLane implements LinkHandler {
 
     @Override
     public void onOpen(Link link) {
-        AgentLink agent = new AgentLink(link, node.counters());
+        AgentLink agent = new AgentLink(link, node.counters(), node.fleet().settings());
         if (link.peer().role() != Identity.Role.AGENT) {
             agent.drop("its certificate is not an agent's");
             return;
@@ -299,9 +298,8 @@ final class LinkLane implements LinkHandler {
     private void beat(List<AgentLink> due) {
         for (AgentLink agent : due) {
             agent.repeatRefusal();
-            if (agent.doubts().exist()
-                    && SettingsEdits.trustsRetiredKeys(node.fleet().settings())) {
-                agent.drop("retired keys are trusted now, so it is to hand back again");
+            if (agent.doubts().areOutdatedBy(node.fleet().settings())) {
+                agent.drop("other ticket keys count now, so it is to hand back again");
             }
             if (agent.silentTicks.incrementAndGet() > MAX_SILENT_TICKS) {
                 agent.drop("it has been silent for " + MAX_SILENT_TICKS * SiteProtocol.PRESENCE_MS / 1000 + " s");

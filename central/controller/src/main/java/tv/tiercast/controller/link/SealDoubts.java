@@ -1,6 +1,8 @@
 package tv.tiercast.controller.link;
 
 import java.util.Set;
+import tv.tiercast.controller.operator.Settings;
+import tv.tiercast.controller.operator.SettingsEdits;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -12,7 +14,12 @@ public final class SealDoubts {
             + " agent's certificate, and then run 'tiercast access trust-retired-keys'";
 
     private final Set<Integer> sites = ConcurrentHashMap.newKeySet();
+    private final Settings atOpening;
     private volatile boolean all;
+
+    SealDoubts(Settings atOpening) {
+        this.atOpening = atOpening;
+    }
 
     public void add(int site) {
         sites.add(site);
@@ -27,7 +34,9 @@ public final class SealDoubts {
         return all || (!sites.isEmpty() && sites.contains(site));
     }
 
-    boolean exist() {
-        return all || !sites.isEmpty();
+    /** Whether there are any that these settings might settle. They may have been raised while this controller lagged. */
+    boolean areOutdatedBy(Settings now) {
+        return (all || !sites.isEmpty())
+                && (SettingsEdits.trustsRetiredKeys(now) || !now.getTicketKeysList().equals(atOpening.getTicketKeysList()));
     }
 }

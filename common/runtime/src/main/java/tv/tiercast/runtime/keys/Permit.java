@@ -38,6 +38,11 @@ public final class Permit {
                         atS + "-" + HexFormat.of().formatHex(KeyPairs.sign(Certificates.readKey(key), statement(atS))));
     }
 
+    /** Whether the folder's key is a node's, which only that node takes. */
+    public static boolean isOfANode(Path folder) {
+        return Files.isReadable(folder.resolve(Credentials.KEY));
+    }
+
     public static boolean isValid(String permit, List<X509Certificate> signers, Instant now) {
         Matcher parts = TEXT.matcher(permit);
         if (!parts.matches()) {
