@@ -50,8 +50,8 @@ class Viewer:
     def __init__(self, ticket, agent, device, bandwidth_kbps, on_assignment, standby=None):
         self.ticket, self.device, self.bandwidth_kbps = ticket, device, bandwidth_kbps
         self.on_assignment = on_assignment
-        self.book = {name: addresses(name) for name in (agent, standby) if name}  # as each name was last found
-        self.agent, self.standby_names = self.book[agent][0], [standby] if standby else []
+        self.agent, self.standby_names = addresses(agent)[0], [standby] if standby else []
+        self.book = {name: self.reachable(name) for name in (agent, standby) if name}  # as each name was last found
         self.socket = socket.socket(socket.AF_INET6 if ":" in self.agent[0] else socket.AF_INET, socket.SOCK_DGRAM)
         self.agent_name, self.looked_up_at = agent, now()
         self.look_ups: dict[str, threading.Thread] = {}  # those under way
@@ -118,11 +118,17 @@ class Viewer:
         if self.clock_id is not None and now() >= self.check_in_at:
             self.check_in()
 
+    def reachable(self, name):
+        found = [where for where in addresses(name) if (":" in where[0]) == (":" in self.agent[0])]
+        if not found:
+            raise ValueError(f"'{name}' has no address of the agent's IP version")
+        return found
+
     def look_up(self, *names):
         """Each runs on a thread of its own, because a silent name server blocks it for seconds. A failure changes nothing."""
         def find(name):
             with contextlib.suppress(OSError, ValueError):
-                self.book[name] = addresses(name)
+                self.book[name] = self.reachable(name)
         for name in set(names) - set(self.look_ups):
             self.look_ups[name] = threading.Thread(target=find, args=(name,), daemon=True)
             self.look_ups[name].start()
@@ -254,8 +260,8 @@ def addresses(text):
         raise ValueError(f"'{text}' is not host:port")
     if ":" in host:
         return [(host.strip("[]"), int(port))]
-    found = socket.getaddrinfo(host, None, socket.AF_INET, socket.SOCK_DGRAM)
-    return [(where[0], int(port)) for *_, where in found]
+    found = socket.getaddrinfo(host, None, socket.AF_UNSPEC, socket.SOCK_DGRAM)
+    return sorted(((where[0], int(port)) for *_, where in found), key=lambda where: ":" in where[0])  # IPv4 first
 
 
 def show(channel, kbps, group, reason, source):

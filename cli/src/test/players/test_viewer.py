@@ -68,6 +68,15 @@ class ExampleTest(unittest.TestCase):
         self.viewer = example.Viewer(OpenTicket(TICKET), "agent:7500", "tv", 9000, print)
         self.run_for(3)
 
+    def test_it_takes_a_names_addresses_of_its_sockets_family(self):
+        def look_up(host, port, family, *_):
+            found = {example.socket.AF_INET6: ("::1", 0), example.socket.AF_INET: ("127.0.0.1", 0)}
+            return [(0, 0, 0, "", where) for kind, where in found.items() if family in (0, kind)]
+        with mock.patch.object(example.socket, "getaddrinfo", look_up):
+            for agent, host in ("[::2]:7500", "::1"), ("agent:7500", "127.0.0.1"):
+                viewer = example.Viewer(OpenTicket(TICKET), agent, "tv", 9000, print, "standby:7500")
+                self.assertEqual(viewer.book["standby:7500"], [(host, 7500)])
+
     def run_for(self, seconds):
         """Lets each look-up end. Returns to whom the viewer reported in that time."""
         self.network.sent.clear()
