@@ -263,9 +263,8 @@ class LostDeclarationsTest {
     @Test
     void aControllerThatLaggedOverAChangeOfKeysRefusesNoSiteOnceItHasCaughtUp() {
         agent.keepsKeys = true;
-        var lag = cluster.world
-                .network()
-                .partition(cluster.controllers.subList(2, 3), cluster.controllers.subList(0, 2));
+        var lag =
+                cluster.world.network().partition(cluster.controllers.subList(2, 3), cluster.controllers.subList(0, 2));
         cluster.run(5_000);
         change(settings -> SettingsEdits.withTicketKeys(
                 settings, List.of(settings.getTicketKeys(0), MasterKeys.generate(2, () -> 8))));

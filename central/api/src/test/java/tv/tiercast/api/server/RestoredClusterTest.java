@@ -14,11 +14,11 @@ import tv.tiercast.api.client.OperatorClient;
 import tv.tiercast.api.model.Backup;
 import tv.tiercast.api.model.Role;
 import tv.tiercast.api.model.Token;
-import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.service.AuditLog;
 import tv.tiercast.api.setup.ClusterInit;
 import tv.tiercast.api.setup.RestoreChoices;
 import tv.tiercast.api.wire.BearerTokens;
+import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.JsonFiles;
 import tv.tiercast.config.network.NetworkFile;
 import tv.tiercast.protocol.config.ChannelConfig;
@@ -199,7 +199,12 @@ class RestoredClusterTest {
 
     private static String grantWith(ClientProfile profile, Path keys, String name) {
         try (OperatorClient client = new OperatorClient(profile, keys)) {
-            return client.call(Endpoints.TOKEN_ADD, Token.newBuilder().setName(name).setRole(Role.OPERATOR).build())
+            return client.call(
+                            Endpoints.TOKEN_ADD,
+                            Token.newBuilder()
+                                    .setName(name)
+                                    .setRole(Role.OPERATOR)
+                                    .build())
                     .getToken();
         }
     }

@@ -1,9 +1,9 @@
 package tv.tiercast.controller.link;
 
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The sites for which one link's agent has handed back something that only a retired ticket key has sealed. Believing it
@@ -37,6 +37,7 @@ public final class SealDoubts {
     /** Whether there are any that these settings might settle. They may have been raised while this controller lagged. */
     boolean areOutdatedBy(Settings now) {
         return (all || !sites.isEmpty())
-                && (SettingsEdits.trustsRetiredKeys(now) || !now.getTicketKeysList().equals(atOpening.getTicketKeysList()));
+                && (SettingsEdits.trustsRetiredKeys(now)
+                        || !now.getTicketKeysList().equals(atOpening.getTicketKeysList()));
     }
 }
