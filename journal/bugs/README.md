@@ -489,6 +489,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [sparse-reports-lose-room](sparse-reports-lose-room.md): A join took the room of a viewer whose reports were sparse.
 - [splice-misplaces-raw-blocks](splice-misplaces-raw-blocks.md): A move into an open group misplaced CAVLC's raw blocks.
 - [stale-reading-after-partition](stale-reading-after-partition.md): A link reading that was 13 s old parked viewers.
+- [stale-standby-loses-link-reading](stale-standby-loses-link-reading.md): A standby's outdated link reading replaced the stored one.
 - [stale-standby-overspends](stale-standby-overspends.md): A standby put a table from before a cut on an empty forwarder.
 - [stale-standby-revives-withdrawn-reading](stale-standby-revives-withdrawn-reading.md): A stale standby handed back a withdrawn reading.
 - [stalled-lane-complains-too-soon](stalled-lane-complains-too-soon.md): A lane that had stalled could blame its controllers before it had read its sockets.

@@ -102,7 +102,7 @@ final class SiteOpener implements Tenure {
         if (settings == null || !opening.canBeFittedUnder(settings.catalog())) {
             return;
         }
-        world.onOpening(opening.budget(), parts.copy().table(), parts.copy().restsOnDisk());
+        world.onOpening(opening.budget(), parts.copy().table(), parts.copy().restsOnDisk() || opening.restsOnLog());
         SiteSnapshot snapshot = opening.fit(
                 appender.owner(),
                 appender.nextVersion(),

@@ -105,8 +105,8 @@ public interface SiteWorld {
     /** The agent has been granted the site, perhaps in its own place. */
     void onGranted(Owner owner);
 
-    /** An opening is about to be fitted. The budget that it starts from may have readings that the table's disk has lost. */
-    void onOpening(Budget logged, Ledger table, boolean restsOnDisk);
+    /** An opening is about to be fitted. The budget that it starts from may have readings that the table has missed. */
+    void onOpening(Budget logged, Ledger table, boolean mayBeBehind);
 
     /** An early cut or a fallback has just been sent to the forwarder. This ledger shows it until the next record is planned. */
     void onCutSent(Ledger cut);

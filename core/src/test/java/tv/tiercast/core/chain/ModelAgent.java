@@ -293,7 +293,7 @@ final class ModelAgent implements SiteWorld {
     public void onExpired() {}
 
     @Override
-    public void onOpening(Budget logged, Ledger table, boolean restsOnDisk) {}
+    public void onOpening(Budget logged, Ledger table, boolean mayBeBehind) {}
 
     @Override
     public Budget withReading(Budget budget, boolean confirmedOnly) {

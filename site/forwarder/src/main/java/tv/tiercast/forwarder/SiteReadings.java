@@ -77,8 +77,8 @@ final class SiteReadings {
     }
 
     /**
-     * Takes what an agent was told before this forwarder started, if the disk is behind that. The stamp follows only the
-     * lowest reading, so between equal stamps the later table decides.
+     * Takes what an agent was told before this forwarder started, if the disk is behind that. An older release's stamp
+     * follows only the lowest reading, so between equal stamps the later table decides.
      */
     void onHandedBack(SavedReadings known, long agentsVersion, long ownVersion) {
         long wallMs = known.getChangedWallMs();
@@ -109,6 +109,7 @@ final class SiteReadings {
      */
     void onTable(Budget table) {
         OptionalLong before = kbpsOf(lowest());
+        changedWallMs = Math.max(changedWallMs, table.getLinkStamp());
         share = Budgets.tvShare(table);
         tablesHigher = table.getHigherReadingsList();
         if (changedWallMs != 0 && !kbpsOf(lowest()).equals(before)) {
@@ -209,7 +210,7 @@ final class SiteReadings {
                 && !source.name.equals(TABLE)
                 && !Budgets.link(table).equals(OptionalLong.of(tvKbps(source.reading)))
                 && !MonitorReadings.keepsAsHigher(table, source.name, source.reading.getKbps())
-                && !isLaterThanIn(table, source));
+                && (table.getLinkStamp() > inheritedWallMs || !isLaterThanIn(table, source)));
         takeHigherReadings(table);
     }
 
@@ -232,6 +233,8 @@ final class SiteReadings {
         boolean ends = withdraws && sources.stream().anyMatch(source -> !source.heard);
         long sinceWallMs = sinceWallMs(monitor, reading, wallMs);
         int standing = sources.size();
+        boolean news = sources.stream()
+                .noneMatch(source -> source.name.equals(name) && source.reading.getKbps() == reading.getKbps());
         inheritedWallMs = withdraws ? Long.MAX_VALUE : inheritedWallMs;
         sources.removeIf(source -> source.name.equals(TABLE)
                 || (!source.heard && withdraws)
@@ -252,7 +255,7 @@ final class SiteReadings {
         withdrawnWallMs = sources.size() < standing ? wallMs : withdrawnWallMs;
         spoken.add(name);
         OptionalLong after = kbpsOf(lowest());
-        if (ends || !after.equals(before)) {
+        if (ends || (news && has(name)) || sources.size() != standing || !after.equals(before)) {
             changedWallMs = Math.max(changedWallMs + 1, wallMs);
         }
         if (!after.equals(before)
@@ -282,7 +285,11 @@ final class SiteReadings {
     /** What agents are told. */
     LinkCapacity capacity() {
         LinkCapacity.Builder capacity = lowest().toBuilder().setAll(standing());
-        return (capacity.getAssumed() ? capacity.addAllSpoken(spoken) : capacity).build();
+        if (sources.stream().anyMatch(source -> source.link == null)) {
+            capacity.setInheritedStamp(inheritedWallMs);
+        }
+        return (capacity.getAssumed() || capacity.hasInheritedStamp() ? capacity.addAllSpoken(spoken) : capacity)
+                .build();
     }
 
     private LinkCapacity lowest() {

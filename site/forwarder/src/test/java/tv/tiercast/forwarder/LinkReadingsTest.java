@@ -349,6 +349,45 @@ class LinkReadingsTest {
         assertThat(capacity.getReplaces().getKbps()).isEqualTo(300);
     }
 
+    @Test
+    void theStampRisesWithEveryMonitorsFigureAndNeverLagsTheTables() {
+        say(rig.connect(Role.MONITOR, "far", "0"), kbps(2_000));
+        say(near, kbps(5_000));
+        long stamp = agent.open(0).getCapacity().getChangedWallMs();
+        say(near, kbps(5_000));
+        assertThat(agent.open(0).getCapacity().getChangedWallMs()).isEqualTo(stamp);
+        say(near, kbps(4_000));
+        assertThat(agent.open(0).getCapacity().getChangedWallMs()).isGreaterThan(stamp);
+
+        loseDisk();
+        SiteSnapshot.Builder table = SiteSnapshot.newBuilder().setVersion(9);
+        table.getBudgetBuilder().setBaseKbps(10_000).setLinkStamp(stamp + 3_600_000);
+        agent.install(ForwarderRig.install(1).setSnapshot(table).setRestores(true));
+        say(rig.connect(Role.MONITOR, "near", "0"), kbps(3_000));
+        assertThat(agent.open(0).getCapacity().getChangedWallMs()).isGreaterThan(stamp + 3_600_000);
+    }
+
+    @Test
+    void aTableWithALaterStampReplacesASavedReadingWhateverTheirDates() {
+        say(near, kbps(2_000));
+        SavedReadings saved = agent.open(0).getCapacity().getAll();
+        restart();
+        SiteSnapshot.Builder table = SiteSnapshot.newBuilder().setVersion(9);
+        table.getBudgetBuilder()
+                .setBaseKbps(10_000)
+                .setLinkKbps(1_000)
+                .setLinkMonitor("far")
+                .setLinkStamp(saved.getChangedWallMs() + 1)
+                .addHigherReadingsBuilder()
+                .setMonitor(saved.getMonitor(0))
+                .setKbps(7_000)
+                .setWallMs(saved.getChangedWallMs() - 600_000);
+        agent.install(ForwarderRig.install(1).setSnapshot(table));
+        assertThat(agent.open(0).getCapacity().getAll().getReadingList())
+                .extracting(LinkCapacity::getKbps)
+                .containsExactlyInAnyOrder(1_000L, 7_000L);
+    }
+
     private void withdraw() {
         say(rig.connect(Role.MONITOR, "another", "0"), LinkCapacity.newBuilder().setWithdraws(true));
     }

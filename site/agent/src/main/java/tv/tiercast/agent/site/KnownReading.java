@@ -22,7 +22,14 @@ import tv.tiercast.protocol.ledger.TableReading;
 final class KnownReading {
     private LinkCapacity reading = LinkCapacity.newBuilder().setAssumed(true).build();
 
+    /** The forwarder's last word, which {@link #reading} need not have followed. */
+    private LinkCapacity told = reading;
+
     private boolean assumed = true;
+
+    /** The stamp up to which all monitors' readings are known. One monitor's word after a restart vouches for no other. */
+    private long wholeStamp;
+
     private Budget unseen = Budget.getDefaultInstance();
 
     /**
@@ -42,10 +49,25 @@ final class KnownReading {
      * and so counts as measured too.
      */
     void take(LinkCapacity next) {
+        told = next;
         if (!next.getAssumed() || assumed || supersedes(next)) {
             assumed = next.getAssumed() && (assumed || (next.hasKbps() && next.getKbps() < ownKbps()));
             reading = next;
+            wholeStamp = !next.getAssumed() || next.getSpokenCount() == 0 ? next.getChangedWallMs() : wholeStamp;
         }
+    }
+
+    /**
+     * Forgets what was measured before the forwarder's restart, if this budget has later readings. The agent has then missed
+     * them, and knows no more than a new one. Returns whether it has forgotten anything.
+     */
+    boolean giveWayTo(Budget budget) {
+        if (assumed || !told.getAssumed() || budget.getLinkStamp() <= wholeStamp) {
+            return false;
+        }
+        assumed = true;
+        reading = told;
+        return true;
     }
 
     /** A restarted forwarder may never have had the measured reading, so its stamp alone cannot tell. */
@@ -90,7 +112,19 @@ final class KnownReading {
                 .filter(kept -> unseen.hasLinkKbps() && !kept.getMonitor().isEmpty() && isLater(kept));
     }
 
+    /** Whether the forwarder has inherited what it knows of the monitors that have not spoken, from before this budget's time. */
+    boolean isInheritedBefore(Budget budget) {
+        return reading.hasInheritedStamp() && reading.getInheritedStamp() < budget.getLinkStamp();
+    }
+
+    private boolean isSuperseded(String monitor) {
+        return isInheritedBefore(unseen) && !reading.getSpokenList().contains(monitor);
+    }
+
     private boolean isLater(MonitorReading kept) {
+        if (isInheritedBefore(unseen)) {
+            return isSuperseded(kept.getMonitor());
+        }
         SavedReadings all = reading.getAll();
         int at = all.getMonitorList().indexOf(kept.getMonitor());
         return at < 0
@@ -115,8 +149,8 @@ final class KnownReading {
                         .setWallMs(said.getChangedWallMs())
                         .build());
         return Stream.concat(
-                standing.filter(
-                        own -> lost().noneMatch(later -> later.getMonitor().equals(own.getMonitor()))),
+                standing.filter(own -> !isSuperseded(own.getMonitor())
+                        && lost().noneMatch(later -> later.getMonitor().equals(own.getMonitor()))),
                 lost());
     }
 
@@ -145,11 +179,25 @@ final class KnownReading {
                         .toList());
     }
 
-    /** A budget with this reading. One from a disk counts only if the budget still has the one that it followed. */
+    /** A budget with this reading, and with its stamp if that changes anything. */
     Budget into(Budget budget, long countedKbps) {
-        if (isAssumed() && !(reading.hasReplaces() && reading.getReplaces().equals(readingOf(budget)))) {
+        if (isAssumed() && !follows(budget)) {
             return reading.getSpokenCount() == 0 ? budget : withSpoken(budget);
         }
+        Budget read = unstamped(budget, countedKbps);
+        return reading.getChangedWallMs() <= budget.getLinkStamp() || read.equals(budget)
+                ? read
+                : read.toBuilder().setLinkStamp(reading.getChangedWallMs()).build();
+    }
+
+    /** A reading from a disk counts only if the budget still has the one that it followed, and has had none since. */
+    private boolean follows(Budget budget) {
+        return reading.hasReplaces()
+                && reading.getReplaces().equals(readingOf(budget))
+                && reading.getChangedWallMs() >= budget.getLinkStamp();
+    }
+
+    private Budget unstamped(Budget budget, long countedKbps) {
         long kbps = isAssumed() && reading.hasKbps() ? reading.getKbps() : countedKbps;
         if (kbps == Long.MAX_VALUE) {
             return Budgets.withLink(budget, OptionalLong.empty());

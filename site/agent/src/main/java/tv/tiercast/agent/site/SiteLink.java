@@ -36,16 +36,24 @@ final class SiteLink {
         capacity.count();
     }
 
-    /** Takes the readings that the controllers' log has, and that a table from an old disk may have lost. */
-    void follow(Budget logged, Ledger table, boolean restsOnDisk) {
-        Budget lost = restsOnDisk ? unseenBy(table.budget(), logged) : Budget.getDefaultInstance();
+    /** Drops a remembered reading that is older than this budget's. */
+    void giveWayTo(Budget budget) {
+        if (known.giveWayTo(budget)) {
+            capacity.onReading(known.measuredKbps());
+        }
+    }
+
+    /** Takes the readings that the controllers' log has, and that an old disk or a standby's copy may have missed. */
+    void follow(Budget logged, Ledger table, boolean mayBeBehind) {
+        giveWayTo(logged);
+        Budget lost = mayBeBehind ? unseenBy(table.budget(), logged) : Budget.getDefaultInstance();
         if (known.takeUnseen(lost)) {
             capacity.onReading(known.measuredKbps());
         }
     }
 
-    private static Budget unseenBy(Budget table, Budget logged) {
-        if (!Budgets.link(logged).equals(Budgets.link(table))) {
+    private Budget unseenBy(Budget table, Budget logged) {
+        if (known.isInheritedBefore(logged) || !Budgets.link(logged).equals(Budgets.link(table))) {
             return logged;
         }
         return logged.getHigherReadingsList().equals(table.getHigherReadingsList())

@@ -176,6 +176,7 @@ final class SiteRecords {
             default -> {}
         }
         steward.onForwarderEvent(event);
+        site.link.giveWayTo(delivered().budget());
         tell(nowMs);
         if (event.hasCapacity() || event.hasInstalled() || event.hasRoster()) {
             cutIfOverloaded();

@@ -203,8 +203,8 @@ final class StewardsWorld implements SiteWorld {
     }
 
     @Override
-    public void onOpening(Budget logged, Ledger table, boolean restsOnDisk) {
-        site.link.follow(logged, table, restsOnDisk);
+    public void onOpening(Budget logged, Ledger table, boolean mayBeBehind) {
+        site.link.follow(logged, table, mayBeBehind);
     }
 
     @Override

@@ -47,7 +47,7 @@ interface SyntheticWorld extends SiteWorld {
     }
 
     @Override
-    default void onOpening(Budget logged, Ledger table, boolean restsOnDisk) {}
+    default void onOpening(Budget logged, Ledger table, boolean mayBeBehind) {}
 
     @Override
     default void onCutSent(Ledger cut) {}
