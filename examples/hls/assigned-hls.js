@@ -4,7 +4,7 @@
 
 /** Plays the tier that the viewer is assigned, in place of the one that hls.js would choose, and measures the link. */
 class AssignedHls {
-  #video; #playlistOf; #onProblem; #hls; #assignment; #lastSegment;
+  #video; #playlistOf; #onProblem; #hls; #assignment; #lastSegment; #loading; #progress;
 
   /** `playlistOf(channel)` is the address of a channel's master playlist. */
   constructor(video, playlistOf, onProblem) {
@@ -21,11 +21,10 @@ class AssignedHls {
     else if (this.#hls.levels.length > 0) this.#hls.nextLevel = this.#hls.autoLevelCapping = this.#level();
   }
 
-  /** The rate of a segment that has just come. The running estimate of hls.js begins as a guess, and never gets old. */
+  /** The running estimate of hls.js is of no use, since it begins as a guess, and never gets old. */
   measure() {
-    const { loaded, loading } = this.#lastSegment ?? {};
-    if (!loading || performance.now() - loading.end > 1000) return {};
-    return { bandwidth_kbps: Math.round((loaded * 8) / Math.max(1, loading.end - loading.start)) };
+    const kbps = this.#rateOfSlowLoad() ?? this.#rateOfLastSegment();
+    return kbps === undefined ? {} : { bandwidth_kbps: Math.round(kbps) };
   }
 
   /** Plays the present assignment again, if an error has stopped it. */
@@ -35,7 +34,27 @@ class AssignedHls {
 
   stop() {
     this.#hls?.destroy();
-    this.#hls = null;
+    this.#hls = this.#loading = null;
+  }
+
+  /** On a link that has fallen far, a segment may never finish. This is what has come of it in the last second or so. */
+  #rateOfSlowLoad() {
+    const stats = this.#loading?.stats;
+    if (!stats?.loaded || stats.aborted || stats.loading.end) return undefined;
+    const firstMs = stats.loading.first; // the wait for the first byte may be the server's
+    if (this.#progress?.firstMs !== firstMs) this.#progress = { firstMs, atMs: firstMs, loaded: 0 };
+    const { atMs, loaded } = this.#progress;
+    const nowMs = performance.now();
+    if (nowMs - atMs >= 900) {
+      this.#progress = { firstMs, atMs: nowMs, loaded: stats.loaded, kbps: ((stats.loaded - loaded) * 8) / (nowMs - atMs) };
+    }
+    return this.#progress.kbps;
+  }
+
+  #rateOfLastSegment() {
+    const { loaded, loading } = this.#lastSegment ?? {};
+    if (!loading || performance.now() - loading.end > 1000) return undefined;
+    return (loaded * 8) / Math.max(1, loading.end - loading.start);
   }
 
   #open(channel) {
@@ -49,11 +68,16 @@ class AssignedHls {
       hls.startLevel = hls.loadLevel = hls.autoLevelCapping = this.#level(); // setting a level turns the choice of hls.js off
       hls.startLoad();
     });
-    hls.on(Hls.Events.FRAG_LOADED, (_, { frag, part }) => {
-      // A low-latency segment comes in parts as they are made, so only a part's rate is the link's.
-      if (frag.type === "main" && frag.sn !== "initSegment") this.#lastSegment = (part ?? frag).stats;
+    // A low-latency segment comes in parts as they are made, so only a part's rate is the link's.
+    const isMedia = frag => frag.type === "main" && frag.sn !== "initSegment";
+    hls.on(Hls.Events.FRAG_LOADING, (_, { frag, part }) => {
+      if (isMedia(frag)) this.#loading = part ?? frag; // its stats are replaced once the load begins
     });
-    hls.on(Hls.Events.ERROR, (_, { fatal, details }) => {
+    hls.on(Hls.Events.FRAG_LOADED, (_, { frag, part }) => {
+      if (isMedia(frag)) this.#lastSegment = (part ?? frag).stats;
+    });
+    hls.on(Hls.Events.ERROR, (_, { fatal, details, frag, part }) => {
+      if (details === Hls.ErrorDetails.FRAG_LOAD_ERROR && (part ?? frag) === this.#loading) this.#loading = null;
       if (!fatal) return;
       this.stop();
       this.#onProblem(`cannot play channel ${channel}: ${details}`);

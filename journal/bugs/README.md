@@ -153,6 +153,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [history-misses-a-file-without-a-gap](history-misses-a-file-without-a-gap.md): The history misses a file, and shows no gap.
 - [hls-example-leaves-its-tier](hls-example-leaves-its-tier.md): The hls example left its tier after one failed segment.
 - [hls-example-measures-the-pace](hls-example-measures-the-pace.md): The hls example took a low-latency stream's pace for its link.
+- [hls-page-is-not-lowered](hls-page-is-not-lowered.md): The hls example measured only finished segments, and so stayed frozen on a link that had fallen far.
 - [hls-page-loses-site-after-takeover](hls-page-loses-site-after-takeover.md): The hls example lost its site at the first change after a takeover.
 - [hls-waits-at-a-hung-relay](hls-waits-at-a-hung-relay.md): An HLS player waited for ever at a relay that hung.
 - [hls-zap-before-a-takeover](hls-zap-before-a-takeover.md): An HLS player that changed channel just before a takeover got 409 for good.

@@ -1,9 +1,11 @@
 # The hls example stays frozen on its top tier when its link falls far
 
-**Found by** the tester `players`, a model, as players-7. This is its report. **The bug is open, and CI has no test of it.** Its script is in `journal/unlanded/players`.
+**Found by** the tester `players`, a model, as players-7, with no fault. Chromium played live HLS with segments of 6 s at 7,800 kbit/s, and its link fell to 1,000. After 150 s it still held that tier, and its picture had stood still for 120 s.
 
-- **Harm:** wrong answer. 150 s after a fall to 1,000 kbit/s it still holds 7,800, though the tier of 500 fits twice, and the picture has stood still for 120 s.
-- **Promise:** D2 (down after 3-4 s, outages within 24 s), W12, B9.
-- **Takes:** no fault. Live HLS with segments of 6 s, in Chromium.
-- **Cause:** `AssignedHls.measure` reports only a segment that has *finished*, and hls.js is pinned to its level. No segment ever finished in these runs (hls.js seems to abort each one; not traced), so every report is empty. Even a finished one would take 44 s. It should measure the load in progress.
-- **Script:** `hls-page-is-not-lowered.py`
+**Cause.** `AssignedHls.measure` reported only a segment that had just finished. One would have taken 44 s, and none did, so every report was empty.
+
+**Fix.** While a segment has been coming for 0.9 s or more, the page reports what has come since its last such report. An average from the start would hide a fall late in a segment. The wait for the first byte is left out, since a slow server is no slow link. A load that has been aborted or has failed reports nothing.
+
+**Test.** `ExampleClassesIT.theHlsPlayerMeasuresASegmentThatDoesNotFinish` failed without the fix. In the tester's script, on real processes, the viewer was lowered within 6 s, and its picture never stood still.
+
+**Cost.** A server that stalls in the middle of a segment now lowers the viewer.

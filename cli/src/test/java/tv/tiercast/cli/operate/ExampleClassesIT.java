@@ -117,6 +117,32 @@ class ExampleClassesIT {
                         return player.measure().bandwidth_kbps > 10000;""")).isEqualTo(true);
     }
 
+    @Test
+    void theHlsPlayerMeasuresASegmentThatDoesNotFinish() throws IOException {
+        assertThat(run(read("examples/hls/assigned-hls.js") + """
+                        let hls;
+                        window.Hls = class {
+                          static Events = { FRAG_LOADING: "loading" };
+                          constructor() { hls = this; }
+                          on(event, listener) { this[event] = listener; }
+                          loadSource() {} attachMedia() {}
+                        };
+                        const player = new AssignedHls(null, String);
+                        player.follow({ state: "watching", channel: 1, kbps: 7800 });
+                        const frag = { type: "main" };
+                        hls.loading?.(null, { frag });
+                        frag.stats = { loading: { start: 0, first: 1000, end: 0 } };
+                        const at = (ms, state) => {
+                          performance.now = () => ms;
+                          Object.assign(frag.stats, state);
+                          return player.measure().bandwidth_kbps ?? -1;
+                        };
+                        return [
+                          at(1100, { loaded: 1000 }), at(2000, { loaded: 2500000 }), at(3000, { loaded: 2625000 }),
+                          at(3001, {}), at(4000, { aborted: true }),
+                        ];""")).isEqualTo(List.of(-1L, 20_000L, 1_000L, 1_000L, -1L));
+    }
+
     private static Object run(String script) throws IOException {
         browser.open(
                 Distribution.ROOT.resolve("examples/browser/index.html").toUri().toString());
