@@ -3,7 +3,7 @@
 
 const field = id => document.getElementById(id);
 let viewer = null;
-let connectedAs = "";
+let connectedTo = "";
 let picture = "";
 
 function log(text) {
@@ -31,7 +31,7 @@ const player = {
   onAnswer: answer => log(answer.reason ? `${answer.outcome}: ${answer.reason}` : answer.outcome),
   onProblem: log,
   onContact(state) {
-    if (state === "closed") [viewer, connectedAs, picture] = [null, "", ""];
+    if (state === "closed") picture = "";
     field("screen").textContent = state === "lost" ? "Out of touch with the agent" : picture || "Not watching";
   },
 };
@@ -39,7 +39,8 @@ const player = {
 field("form").onsubmit = event => {
   event.preventDefault();
   const [agent, ticket] = [field("agent").value.trim(), field("ticket").value.trim()];
-  if (connectedAs !== `${agent} ${ticket}`) {
+  // Only the viewer knows where the site has gone since the form was filled in, so it is kept.
+  if (agent !== connectedTo || !viewer?.renew(ticket)) {
     viewer?.close();
     try {
       viewer = new TiercastViewer(agent, ticket, player);
@@ -47,7 +48,7 @@ field("form").onsubmit = event => {
       log(`cannot use the address ${agent}: ${error.message}`);
       return;
     }
-    connectedAs = `${agent} ${ticket}`;
+    connectedTo = agent;
   }
   viewer.tune(Number(field("channel").value), field("device").value);
 };

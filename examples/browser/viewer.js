@@ -5,7 +5,7 @@
  * One viewer over a WebSocket; see docs/players.md. It reconnects by itself, follows redirects, keeps a socket
  * to each standby agent to hear of a takeover, and repeats an open request under the same id.
  * `player` has measure(), onAssignment(a), onAnswer(a), onProblem(text) and perhaps onContact(state), where the state
- * is "connected", "lost" (the last assignment may be out of date) or "closed" (for good).
+ * is "connected", "lost" (the last assignment may be out of date) or "closed" (until renew() is called).
  */
 class TiercastViewer {
   #url; #ticket; #player; #socket; #clock; #request; #timer; #moving;
@@ -25,9 +25,26 @@ class TiercastViewer {
     this.#url = new URL(`${base.replace(/\/$/, "")}/v1/socket`);
     this.#ticket = ticket;
     this.#player = player;
-    this.#connect();
-    this.#standByAt(standby ? [standby] : []);
-    this.#timer = setInterval(() => this.#everySecond(), 1000);
+    this.#open(standby ? [standby] : []);
+  }
+
+  /**
+   * Goes on under this ticket with the agents that it knows, even if it has closed over its last. Returns false,
+   * and does nothing, if the ticket is not for the same viewer and site.
+   */
+  renew(ticket) {
+    const holder = TiercastViewer.#holderOf(ticket);
+    if (!holder || holder !== TiercastViewer.#holderOf(this.#ticket)) return false;
+    const isNew = ticket !== this.#ticket;
+    this.#ticket = ticket;
+    if (this.#timer === null) {
+      [this.#heldNumber, this.#request] = [0, null]; // the player has forgotten them
+      this.#open([...this.#standbys.keys()]);
+    } else if (isNew) {
+      this.#hello();
+      this.#standByAt([...this.#standbys.keys()]);
+    }
+    return true;
   }
 
   tune(channel, device) {
@@ -40,10 +57,29 @@ class TiercastViewer {
 
   close() {
     clearInterval(this.#timer);
+    this.#timer = null;
     clearTimeout(this.#moving);
     this.#drop(this.#socket);
     this.#standbys.forEach(socket => this.#drop(socket));
     this.#player.onContact?.("closed");
+  }
+
+  /** A ticket's claims begin with two numbers of Protocol Buffers: the viewer's, and the site's unless that is 0. */
+  static #holderOf(ticket) {
+    try {
+      const bytes = Array.from(atob(ticket.split(".")[1].replace(/-/g, "+").replace(/_/g, "/")), char => char.charCodeAt(0));
+      const endOfField = at => bytes.findIndex((byte, index) => index > at && byte < 128) + 1;
+      const viewerEnd = endOfField(0);
+      return bytes.slice(0, bytes[viewerEnd] === 16 ? endOfField(viewerEnd) : viewerEnd).join();
+    } catch {
+      return "";
+    }
+  }
+
+  #open(standbys) {
+    this.#connect();
+    this.#standByAt(standbys);
+    this.#timer = setInterval(() => this.#everySecond(), 1000);
   }
 
   #connect() {
@@ -176,6 +212,7 @@ class TiercastViewer {
       this.#follow(message);
     } else if (message.type === "error") {
       if (message.status === 400 && [undefined, this.#request?.type].includes(message.about)) this.#request = null;
+      if (message.status === 404) this.#ticket = ""; // it has lost the site, so no renewal may go on from here
       if (message.status === 401 || message.status === 404) this.close();
       if (message.status === 409) this.#hello();
       this.#player.onProblem(message.error);

@@ -6,7 +6,7 @@ const complain = text => (field("problem").textContent = text);
 const playlistOf = channel => field("playlist").value.trim().replace("{channel}", channel);
 const picture = new AssignedHls(field("video"), playlistOf, complain);
 let viewer = null;
-let connectedAs = "";
+let connectedTo = "";
 
 function show(assignment) {
   picture.follow(assignment);
@@ -20,9 +20,7 @@ const player = {
   onAnswer: answer => complain(answer.outcome === "refused" ? `refused: ${answer.reason}` : ""),
   onProblem: complain,
   onContact(state) {
-    if (state !== "closed") return;
-    connectedAs = "";
-    show({ state: "ended" });
+    if (state === "closed") show({ state: "ended" });
   },
 };
 
@@ -32,10 +30,10 @@ field("form").onsubmit = event => {
   const [agent, ticket] = [field("agent").value.trim(), field("ticket").value.trim()];
   try {
     // Only the viewer knows where the site has gone since the form was filled in, so it is kept.
-    if (connectedAs !== `${agent} ${ticket}`) {
+    if (agent !== connectedTo || !viewer?.renew(ticket)) {
       viewer?.close();
       viewer = new TiercastViewer(agent, ticket, player);
-      connectedAs = `${agent} ${ticket}`;
+      connectedTo = agent;
     }
     picture.retry();
     viewer.tune(Number(field("channel").value), "tv");

@@ -280,6 +280,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [paced-screen-is-lowered-out-of-turn](paced-screen-is-lowered-out-of-turn.md): When a mixed line shrank, the paced critical screen was lowered first.
 - [paced-viewers-climb-into-an-overflow](paced-viewers-climb-into-an-overflow.md): Paced viewers are tried ever higher into an overflow.
 - [paced-viewers-still-climb](paced-viewers-still-climb.md): Paced viewers still climb after a quiet second or a restart.
+- [page-loses-site-at-renewal](page-loses-site-at-renewal.md): The example pages went back to the dead agent when a ticket was renewed after a takeover.
 - [parked-beside-a-recovered-link](parked-beside-a-recovered-link.md): Viewers were parked though one whose link had recovered could share their group.
 - [parked-for-a-weak-link](parked-for-a-weak-link.md): One viewer's weak link parked others.
 - [parked-to-resume-an-equal](parked-to-resume-an-equal.md): A viewer was parked to resume its equal on another channel.

@@ -30,7 +30,10 @@ def case() -> tuple[bool, str]:
     until("a cut is in force", lambda: cluster.budget(2500) == "in_force", 20, 1)
     until("the page has heard of it", lambda: "at 2000" in text("status"), 20)
     browser.watch(cluster.address("a0"), ticket, 2)
-    changed = within(25, lambda: "Channel 2" in text("status"))
+    if not within(25, lambda: "Channel 2" in text("status")):
+        return True, f"with the same ticket, the page says '{text('status')}' and '{text('problem')}'"
+    browser.watch(cluster.address("a0"), cluster.ticket(1), 1)
+    changed = within(25, lambda: "Channel 1" in text("status"))
     return not changed, f"the page says '{text('status')}' and '{text('problem')}'; the site has it on channel {cluster.place(1)['channel']}"
 
 

@@ -40,12 +40,12 @@ window.openHosts = () => sockets.filter(socket => socket.readyState !== 3).map(s
 window.socketTo = host => sockets.findLast(socket => socket.host === host);
 window.tick = seconds => Array.from({ length: seconds }, () => everySecond());
 
-/** A viewer that agent "a" has welcomed under epoch 2, with "b" as its standby. */
+/** Viewer 42 of site 7, which agent "a" has welcomed under epoch 2, with "b" as its standby. */
 window.welcomed = () => {
   window.setInterval = task => (everySecond = task);
   window.setTimeout = task => timeouts.push(task);
   performance.now = Date.now = () => 1000;
-  const viewer = new TiercastViewer("wss://a:443", "ticket", { measure() {}, onAssignment() {}, onProblem() {} });
+  const viewer = new TiercastViewer("wss://a:443", "tc1.CCoQBxgDKAE.first", { measure() {}, onAssignment() {}, onProblem() {} });
   sockets[0].hear({ type: "welcome", clock: "c1", now_ms: 5, epoch: 2 });
   sockets[0].hear({ type: "standby", agent: "B:443" });
   return viewer;

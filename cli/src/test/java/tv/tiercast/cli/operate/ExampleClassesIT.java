@@ -72,6 +72,29 @@ class ExampleClassesIT {
     }
 
     @Test
+    void aViewerRenewsItsTicketAtTheAgentThatItHasFollowed() throws IOException {
+        assertThat(run("""
+                        const viewer = welcomed();
+                        socketTo("b").hear({ type: "redirect", agent: "b:443", epoch: 3 });
+                        const owner = socketTo("b");
+                        owner.hear({ type: "assignment", number: 7 });
+                        viewer.renew("tc1.CCoQBxgEKAE.wrong");
+                        const shown = owner.sent.at(-1);
+                        owner.hear({ type: "error", status: 401 });
+                        const whileClosed = openHosts();
+                        viewer.renew("tc1.CCoQBxgEKAE.second");
+                        socketTo("b").hear({ type: "welcome", clock: "c2", now_ms: 5, epoch: 3 });
+                        return [shown.ticket, shown.after, whileClosed, openHosts(), socketTo("b").sent[0].type];""")).isEqualTo(List.of("tc1.CCoQBxgEKAE.wrong", 7L, List.of(), List.of("a", "b"), "hello"));
+    }
+
+    @Test
+    void aTicketForAnotherViewerOrSiteIsNoRenewal() throws IOException {
+        assertThat(run("""
+                        const viewer = welcomed();
+                        return ["tc1.CCsQBxgDKAE.x", "tc1.CCoQCBgDKAE.x", "tc1.CCoYAygB.x", "tc1.!", ""].filter(ticket => viewer.renew(ticket));""")).isEqualTo(List.of());
+    }
+
+    @Test
     void theCmcdSetUpsHideAFailedCallFromTheirPlayers() throws IOException {
         assertThat(run(read("examples/cmcd/setups.js") + """
                         window.fetch = () => Promise.reject(new TypeError("no agent"));
@@ -140,7 +163,8 @@ class ExampleClassesIT {
                         return [
                           at(1100, { loaded: 1000 }), at(2000, { loaded: 2500000 }), at(3000, { loaded: 2625000 }),
                           at(3001, {}), at(4000, { aborted: true }),
-                        ];""")).isEqualTo(List.of(-1L, 20_000L, 1_000L, 1_000L, -1L));
+                        ];"""))
+                .isEqualTo(List.of(-1L, 20_000L, 1_000L, 1_000L, -1L));
     }
 
     private static Object run(String script) throws IOException {
