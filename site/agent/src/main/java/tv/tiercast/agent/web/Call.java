@@ -94,8 +94,8 @@ record Call(
         }
 
         /** Whether it may have been sent more than this long ago. One whose wait nothing bounds passes for new. */
-        boolean mayBeOlderThan(long us) {
-            long waitedUs = NANOSECONDS.toMicros(System.nanoTime() - sentNanos);
+        boolean mayBeOlderThan(long us, long nowNanos) {
+            long waitedUs = NANOSECONDS.toMicros(nowNanos - sentNanos);
             return waitedUs > us && waitedUs / 1_000 < Reading.LONGEST_WAIT_MS;
         }
     }

@@ -58,7 +58,7 @@ public final class WebGateway extends ChannelInitializer<Channel> {
     private WebGateway(
             Entrance lane, WebConnections connections, UnfinishedMessages unfinished, @Nullable WebCertificate tls) {
         this.unfinished = unfinished;
-        this.door = new WebProtocolAdapter(lane, connections);
+        this.door = new WebProtocolAdapter(lane, connections, System::nanoTime);
         this.connections = connections;
         this.tls = tls;
     }

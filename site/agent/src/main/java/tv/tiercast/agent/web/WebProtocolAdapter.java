@@ -12,6 +12,7 @@ import com.google.common.collect.ListMultimap;
 import io.netty.channel.Channel;
 import java.util.Iterator;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.viewer.Credential;
@@ -121,10 +122,13 @@ final class WebProtocolAdapter {
 
     private final Entrance lane;
     private final WebConnections connections;
+    private final LongSupplier connectionNanos;
     private final ListMultimap<Mailbox, Visit> visits = ArrayListMultimap.create(16, 1);
     private long lastRequestId;
 
-    WebProtocolAdapter(Entrance lane, WebConnections connections) {
+    /** @param connectionNanos the clock by which connections date their calls */
+    WebProtocolAdapter(Entrance lane, WebConnections connections, LongSupplier connectionNanos) {
+        this.connectionNanos = connectionNanos;
         this.connections = connections;
         this.lane = lane;
     }
@@ -243,7 +247,7 @@ final class WebProtocolAdapter {
                 && wish.id() == null
                 && newestId != 0
                 && newestId != visit.lastRequestId
-                && wish.mayBeOlderThan(lane.siteTimeUs() - newestId);
+                && wish.mayBeOlderThan(lane.siteTimeUs() - newestId, connectionNanos.getAsLong());
     }
 
     /** From now on the visit hears what is sent to its viewer. Those whose tickets are of no more use make room for it. */

@@ -1,6 +1,7 @@
 package tv.tiercast.agent.web;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.buffer.ByteBufHolder;
@@ -33,6 +34,8 @@ public final class SimulatedBrowser {
                 HttpVersion.HTTP_1_1, HttpMethod.POST, target, Unpooled.copiedBuffer(body.replace('\'', '"'), UTF_8));
         request.headers().set(header, value);
         channel.writeInbound(request);
+        channel.advanceTimeBy(1, MILLISECONDS);
+        channel.runScheduledPendingTasks();
     }
 
     /** Sends a message of the WebSocket. */

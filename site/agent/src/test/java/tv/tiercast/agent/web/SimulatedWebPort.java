@@ -10,10 +10,13 @@ import tv.tiercast.runtime.real.Lobby;
 
 /** The web port of a simulated agent. A {@link Connection} leaves out the text of its calls. */
 public final class SimulatedWebPort {
+    /** No real time passes on a simulated connection. */
+    private final long frozenNanos = System.nanoTime();
+
     private final WebProtocolAdapter adapter;
 
     public SimulatedWebPort(Entrance lane) {
-        adapter = new WebProtocolAdapter(lane, new WebConnections(new Lobby(), 1));
+        adapter = new WebProtocolAdapter(lane, new WebConnections(new Lobby(), 1), () -> frozenNanos);
     }
 
     public SimulatedBrowser browser() {
