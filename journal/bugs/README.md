@@ -138,6 +138,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [founder-starts-without-its-peer](founder-starts-without-its-peer.md): A grown cluster's founder started without `--peer`.
 - [founders-old-disk-splits-cluster](founders-old-disk-splits-cluster.md): A founder's old disk made a second cluster.
 - [founding-file-is-refused-by-the-last-release](founding-file-is-refused-by-the-last-release.md): The last release refused a new key folder.
+- [full-line-overfills-at-takeover](full-line-overfills-at-takeover.md): Joins that reached a new owner before its opening passed a line's limit.
 - [full-site-calls-new-joins-too-old](full-site-calls-new-joins-too-old.md): A full site called new joins `TOO_OLD`.
 - [full-site-keeps-reading](full-site-keeps-reading.md): At a full site, a link reading could not be withdrawn.
 - [full-site-stays-on-a-dead-tier](full-site-stays-on-a-dead-tier.md): A full site left its viewers on a dead tier for a minute.
@@ -149,6 +150,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [half-emoji-kills-every-controller](half-emoji-kills-every-controller.md): Half an emoji stopped every controller for good.
 - [handoff-keeps-an-old-priority](handoff-keeps-an-old-priority.md): A handoff kept its viewer's old priority.
 - [handoffs-overfill-a-port](handoffs-overfill-a-port.md): Handoffs ignored a port's rate.
+- [heard-viewer-expires-after-restart](heard-viewer-expires-after-restart.md): A viewer loses its session 45 s after the agent heard it.
 - [history-keeps-a-full-disk](history-keeps-a-full-disk.md): On a full disk, the history never gave way to the log.
 - [history-misses-a-file-without-a-gap](history-misses-a-file-without-a-gap.md): The history misses a file, and shows no gap.
 - [hls-example-leaves-its-tier](hls-example-leaves-its-tier.md): The hls example left its tier after one failed segment.
@@ -426,6 +428,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [revoked-token-finishes-held-call](revoked-token-finishes-held-call.md): A revoked token finished a call that it had held open.
 - [revoked-token-gives-the-site-up](revoked-token-gives-the-site-up.md): A revoked token gives up the site that knows of its revocation.
 - [revoked-token-takes-a-backup](revoked-token-takes-a-backup.md): A revoked token took the master keys from a cut-off or restored controller.
+- [revoked-viewer-joins-after-not-watching](revoked-viewer-joins-after-not-watching.md): A revoked or stopped viewer is admitted after the operator has been told `not_watching` or `in_force`.
 - [revoked-viewer-still-joins](revoked-viewer-still-joins.md): Overrides were confirmed before the site had them.
 - [ride-takes-a-claims-room](ride-takes-a-claims-room.md): A lower priority rode into a group that a waiting viewer needed closed.
 - [roll-back-skips-fallback](roll-back-skips-fallback.md): A roll-back to 0.3.0 skips a standing fallback.

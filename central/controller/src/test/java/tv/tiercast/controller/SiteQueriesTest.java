@@ -208,8 +208,11 @@ class SiteQueriesTest {
 
     @Test
     void aViewerIsMisrankedUnlessAnOpenSiteHasListedAllSuchWithoutIt() throws Exception {
-        agent.summary.setOpen(true).addMisranked(2);
+        agent.summary.setOpen(true).addMisranked(2).addMisranked(999);
         assertThat(List.of(isMisranked(1), isMisranked(2))).containsExactly(false, true);
+        assertThat(List.of(isMisranked(998), isMisranked(999)))
+                .as("two that it has never admitted")
+                .containsExactly(false, true);
 
         agent.summary.setOpen(false);
         assertThat(isMisranked(1)).isTrue();
@@ -221,9 +224,7 @@ class SiteQueriesTest {
     private boolean isMisranked(long viewer) throws Exception {
         cluster.run(300);
         FindViewer.Builder find = FindViewer.newBuilder().setViewer(viewer).setSite(1);
-        return cluster.reply(0, 1, Query.newBuilder().setViewer(find))
-                .getViewers(0)
-                .getMisranked();
+        return cluster.reply(0, 1, Query.newBuilder().setViewer(find)).getMisranked();
     }
 
     @Test

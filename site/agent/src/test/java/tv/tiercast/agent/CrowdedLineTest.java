@@ -41,6 +41,20 @@ class CrowdedLineTest {
         assertThat(refused.get(0).tune(5).getOutcome()).isEqualTo(ADMITTED);
     }
 
+    @Test
+    void soIsOneThatAsksANewAgentBeforeThatHasOpenedTheSite() {
+        LongStream.rangeClosed(1, 64).forEach(id -> new Player(rig, onThePort(id)).tune(5));
+        rig.controllers.settlesRequests = false;
+        rig.agent.restart();
+        rig.run(300);
+        Player late = new Player(rig, onThePort(65));
+        late.ask(5);
+        rig.run(100);
+        rig.controllers.settlesRequests = true;
+
+        assertThat(late.outcome(5_000).getReason()).isEqualTo(Reason.LINE_FULL);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 170, 340})
     void joinsThatWaitThroughASurveyKeepTheirPlaces(int phaseMs) {

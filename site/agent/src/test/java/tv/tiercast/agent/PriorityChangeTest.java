@@ -129,6 +129,47 @@ class PriorityChangeTest {
         assertThat(rig.holdings.get(1L).getChannel()).isEqualTo(6);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, TICKET_EXPIRED", "true, STOPPED"})
+    void aWaitingRequestIsRefusedOnceItsViewerIsRevoked(boolean stopped, Reason reason) {
+        viewer.tune(0);
+        askWhileTheForwarderIsAway(stopped ? PriorityOverrides.STOPPED : PriorityOverrides.REVOKED);
+
+        assertThat(viewer.outcome(5_000).getReason()).isEqualTo(reason);
+        assertThat(rig.holdings).isEmpty();
+    }
+
+    @Test
+    void aWaitingRequestIsPlannedAtThePriorityThatItsViewerHasByThen() {
+        askWhileTheForwarderIsAway(BASIC);
+
+        assertThat(viewer.outcome(5_000).getOutcome()).isEqualTo(ADMITTED);
+        assertThat(viewer.assignment.getPriority()).isEqualTo(BASIC);
+    }
+
+    @Test
+    void aJoinThatWasUnderWayBeforeARevocationIsCalledMisrankedUntilItIsSettled() {
+        viewer.tune(0);
+        rig.controllers.settlesRequests = false;
+        viewer.ask(6);
+        rig.run(20);
+        rule(PriorityOverrides.REVOKED);
+        assertThat(rig.controllers.summary.getMisrankedList()).containsExactly(1L);
+
+        rig.controllers.settlesRequests = true;
+        viewer.outcome(5_000);
+        rig.await("the news", 5_000, () -> rig.controllers.summary.getMisrankedCount() == 0);
+    }
+
+    private void askWhileTheForwarderIsAway(Priority ruling) {
+        rig.forwarder.kill();
+        rig.run(20);
+        viewer.ask(6);
+        rig.run(20);
+        rule(ruling);
+        rig.forwarder.restart();
+    }
+
     @Test
     void theNextAgentFindsTheOverrideAtTheForwarder() {
         rule(BASIC);

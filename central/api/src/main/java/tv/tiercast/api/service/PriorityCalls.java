@@ -17,6 +17,7 @@ import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.operator.SiteOrigins;
 import tv.tiercast.controller.query.FindViewer;
 import tv.tiercast.controller.query.Query;
+import tv.tiercast.controller.query.Reply;
 import tv.tiercast.controller.query.ViewerTrace;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.ledger.Priority;
@@ -195,25 +196,22 @@ public final class PriorityCalls {
                     site,
                     Query.newBuilder()
                             .setViewer(FindViewer.newBuilder().setViewer(viewer).setSite(site)));
-            return found.stale()
-                    ? State.PENDING
-                    : stateOf(
-                            found.reply().getViewersList().stream()
-                                    .findFirst()
-                                    .orElse(ViewerTrace.getDefaultInstance()),
-                            wanted);
+            return found.stale() ? State.PENDING : stateOf(found.reply(), wanted);
         } catch (OperationFailedException | ApiException e) {
             return State.PENDING; // it is committed all the same
         }
     }
 
     /** For a site that has the override. */
-    static State stateOf(ViewerTrace trace, @Nullable Priority wanted) {
+    static State stateOf(Reply found, @Nullable Priority wanted) {
+        if (found.getMisranked()) {
+            return State.PENDING;
+        }
+        ViewerTrace trace = found.getViewersCount() == 0 ? ViewerTrace.getDefaultInstance() : found.getViewers(0);
         if (!trace.hasPlace()) {
             return wanted == PriorityOverrides.STOPPED ? State.IN_FORCE : State.NOT_WATCHING;
         }
-        boolean ranked =
-                wanted == null ? !trace.getMisranked() : trace.getPlace().getPriority() == wanted;
+        boolean ranked = wanted == null || trace.getPlace().getPriority() == wanted;
         return ranked && trace.getSite().getInstalledVersion() >= trace.getNumber() ? State.IN_FORCE : State.PENDING;
     }
 }

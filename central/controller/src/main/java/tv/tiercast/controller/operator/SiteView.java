@@ -63,7 +63,7 @@ public interface SiteView {
         return false;
     }
 
-    /** Whether the site may have yet to deliver the priority that the keys of {@link #keysVersion} give this viewer. */
+    /** Whether the site may have yet to apply the keys of {@link #keysVersion} to this viewer's priority or request. */
     default boolean isMisranked(long viewer) {
         return true;
     }

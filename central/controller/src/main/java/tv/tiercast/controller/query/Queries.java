@@ -163,7 +163,11 @@ public final class Queries implements QueryHandler {
         switch (find.getAmongCase()) {
             case MEMBERS -> members(shard, find, reply, trace);
             case STORIES -> page(shard, find.getStories(), STORIES_PER_PAGE, reply, trace);
-            default -> one(shard, find.getSite(), trace);
+            default ->
+                one(
+                        shard,
+                        find.getSite(),
+                        trace.andThen(site -> reply.setMisranked(site.isMisranked(find.getViewer()))));
         }
     }
 
@@ -190,8 +194,7 @@ public final class Queries implements QueryHandler {
         ViewerTrace.Builder trace = reply.addViewersBuilder()
                 .setSite(state(shard, site))
                 .addAllEvents(events)
-                .setUntold(site.isUntold(viewer))
-                .setMisranked(site.isMisranked(viewer));
+                .setUntold(site.isUntold(viewer));
         if (slot != Ledger.NONE) {
             trace.setNumber(ledger.number(slot))
                     .setLink(isFresh(site) ? site.measurements().link(viewer) : LinkState.NONE)

@@ -286,7 +286,7 @@ public final class StoredSite implements SiteView {
 
     @Override
     public boolean isMisranked(long viewer) {
-        return reports.isMisranked(viewer);
+        return owner().getEpoch() != 0 && reports.isMisranked(viewer);
     }
 
     @Override

@@ -273,7 +273,7 @@ public final class AgentSite implements Standing {
     void catchUpIfWanted(Ledger ledger, long nowMs) {
         if (!caughtUp && (nowMs >= surveyAtMs || audience.hasUnsentRequests())) {
             caughtUp = true;
-            audience.onCaughtUp(ledger, lane.forwarder().timeUs(nowMs) / 1_000);
+            audience.onCaughtUp(ledger, lane.forwarder().timeUs(nowMs) / 1_000, nowMs);
         }
     }
 

@@ -195,15 +195,39 @@ final class AgentRequestQueue {
             if (shown || opened.refusals().of(ask.session.viewer, ask.key()) != null) {
                 finish(ask, opened, null, nowMs);
             } else {
-                start(ask);
+                startAgain(ask, nowMs);
             }
         }
     }
 
+    private void startAgain(PendingRequest ask, long nowMs) {
+        Reason lapse = ask.lapse();
+        if (lapse == null) {
+            start(ask);
+        } else {
+            stop(ask);
+            ask.seq = 0;
+            settle(ask, ask.refused(lapse), nowMs);
+        }
+    }
+
     private void finish(PendingRequest ask, Ledger ledger, @Nullable Refusal refusal, long nowMs) {
+        stop(ask);
+        settle(ask, outcome(ask, ledger, refusal), nowMs);
+    }
+
+    private static void stop(PendingRequest ask) {
         ask.session.requests.underWay = null;
         ask.session.onRequest(false);
-        settle(ask, outcome(ask, ledger, refusal), nowMs);
+    }
+
+    /** Refuses those of the waiting requests for a channel that fail a test, which it makes in their order. */
+    void keepWaitingIf(Predicate<Session> test, Reason otherwise, long nowMs) {
+        waiting.forEach(ask -> {
+            if (!ask.settled && !ask.isLeave() && !test.test(ask.session)) {
+                settle(ask, ask.refused(otherwise), nowMs);
+            }
+        });
     }
 
     void settle(PendingRequest ask, Answer.Builder outcome, long nowMs) {
@@ -267,7 +291,10 @@ final class AgentRequestQueue {
     private boolean dispose(PendingRequest ask, boolean open, @Nullable Reason obstacle, long nowMs) {
         RequestHistory history = ask.session.requests;
         boolean ready = open && history.underWay == null && underWay.size() < MAX_UNDER_WAY;
-        if (open && !ask.isOurs() && addresses.refuses(ask.channel)) {
+        Reason lapse = ask.lapse();
+        if (lapse != null) {
+            settle(ask, ask.refused(lapse), nowMs);
+        } else if (open && !ask.isOurs() && addresses.refuses(ask.channel)) {
             settle(ask, ask.refused(Reason.NO_ADDRESS), nowMs);
         } else if (open && !ask.isOurs() && !ask.isLeave() && ports.refuses(ask.session)) {
             settle(ask, ask.refused(Reason.NO_PORT), nowMs);
@@ -289,6 +316,9 @@ final class AgentRequestQueue {
     }
 
     private void start(PendingRequest ask) {
+        if (!ask.isLeave()) {
+            ask.rank();
+        }
         ask.session.requests.underWay = ask;
         ask.session.onRequest(true);
         ask.seq = ++lastSeq;

@@ -134,7 +134,7 @@ public final class Audience {
     }
 
     /** Notes what earlier agents' requests came to, before any of ours can overwrite it. */
-    public void onCaughtUp(Ledger ledger, long forwarderAgeMs) {
+    public void onCaughtUp(Ledger ledger, long forwarderAgeMs, long nowMs) {
         priorities.onCaughtUp();
         lines.clear();
         for (Session session : sessions.all()) {
@@ -145,6 +145,7 @@ public final class Audience {
                 lines.add(session, LinkState.NONE); // a request may come before the first survey
             }
         }
+        queue.keepWaitingIf(lines::makeRoomFor, Reason.LINE_FULL, nowMs); // they came before the lines were known
     }
 
     /** Drops all that belongs to the old clock. */

@@ -12,7 +12,7 @@ record PackageGuard(Ladders ladders, PortGuard ports) {
             return false;
         }
         Packages packages = Packages.of(lineup);
-        return !packages.allow(ask.packages, ask.channel)
+        return !packages.allow(ask.packages(), ask.channel)
                 || !packages.allow(ports.packagesOf(ask.session.viewer), ask.channel);
     }
 }

@@ -2,6 +2,7 @@ package tv.tiercast.agent.viewer;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -19,12 +20,18 @@ final class PendingRequest {
     final long id;
     final int channel;
     final String device;
-    final Priority priority;
     final TicketTerm ticket;
     final long arrivedMs;
 
-    /** Those of the ticket that it came with. */
-    List<String> packages = List.of();
+    /** The ticket that it came with; null for the agent's own. */
+    @Nullable
+    Credential credential;
+
+    /** Its ticket's, or else that of the override under which it was last ranked. */
+    Priority priority;
+
+    private final Priority ownPriority;
+    private @Nullable Priority ruling;
 
     /** It came with a report that seemed to have just been measured. */
     boolean cameMeasured;
@@ -52,8 +59,33 @@ final class PendingRequest {
         this.device = request.getDevice();
         this.endsKey = request.getEndsKey();
         this.tentative = request.getTentative();
-        this.priority = priority;
+        this.ownPriority = priority;
         this.arrivedMs = arrivedMs;
+        rank();
+    }
+
+    /** Applies its viewer's present override. Do not call it while the request is filed by its priority. */
+    void rank() {
+        ruling = session.keyring.overrides().get(session.viewer);
+        priority = Objects.requireNonNullElse(session.keyring.overrideOf(session.viewer), ownPriority);
+    }
+
+    /** Whether its viewer's override has changed since it was ranked. */
+    boolean isOvertakenByOverride() {
+        return ruling != session.keyring.overrides().get(session.viewer);
+    }
+
+    /** Why its ticket can no longer ask for a channel; null if it can, or does not. */
+    @Nullable
+    Reason lapse() {
+        if (isLeave() || credential == null || !session.keyring.lapsed(session.viewer, credential)) {
+            return null;
+        }
+        return session.keyring.isStopped(session.viewer) ? Reason.STOPPED : Reason.TICKET_EXPIRED;
+    }
+
+    List<String> packages() {
+        return credential == null ? List.of() : credential.packages();
     }
 
     /** Ends a session whose viewer has not asked for that. */

@@ -59,11 +59,11 @@ final class PriorityKeeper {
         sessions.doubted.entrySet().removeIf(doubt -> doubt.getValue() <= nowMs && isSettled(doubt, ledger, nowMs));
     }
 
-    /** The members that are due another priority, or have a request under way that may give them one. */
+    /** The viewers that are due another priority, or have an unsettled request from before their override. */
     List<Long> misranked(Ledger ledger) {
         noticeOverrides();
         return sessions.doubted.keySet().stream()
-                .filter(session -> !session.requests.idle() || isDueAnother(session, ledger))
+                .filter(session -> session.requests.hasOneOvertakenByOverride() || isDueAnother(session, ledger))
                 .limit(SiteProtocol.MOST_MISRANKED)
                 .map(session -> session.viewer)
                 .toList();
@@ -140,7 +140,7 @@ final class PriorityKeeper {
         if (ladders.rulesOut(ledger.channel(slot), ledger.device(slot))) {
             return false;
         }
-        ask(PendingRequest.newPriority(session, ledger, wanted, term, nowMs), doubt);
+        ask(PendingRequest.newPriority(session, ledger, own.priority(), term, nowMs), doubt);
         return false;
     }
 

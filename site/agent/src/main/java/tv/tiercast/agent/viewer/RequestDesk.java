@@ -1,9 +1,6 @@
 package tv.tiercast.agent.viewer;
 
-import static java.util.Objects.requireNonNullElse;
-
 import tv.tiercast.core.ledger.Ledger;
-import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.Report;
@@ -72,9 +69,9 @@ final class RequestDesk {
 
     void onNew(Session session, Credential ticket, Request request, long nowMs) {
         Entitlement own = Entitlement.forRequest(session, ticket, keyring);
-        Priority priority = requireNonNullElse(keyring.overrideOf(session.viewer), own.priority());
-        PendingRequest ask = new PendingRequest(session, request, priority, own.term(), nowMs);
-        ask.packages = ticket.packages();
+        PendingRequest ask = new PendingRequest(session, request, own.priority(), own.term(), nowMs);
+        ask.credential = ticket;
+        Reason lapse = ask.lapse();
         session.requests.newestId = ask.id;
         sessions.open(session.viewer); // room may have come free since its Hello
         if (ask.isLeave()) {
@@ -83,11 +80,8 @@ final class RequestDesk {
             queue.settle(ask, ask.refused(Reason.UNKNOWN_CHANNEL), nowMs);
         } else if (ask.device.length() > MAX_DEVICE_CHARS) {
             queue.settle(ask, ask.refused(Reason.UNPLAYABLE), nowMs);
-        } else if (keyring.lapsed(session.viewer, ticket)) {
-            queue.settle(
-                    ask,
-                    ask.refused(keyring.isStopped(session.viewer) ? Reason.STOPPED : Reason.TICKET_EXPIRED),
-                    nowMs);
+        } else if (lapse != null) {
+            queue.settle(ask, ask.refused(lapse), nowMs);
         } else if (sessions.isFullFor(session.viewer)) {
             queue.settle(ask, ask.refused(sessions.whyFull()), nowMs);
         } else if (!lines.makeRoomFor(session)) {

@@ -47,6 +47,12 @@ final class RequestHistory {
         return underWay == null && waiting == null && inherited == null;
     }
 
+    /** Whether an unsettled one may be carried out as if the viewer's override were still an earlier one. */
+    boolean hasOneOvertakenByOverride() {
+        return (underWay != null && underWay.isOvertakenByOverride())
+                || (waiting != null && waiting.isOvertakenByOverride());
+    }
+
     /** Whether a join or a channel change that was made here has no final answer yet. */
     boolean asksForChannel() {
         return (underWay != null && !underWay.isLeave()) || (waiting != null && !waiting.isLeave());

@@ -33,7 +33,7 @@ public final class Session extends SessionRow {
     /** As its last Hello said. */
     boolean relayed;
 
-    private final Keyring keyring;
+    final Keyring keyring;
     private final Consumer<Session> onNewTicket;
     private @Nullable ViewerEndpoint endpoint;
     private @Nullable ReportPace undatedPace;

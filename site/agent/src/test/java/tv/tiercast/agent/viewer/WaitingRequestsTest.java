@@ -52,6 +52,9 @@ class WaitingRequestsTest {
 
     private static PendingRequest ask(long id, int channel, Priority priority) {
         return new PendingRequest(
-                null, Request.newBuilder().setId(id).setChannel(channel).build(), priority, 0);
+                new Session(1, 0, new Keyring(0, () -> 0), unused -> {}),
+                Request.newBuilder().setId(id).setChannel(channel).build(),
+                priority,
+                0);
     }
 }
