@@ -139,6 +139,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [founders-old-disk-splits-cluster](founders-old-disk-splits-cluster.md): A founder's old disk made a second cluster.
 - [founding-file-is-refused-by-the-last-release](founding-file-is-refused-by-the-last-release.md): The last release refused a new key folder.
 - [full-line-overfills-at-takeover](full-line-overfills-at-takeover.md): Joins that reached a new owner before its opening passed a line's limit.
+- [full-line-overfills-at-a-takeover](full-line-overfills-at-a-takeover.md): Joins that reach a new owner before its opening pass a full line.
 - [full-site-calls-new-joins-too-old](full-site-calls-new-joins-too-old.md): A full site called new joins `TOO_OLD`.
 - [full-site-keeps-reading](full-site-keeps-reading.md): At a full site, a link reading could not be withdrawn.
 - [full-site-stays-on-a-dead-tier](full-site-stays-on-a-dead-tier.md): A full site left its viewers on a dead tier for a minute.
@@ -178,6 +179,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [labs-box-begins-on-another-codec](labs-box-begins-on-another-codec.md): The lab's box showed nothing after a slow start.
 - [lapsed-socket-hears-later-sessions](lapsed-socket-hears-later-sessions.md): A socket whose ticket has ended is told all that its viewer watches.
 - [large-agent-on-the-default-heap](large-agent-on-the-default-heap.md): An agent with many sites and the default heap stalls.
+- [new-number-is-never-told](new-number-is-never-told.md): A viewer is not told its new number after a takeover.
 - [nine-controllers-trial-starved-its-sites](nine-controllers-trial-starved-its-sites.md): The trial of nine controllers starved its own sites.
 - [large-backup-cannot-be-restored](large-backup-cannot-be-restored.md): A large backup could not be restored.
 - [large-lane-unmeasured-after-takeover](large-lane-unmeasured-after-takeover.md): A large lane's viewers go unmeasured after a takeover.
@@ -372,6 +374,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [request-hears-nothing-in-a-burst](request-hears-nothing-in-a-burst.md): In a burst, requests heard nothing for seconds.
 - [request-shields-a-basic-screen](request-shields-a-basic-screen.md): A basic screen that waited for an answer had its critical mate lowered.
 - [request-that-fits-expires-an-audience](request-that-fits-expires-an-audience.md): A request that fitted ended an absent audience's sessions.
+- [requests-in-one-record-overfill-a-port](requests-in-one-record-overfill-a-port.md): Requests in one record overfill a port.
 - [restart-ends-a-slow-viewers-claim](restart-ends-a-slow-viewers-claim.md): A restart of the agent ends the claim of a viewer that reports seldom.
 - [restart-reseats-a-box](restart-reseats-a-box.md): A restart put a box in another row, and at a cut-off site on the slate.
 - [restarted-forwarder-ignores-its-uplink](restarted-forwarder-ignores-its-uplink.md): A restarted forwarder ignored its uplink for 10 s.
@@ -430,6 +433,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [revoked-token-takes-a-backup](revoked-token-takes-a-backup.md): A revoked token took the master keys from a cut-off or restored controller.
 - [revoked-viewer-joins-after-not-watching](revoked-viewer-joins-after-not-watching.md): A revoked or stopped viewer is admitted after the operator has been told `not_watching` or `in_force`.
 - [revoked-viewer-still-joins](revoked-viewer-still-joins.md): Overrides were confirmed before the site had them.
+- [ride-outlasts-its-mate](ride-outlasts-its-mate.md): A ride outlasts its mate.
 - [ride-takes-a-claims-room](ride-takes-a-claims-room.md): A lower priority rode into a group that a waiting viewer needed closed.
 - [roll-back-skips-fallback](roll-back-skips-fallback.md): A roll-back to 0.3.0 skips a standing fallback.
 - [rollback-is-not-what-was-shown](rollback-is-not-what-was-shown.md): A rollback gives something other than its preview.

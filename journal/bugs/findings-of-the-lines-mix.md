@@ -6,11 +6,12 @@
 
 **Fix.** Beside paced mates, `LineMates` goes by the screen's own reports, as it does when they are prompt. That loosens the checker for this case, so it needs a second reader. `LineMatesTest.besideAPacedMateLateReportsGiveAScreenNoMoreRightThanPromptOnes` fails with the old checker. It also shows that the new one still finds a screen that gives way on an ample line, a higher priority that gives way, and a silent screen that is lowered beside a paced one. All 24 seeds pass now, though the product has changed too.
 
-**Open, with no test.**
+**The other four** were the product's.
 
 | Seed | Finding |
 |---|---|
-| 700522 | A port of 20,000 kbit/s was sent 22,000, by one record that planned 24 requests again after a void. The forwarder was being paused. The cause is not traced. |
-| 703217 | A port of 35,000 was sent 35,400. Not traced. |
-| 701543 | A viewer was never told of a move. Not traced. |
-| 702620 | A request was refused though its lowest tier seemed to fit. Not traced. |
+| 700522, 703217 | [Requests in one record overfill a port.](requests-in-one-record-overfill-a-port.md) |
+| 701543 | [A viewer is not told its new number.](new-number-is-never-told.md) |
+| 702620 | [A ride outlasts its mate.](ride-outlasts-its-mate.md) |
+
+**703274**, on the mended build, blamed a `SHARED_PORT` move among three paced screens that lost nothing. Only a report of capacity can cause that, and these screens probed their line. The history recorded them as paced and left out what their probes had stated. It now has `probed_kbps`, and the checker holds such a line to a third of the least probe, which is the most headroom that the product may ask. `LineMatesTest.pacedScreensGiveWayOnlyIfAProbeHasFoundTheirLineNarrow` fails with the old checker, and shows that giving way is still found with no probe or an ample one. This too needs a second reader.

@@ -78,6 +78,18 @@ class CrowdedLineTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void joinsThatReachANewOwnerBeforeItsOpeningFindTheLineFull(int afterMs) {
+        LongStream.rangeClosed(1, 64).forEach(id -> new Player(rig, onThePort(id)).tune(5));
+        rig.controllers.commitMs = 400;
+        rig.agent.kill();
+        rig.agent.restart();
+        rig.run(afterMs);
+
+        assertThat(new Player(rig, onThePort(65)).tune(5).getReason()).isEqualTo(Reason.LINE_FULL);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 50, 400})
     void anOverflowLowersOnlyTheLowestPriorityThroughATakeover(int afterStoringMs) {
         rig.startStandby("standby", SiteThatPlans.STANDBY);

@@ -59,6 +59,17 @@ class LineMatesTest {
     }
 
     @Test
+    void pacedScreensGiveWayOnlyIfAProbeHasFoundTheirLineNarrow() {
+        for (int probedKbps : new int[] {7_000, 0, 27_000}) {
+            Story story = pair("p1", 4_500)
+                    .reportsWithin(1, exactly(4_500).setPaced(true).setProbedKbps(probedKbps))
+                    .reportsWithin(4, exactly(4_500).setPaced(true));
+
+            assertThat(givesWay(story, 4).contains("priority")).isEqualTo(probedKbps != 7_000);
+        }
+    }
+
+    @Test
     void aRateOnAHomesOwnPortExcusesNoRaisePastItsReports() {
         assertThat(raised("pon1", 50_000, 9_000)).isEmpty();
         assertThat(raised("pon1", 50_000, 8_900)).containsExactly("fresh");

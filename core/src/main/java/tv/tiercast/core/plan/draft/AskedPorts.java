@@ -29,6 +29,14 @@ final class AskedPorts {
         return byName.isEmpty();
     }
 
+    /** Those of the requests in one record. */
+    List<LineLimit> in(long version) {
+        return byName.values().stream()
+                .filter(port -> port.version == version)
+                .map(Port::limit)
+                .toList();
+    }
+
     /** Those that have one of these viewers. */
     List<LineLimit> of(LongSet viewers) {
         return viewers.isEmpty()

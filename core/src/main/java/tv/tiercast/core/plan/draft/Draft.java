@@ -220,6 +220,12 @@ public final class Draft {
         return links.linkOf(ledger.viewer(slot), ledger.number(slot), ledger.kbps(slot));
     }
 
+    /** Whether a viewer's link state draws it to a mate's group. */
+    boolean ridesWithMate(long viewer) {
+        int slot = ledger.slotOf(viewer);
+        return slot != Ledger.NONE && LinkState.sharesGroup(linkAt(slot));
+    }
+
     /** Whether it has been silent for too long to keep a claim. A request since the survey may have ended that. */
     public boolean hasLapsedAt(int slot) {
         return links.hasLapsed(ledger.viewer(slot))

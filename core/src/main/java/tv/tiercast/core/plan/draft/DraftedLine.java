@@ -1,5 +1,6 @@
 package tv.tiercast.core.plan.draft;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -47,9 +48,25 @@ final class DraftedLine {
         return seats.stream().anyMatch(Seat::isRaised);
     }
 
-    /** Whether the line did not carry a seat's group before the draft. */
-    boolean isInNewGroup(Seat seat) {
-        return seats.stream().noneMatch(mate -> formerGroupOf(mate) == groupOf(seat));
+    /** Whether nobody stays in a seat's group, and no higher priority moves into it. One that all have left counts as new. */
+    boolean opensGroup(Seat seat) {
+        return seats.stream()
+                .noneMatch(mate -> groupOf(mate) == groupOf(seat)
+                        && (mate.rank < seat.rank || formerGroupOf(mate) == groupOf(mate)));
+    }
+
+    /** Those that a survey has drawn to a mate's group, and that the draft leaves alone on their channel. */
+    List<Seat> loneRiders() {
+        Int2IntOpenHashMap screensByChannel = new Int2IntOpenHashMap();
+        seats.forEach(seat -> screensByChannel.addTo(seat.channel, 1));
+        return seats.stream()
+                .filter(seat -> seat.sharesGroup && !seat.asks && screensByChannel.get(seat.channel) == 1)
+                .toList();
+    }
+
+    boolean hasTierBelow(Seat seat) {
+        Ladder ladder = draft.lineup.ladder(seat.channel);
+        return ladder != null && (ladder.playable(seat.device) & ladder.upTo(seat.kbps - 1)) != 0;
     }
 
     /** Those that the draft has in the group which a seat leaves. */

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.lineup.Ladder;
@@ -19,7 +20,8 @@ import tv.tiercast.protocol.site.SiteRequest;
 /**
  * The planner's second constraint: no record adds load to a line past its limit, but for cuts and lowest tiers. Lines cut across
  * channels, and few bind at a time, so a draft is made without them and then checked. Where it overfills one, screens are
- * {@link LineCaps capped}, and it is made again. Only a request is held to its lines as it is seated.
+ * {@link LineCaps capped}, and it is made again. A request is also held to its lines as it is seated, but later ones and
+ * regrouping can undo that.
  */
 public final class LineLimits {
     private final LineCaps caps;
@@ -31,6 +33,9 @@ public final class LineLimits {
     private final Set<LineLimit> givenUp = new LinkedHashSet<>(0);
 
     private List<LineLimit> lines = List.of();
+    /** No record has been planned with them yet. They may predate some requests. */
+    private boolean newlySurveyed;
+
     private @Nullable Long2ObjectOpenHashMap<List<LineLimit>> linesByViewer;
 
     /** {@code onChange} is told of each viewer whose cap begins or ends. */
@@ -40,6 +45,7 @@ public final class LineLimits {
 
     public void onSurvey(List<LineLimit> surveyed, long surveyedVersion) {
         lines = surveyed;
+        newlySurveyed = true;
         linesByViewer = null;
         asked.onSurvey(surveyedVersion);
         caps.onSurvey(surveyedVersion);
@@ -48,6 +54,7 @@ public final class LineLimits {
     /** Takes the version that the ledger has once a plan is carried out. */
     public void onPlanned(long version) {
         caps.onPlanned(version);
+        newlySurveyed = false;
         makingRoom.clear();
         givenUp.clear();
     }
@@ -99,12 +106,39 @@ public final class LineLimits {
         if (lines.isEmpty() && asked.isEmpty()) {
             return false;
         }
+        if (endRides(draft)) {
+            return true;
+        }
         Set<LineLimit> surveyed = new LinkedHashSet<>();
         LongSet moved = new LongLinkedOpenHashSet(0);
         draft.forEachViewer(Seat::movesUnasked, moved::add);
         moved.forEach((long viewer) -> surveyed.addAll(linesOf(viewer)));
         // The survey's come first, since only they can make room for a raise.
-        return tighten(draft, surveyed) || tighten(draft, asked.of(moved));
+        return tighten(draft, surveyed) || tighten(draft, asked.of(moved)) || lowerAskers(draft);
+    }
+
+    /** A survey draws a screen to its mate's group. Once no mate is on its channel, it has no more claim to that. */
+    private boolean endRides(Draft draft) {
+        Set<LineLimit> changed = new LinkedHashSet<>(0);
+        draft.forEachViewer(seat -> seat.request != null, viewer -> changed.addAll(linesOf(viewer)));
+        boolean any = false;
+        for (LineLimit limit : newlySurveyed ? lines : changed) {
+            if (limit.getViewerList().stream().anyMatch(draft::ridesWithMate)) {
+                for (Seat seat : new DraftedLine(draft, limit).loneRiders()) {
+                    any |= caps.pin(seat);
+                }
+            }
+        }
+        return any;
+    }
+
+    private boolean lowerAskers(Draft draft) {
+        boolean any = false;
+        for (LineLimit limit : asked.in(draft.ledger.version() + 1)) {
+            DraftedLine line = new DraftedLine(draft, limit);
+            any |= moveLower(line, seat -> seat.asks && line.hasTierBelow(seat));
+        }
+        return any;
     }
 
     /** Lets those stay that a finished draft lowers for a raise which it does not make. Returns whether there are any. */
@@ -124,7 +158,8 @@ public final class LineLimits {
         boolean any = false;
         for (LineLimit limit : limits) {
             DraftedLine line = new DraftedLine(draft, limit);
-            any |= line.growsPast(limit.getKbps()) && (makeRoom(draft, line) || putOff(line) || moveLower(line));
+            any |= line.growsPast(limit.getKbps())
+                    && (makeRoom(draft, line) || putOff(line) || moveLower(line, Seat::movesUnasked));
         }
         return any;
     }
@@ -169,11 +204,11 @@ public final class LineLimits {
     }
 
     /** The others go a tier lower. */
-    private boolean moveLower(DraftedLine line) {
+    private boolean moveLower(DraftedLine line, Predicate<Seat> mover) {
         return line.growsPast(line.mostKbps())
                 && line.tryFromLowestPriority(i -> {
                     Seat seat = line.seats.get(i);
-                    return seat.movesUnasked() && line.isInNewGroup(seat) && caps.cap(seat, seat.kbps - 1);
+                    return mover.test(seat) && line.opensGroup(seat) && caps.cap(seat, seat.kbps - 1);
                 });
     }
 

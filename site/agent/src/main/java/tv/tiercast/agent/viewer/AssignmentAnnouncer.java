@@ -73,9 +73,11 @@ final class AssignmentAnnouncer {
         owe(session, 0);
     }
 
-    /** The same for news that can wait until the viewer has had time to report. */
-    void oweLater(Session session, long nowMs) {
-        owe(session, nowMs + UNHURRIED_MS);
+    /** Only its assignment's number is new, which can wait until it has had time to report. The repeats of a move go on. */
+    void oweNumber(Session session, boolean confirmedLast, long nowMs) {
+        if (confirmedLast || session.reminderOrder == 0) {
+            owe(session, nowMs + UNHURRIED_MS);
+        }
     }
 
     /** As a new owner: the same for a move that we may have told already, as a standby. */
@@ -171,6 +173,8 @@ final class AssignmentAnnouncer {
                     send(session, to, ToViewer.newBuilder(), mayCall, nowMs);
                 }
                 reminders.add(new Reminder(dueMs(session), reminder.order, session));
+            } else if (session.reminderOrder == reminder.order) {
+                session.reminderOrder = 0;
             }
         }
     }
@@ -196,6 +200,7 @@ final class AssignmentAnnouncer {
     /** For a site that another agent now speaks for. */
     void clear() {
         summons = null;
+        reminders.forEach(reminder -> reminder.session.reminderOrder = 0);
         reminders.clear();
     }
 

@@ -44,13 +44,13 @@ public final class Audience {
         ladders = lane.ladders().viewForSite();
         addresses = new AddressGuard(lane.ladders(), ladders);
         ports = new PortGuard(sessions);
+        lines = new PortLines(ladders);
         queue = new AgentRequestQueue(
-                announcer, site, addresses, ports, new PackageGuard(ladders, ports), lane.sleptUntilMs());
+                announcer, site, addresses, ports, new PackageGuard(ladders, ports), lines, lane.sleptUntilMs());
         standbyAnnouncer = new StandbyAnnouncer(sessions, announcer, keyring, site, lane);
         briefs = new ViewerBriefs(id, sessions, lane);
         silence = new SilenceWatch(sessions, site.whereabouts(), keyring);
         sessions.onExpiry(silence::onExpiry);
-        lines = new PortLines(ladders);
         reception = new ViewerMessageHandler(
                 sessions,
                 new RequestDesk(sessions, queue, announcer, keyring, lines, site),

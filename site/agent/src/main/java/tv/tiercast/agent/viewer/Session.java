@@ -81,6 +81,7 @@ public final class Session extends SessionRow {
 
     long toldMs;
     int tellings;
+    /** That of its reminder in the {@link AssignmentAnnouncer}; 0 if it has none. */
     long reminderOrder;
 
     // For the division of a shared line. The port is its governing ticket's, if that names one.

@@ -320,9 +320,7 @@ final class Sessions {
             boolean confirmed = session.heldNumber() >= session.number();
             session.reason = ledger.reason(slot);
             session.setNumber(Math.max(session.number(), ledger.number(slot)));
-            if (confirmed) {
-                announcer.oweLater(session, nowMs);
-            }
+            announcer.oweNumber(session, confirmed, nowMs);
             return;
         }
         onLeavingGroup.accept(session, nowMs);

@@ -131,6 +131,35 @@ class AssignmentAnnouncerTest {
         assertThat(called).containsExactly(WEB_PLAYER);
     }
 
+    @Test
+    void aNewNumberIsToldEvenIfOnlyTheLastOwnerHadToTellTheMoveBeforeIt() {
+        Session session = sessions.get(0);
+        session.away = true;
+        move(session);
+        session.away = false;
+
+        renumber(session, 1_000);
+        announcer.tell(2_000);
+        assertThat(told).isEmpty();
+        announcer.tell(2_500);
+        assertThat(told).containsExactly(0L);
+    }
+
+    @Test
+    void butItDoesNotPutOffTheRepeatOfAMove() {
+        move(sessions.get(0));
+        announcer.tell(1_000);
+
+        renumber(sessions.get(0), 1_000);
+        announcer.tell(1_000 + AssignmentAnnouncer.FIRST_REPEAT_MS);
+        assertThat(told).containsExactly(0L, 0L);
+    }
+
+    private void renumber(Session unconfirmed, long nowMs) {
+        unconfirmed.setNumber(unconfirmed.number() + 1);
+        announcer.oweNumber(unconfirmed, false, nowMs);
+    }
+
     private void finish(long nowMs) {
         while (woken) {
             woken = false;

@@ -148,12 +148,15 @@ public final class LineMates {
         LinkBounds link = viewer.link().between(sinceUs, untilUs);
         long takenKbps = 0;
         boolean pacedAlike = true;
+        int probedKbps = link.probedKbps();
         for (ReplayedViewer mate : members) {
             if (!mate.equals(viewer)) {
                 boolean yields =
                         byPriority && mate.priority() > viewer.priority() && canBeMoved(mate, sinceUs, untilUs);
                 takenKbps += takenKbps(mate, sinceUs, untilUs, yields);
-                pacedAlike &= mate.link().between(sinceUs, untilUs).paced();
+                LinkBounds mates = mate.link().between(sinceUs, untilUs);
+                pacedAlike &= mates.paced();
+                probedKbps = Math.min(probedKbps, mates.probedKbps());
             }
         }
         if (ratedKbps != ALL) {
@@ -166,6 +169,9 @@ public final class LineMates {
                     .map(link::besideMate)
                     .reduce(LinkBounds::widen)
                     .orElse(link);
+        }
+        if (takenKbps > 0 && link.paced() && pacedAlike && probedKbps != ALL) {
+            return (int) Math.max(0, probedKbps / LinkBounds.THIN_HEADROOM / MOST_EXTRA_HEADROOM - takenKbps);
         }
         if (takenKbps == 0 || link.paced()) {
             // A paced viewer's own loss shows an overflow, but only others can say what it has a share of.

@@ -48,6 +48,7 @@ final class SimViewer {
     private final boolean sharesLine;
     private final ViewerLink link;
     private final @Nullable ProbedLine probe;
+    private int probedKbps;
     private final Requester requester;
     private ViewerSession session;
     private final long[] trail = ReportTrail.create();
@@ -358,10 +359,13 @@ final class SimViewer {
                 measuredUs,
                 paced,
                 sharesLine ? TrailBounds.SHARED : heldEnough ? heldKbps : TrailBounds.SHORT);
-        if (next != bounds) {
+        int nextProbedKbps = probe != null && sharesLine ? probe.leastKbps() : 0;
+        if (next != bounds || nextProbedKbps != probedKbps) {
             bounds = next;
+            probedKbps = nextProbedKbps;
             // It may wait behind arrivals that record newer bounds, and must not then put older ones back.
             site.lane.inbox.inOrder(atUs -> site.record(event().setBounds(TrailBounds.describe(bounds, paced)
+                    .setProbedKbps(probedKbps)
                     .setPhaseMs(Math.floorMod(Math.floorDiv(measuredUs, 1_000), Pacer.MS_PER_SECOND)))));
         }
     }

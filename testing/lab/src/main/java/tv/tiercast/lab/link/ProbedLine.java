@@ -1,5 +1,6 @@
 package tv.tiercast.lab.link;
 
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import tv.tiercast.client.LineProbe;
 import tv.tiercast.client.Measurement;
@@ -18,11 +19,18 @@ public final class ProbedLine {
     /** The stream may just have taken one datagram's worth from the bucket. */
     private static final int STREAM_DATAGRAM_BYTES = 1_382;
 
+    /** As many as the history's bounds speak for. */
+    private static final int REPORTS_KEPT = 6;
+
     private static final long CLUMP_US = 1_000;
     private static final long LATEST_WAKE_US = 100;
 
     private final LineProbe probe = new LineProbe();
     private final SplittableRandom random;
+    /** What its last reports have said that the line carries, or {@link Measurement#UNKNOWN}. */
+    private final int[] statedKbps = new int[REPORTS_KEPT];
+
+    private int reports;
     private int asked;
 
     public ProbedLine(SplittableRandom random) {
@@ -51,6 +59,12 @@ public final class ProbedLine {
         }
         Measurement whole = probe.complete(seen);
         asked = probe.nextTrain(seen);
+        statedKbps[reports++ % REPORTS_KEPT] = whole.bandwidthKbps();
         return whole;
+    }
+
+    /** The least capacity that its last reports have stated; 0 if none has. */
+    public int leastKbps() {
+        return Arrays.stream(statedKbps).filter(kbps -> kbps > 0).min().orElse(0);
     }
 }
