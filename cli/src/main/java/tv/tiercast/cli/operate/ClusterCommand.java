@@ -112,6 +112,10 @@ public final class ClusterCommand {
 
         @Override
         void change(OperatorClient client) {
+            if (hasReplaced(client.call(Endpoints.STATUS), newcomer, id)) {
+                progress("The new controller is listed and controller " + id + " is not, so there is nothing to do.");
+                return;
+            }
             gone(client, id);
             int added = add(client, newcomer);
             await(

@@ -137,7 +137,12 @@ abstract class MembershipCommand extends ClientCommand {
     }
 
     void remove(OperatorClient client, int id) {
-        if (controller(client.call(Endpoints.STATUS), id).getShardsHeld() > 0) {
+        Status before = client.call(Endpoints.STATUS);
+        if (!isListed(before, id)) {
+            progress("The cluster has no controller " + id + ", so there is nothing to remove.");
+            return;
+        }
+        if (controller(before, id).getShardsHeld() > 0) {
             drain(client, id);
         }
         await(client, status -> {
@@ -171,6 +176,17 @@ abstract class MembershipCommand extends ClientCommand {
             }
             Uninterruptibles.sleepUninterruptibly(POLL);
         }
+    }
+
+    static boolean isListed(Status status, int id) {
+        return status.getControllersList().stream().anyMatch(controller -> controller.getId() == id);
+    }
+
+    /** Whether a replacement has been carried through: the one is listed, and the other is not. */
+    static boolean hasReplaced(Status status, Newcomer newcomer, int id) {
+        return !isListed(status, id)
+                && members(status).stream()
+                        .anyMatch(listed -> listed.equals(MemberAddresses.parse(listed.id(), newcomer.addresses)));
     }
 
     static ControllerStatus controller(Status status, int id) {

@@ -82,6 +82,7 @@ class ClusterChangeIT {
                 .says("Controller 3 is listed");
         cluster.startControllers(3);
         cluster.tiercast.run("cluster", "remove", 0);
+        cluster.tiercast.run("cluster", "remove", 0).says("nothing to remove");
         cluster.awaitStatus(status -> ids(status).equals(List.of(1, 2, 3)) && status.getServing());
         crowd.tune(1, 2);
         crowd.assertPromisesKept();
@@ -105,11 +106,12 @@ class ClusterChangeIT {
                 .start("cluster", "safe-to-restart", "controller", 3)
                 .ends(1)
                 .says("controller 1 is unreachable");
-        Distribution.Command replace = cluster.tiercast.start(
-                "cluster", "replace", cluster.freeAddresses(), "--gone", 1, "--keys", cluster.keys);
+        Object[] replacing = {"cluster", "replace", cluster.freeAddresses(), "--gone", 1, "--keys", cluster.keys};
+        Distribution.Command replace = cluster.tiercast.start(replacing);
         replace.says("Waiting for controller 4 to start");
         cluster.startControllers(4);
         replace.ends(0);
+        cluster.tiercast.run(replacing).says("nothing to do");
         cluster.awaitStatus(status -> ids(status).equals(List.of(2, 3, 4)) && status.getAlarmsCount() == 0);
         crowd.tune(1, 3);
         crowd.assertPromisesKept();

@@ -124,6 +124,7 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
         AgentSite site = site(number);
         return site != null
                 && !isIsolated(number)
+                && !hasOldCopy(number)
                 && site.reception().canAnswer()
                 && (site.whereabouts().toUs() != null || site.whereabouts().standsIn(clock.nowMs()));
     }
@@ -132,7 +133,26 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     public boolean isIsolated(int number) {
         AgentSite site = site(number);
         long nowMs = clock.nowMs();
-        return site != null && site.obstacle(nowMs) == Reason.CUT_OFF && forwarder.down(nowMs);
+        return site != null
+                && ((site.obstacle(nowMs) == Reason.CUT_OFF && forwarder.down(nowMs))
+                        || (site.mayHaveASuccessor()
+                                && forwarder.isOverdue(nowMs)
+                                && nowMs - controllers.shardOf(number).lastWordMs() > ForwarderLink.OVERDUE_MS));
+    }
+
+    @Override
+    public boolean hasOldCopy(int number) {
+        AgentSite site = site(number);
+        return site != null
+                && !site.caughtUp()
+                && site.whereabouts().toOwner() == null
+                && (forwarder.isOverdue(clock.nowMs()) || site.knowsOnlyOfALaterEpoch());
+    }
+
+    @Override
+    public boolean mayHaveSleptThroughATakeover(int number) {
+        AgentSite site = site(number);
+        return site != null && site.mayHaveASuccessor() && clock.catchingUp(clock.nowMs());
     }
 
     /** Completes when the lane may stop. */

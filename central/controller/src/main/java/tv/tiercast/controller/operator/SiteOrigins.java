@@ -108,9 +108,15 @@ public final class SiteOrigins {
 
     /** The sites that may hold a later network than the controllers have. An apply would overrule it, and so gives them up. */
     public static SiteSet inDoubt(Settings settings) {
-        return SiteSet.of(settings.getSiteOriginsList().stream()
+        SiteSet unheard = SiteSet.of(settings.getSiteOriginsList().stream()
                 .filter(origin -> origin.hasUnheard() && origin.getConfigVersion() < settings.getGeneration())
                 .mapToInt(SiteOrigin::getSite));
+        // One that has been removed is not awaited, since it may be gone for good.
+        return unheard.size() == 0
+                ? unheard
+                : SiteSet.of(settings.getConfig().getSitesList().stream()
+                        .mapToInt(SiteConfig::getId)
+                        .filter(unheard::contains));
     }
 
     /** Dates the sites whose entries an operator changes, or states again while they are in doubt. They get their new copies with their ticket keys. */

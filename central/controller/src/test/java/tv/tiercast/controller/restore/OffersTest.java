@@ -400,6 +400,19 @@ class OffersTest {
     }
 
     @Test
+    void aSiteThatWasRemovedBeforeItReportedIsNotAwaitedAfterTheNextRestore() {
+        Settings grown = SettingsEdits.withConfig(
+                restored,
+                restored.getConfig().toBuilder()
+                        .addSites(restored.getConfig().getSites(0).toBuilder().setId(77))
+                        .build());
+        Settings shrunk = SettingsEdits.withConfig(grown, restored.getConfig());
+
+        assertThat(SiteOrigins.inDoubt(restore(shrunk)).contains(0)).isTrue();
+        assertThat(SiteOrigins.inDoubt(restore(shrunk)).contains(77)).isFalse();
+    }
+
+    @Test
     void aNetworkThatGaveTheSitesUpOutlastsTheirCatalogsAndASecondRestore() {
         Settings lost = SettingsEdits.withConfig(backedUp, changedThroughout());
         Settings applied = SettingsEdits.withConfig(restored, network(1, 9_000));

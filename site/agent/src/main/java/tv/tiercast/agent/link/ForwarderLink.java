@@ -32,6 +32,8 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
     private static final Logger LOG = LoggerFactory.getLogger(ForwarderLink.class);
     private static final long DOWN_AFTER_MS = 1_500;
 
+    public static final long OVERDUE_MS = 500;
+
     /** The clocks may drift apart by one part in this many. */
     private static final long DRIFT = 1_000;
 
@@ -81,6 +83,11 @@ public final class ForwarderLink extends BatchedLink<ForwarderCall> {
 
     public boolean down(long nowMs) {
         return nowMs - heardMs() > DOWN_AFTER_MS;
+    }
+
+    /** Whether it has been silent for long enough for a standby to have taken over. */
+    public boolean isOverdue(long nowMs) {
+        return nowMs - heardMs() > OVERDUE_MS && !clock.catchingUp(nowMs);
     }
 
     /** Has the forwarder save them. If it has others that another agent left, it sends those first. */

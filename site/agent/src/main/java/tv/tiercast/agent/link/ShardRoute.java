@@ -180,7 +180,7 @@ public final class ShardRoute {
     }
 
     /** When anything last came from a replica, by link or by datagram. */
-    long lastWordMs() {
+    public long lastWordMs() {
         return lastWordMs;
     }
 

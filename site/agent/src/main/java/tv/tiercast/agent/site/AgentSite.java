@@ -253,6 +253,15 @@ public final class AgentSite implements Standing {
         return delivered().refusals();
     }
 
+    /** Another agent has been granted the site, and its table has not come yet. */
+    public boolean knowsOnlyOfALaterEpoch() {
+        return !ownership.owned() && ownership.highestEpoch() > delivered().owner().getEpoch();
+    }
+
+    public boolean mayHaveASuccessor() {
+        return ownership.owned() && ownerDetector.hasColleagues();
+    }
+
     @Override
     public boolean caughtUp() {
         return caughtUp;

@@ -24,6 +24,12 @@ public interface Entrance {
     /** Whether this agent hears neither the forwarder nor a controller, and so cannot know if it has been replaced. */
     boolean isIsolated(int site);
 
+    /** Whether all that it has is a copy of the table, from before the forwarder fell silent or another agent took over. */
+    boolean hasOldCopy(int site);
+
+    /** Whether it has just come out of a pause, and the news of its replacement may be waiting in its sockets. */
+    boolean mayHaveSleptThroughATakeover(int site);
+
     /** Something that a viewer of this site sent has thrown, and may have left the site's state half changed. */
     void onFailure(int site, RuntimeException error);
 

@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import static io.netty.handler.codec.http.HttpResponseStatus.TOO_MANY_REQUESTS;
 import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -41,6 +42,7 @@ final class WebProtocolAdapter {
 
     private static final String ENDED = "the ticket has expired, or its key has been retired";
     static final String OVERTAKEN = "a later request may have overtaken this one; ask again";
+    private static final long READ_THE_NEWS_MS = 150;
     static final int MAX_VISITS_PER_VIEWER = 8;
     /** Set by a proxy that follows each site's owner. Its players have one address, and must hear of no other. */
     static final String PROXY_HEADER = "Tiercast-Proxy";
@@ -90,6 +92,7 @@ final class WebProtocolAdapter {
         private Proof proof;
         private @Nullable Credential proven;
         private long lastRequestId;
+        private boolean ended;
 
         Visit(Proof proof, Visitor visitor, Channel channel, boolean proxied) {
             this.proof = proof;
@@ -135,12 +138,24 @@ final class WebProtocolAdapter {
 
     /** Makes a call for a player whose newest assignment is {@code heldNumber}. */
     void call(Visit visit, Call call, long heldNumber) {
-        onLane(visit, () -> {
+        Runnable taking = () -> {
             try {
                 take(visit, call, heldNumber);
                 visit.channel.eventLoop().execute(visit.visitor::onTaken);
             } catch (Rejection rejection) {
                 visit.channel.eventLoop().execute(() -> visit.visitor.onRejected(rejection));
+            }
+        };
+        onLane(visit, () -> {
+            // A request goes through the controllers, but any other call is answered from memory.
+            if (call.wish() == null && lane.mayHaveSleptThroughATakeover(visit.site)) {
+                lane.loop().schedule(READ_THE_NEWS_MS, MILLISECONDS, () -> {
+ if (!visit.ended) {
+ onLane(visit, taking);
+ }
+ });
+            } else {
+                taking.run();
             }
         });
     }
@@ -178,7 +193,10 @@ final class WebProtocolAdapter {
     }
 
     void end(Visit visit) {
-        lane.loop().execute(() -> visits.remove(mailboxOf(visit), visit));
+        lane.loop().execute(() -> {
+            visit.ended = true;
+            visits.remove(mailboxOf(visit), visit);
+        });
     }
 
     /** A failure closes the connection, since nobody can say what became of a request. Its player asks again. */
@@ -203,7 +221,7 @@ final class WebProtocolAdapter {
             throw new Rejection(
                     SERVICE_UNAVAILABLE, "the agent hears neither its forwarder nor a controller; ask another");
         }
-        if (!call.checksIn() && !reception.canAnswer()) {
+        if (!call.checksIn() && (!reception.canAnswer() || lane.hasOldCopy(visit.site))) {
             throw new Rejection(SERVICE_UNAVAILABLE, "the agent has not read the table of site " + visit.site + " yet");
         }
         visit.proven = credential;

@@ -1,0 +1,22 @@
+# An agent tells an admitted web player that it has no session
+
+**Found by** the tester `ordeal`, a model, as ordeal-3.
+
+**How it showed.** The owner and the forwarder died together just after some tunes. For as long as the forwarder was down, the standby answered 200 with `assignment: null`, or with a player's former channel. So did a standby that had lost its link to the forwarder, and a replaced owner that was isolated or had been paused.
+
+**Cause.** A datagram's receiver ignores an old number, but an HTTP response is believed as it stands, and `null` has no number. The agent asked only whether it had any table, and not whether that table could be the present one.
+
+**Fix.** It answers 503 in these cases:
+
+- It has not opened the site, and its forwarder has been silent for 500 ms, or it knows of a later epoch than its table's.
+- It owns a site that has a standby, and has heard neither the forwarder nor a controller for 500 ms. That is the quickest takeover. The old limit was twice that.
+
+An owner with a standby also holds a read for 150 ms after a pause, until it has read its sockets. A 503 there would have closed every WebSocket at each long collection.
+
+**A wrong guess.** For the woken owner we first looked for a later owner without an address. But news that has only an epoch leaves the last described owner in place.
+
+**Still open.** An agent that starts on an old forwarder's disk at a cut-off site has no sign that the table is old. Refusing every web call of a restarted agent at such a site would close it, and would also keep those players from hearing of a fallback.
+
+**Tests.** `StaleWebAnswersTest`. Three cases were seen failing, and the fourth is the expected failure.
+
+**Cost.** Web players get 503, and the proxy finds no agent, while a new owner waits for its forwarder.

@@ -1,0 +1,106 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tv.tiercast.agent.viewer.Entrance;
+import tv.tiercast.agent.web.SimulatedBrowser;
+import tv.tiercast.agent.web.SimulatedWebPort;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.OpenBug;
+
+/** A player has been admitted. No agent may then tell it over HTTP that it has no session. */
+class StaleWebAnswersTest {
+    private final AgentRig rig = new AgentRig();
+    private final Machine standby = rig.startStandby("standby", Address.loopback(7501));
+
+    StaleWebAnswersTest() {
+        rig.watching(1, 5);
+        rig.run(3_000);
+    }
+
+    @Test
+    void notAStandbyThatHadLostTheForwarder() {
+        rig.world.network().partition(List.of(standby), List.of(rig.forwarder));
+        join(rig.agent);
+        rig.agent.kill();
+        rig.run(6_000);
+
+        assertNotToldOfNoSession(ask(standby));
+    }
+
+    @Test
+    void norAnOwnerThatWakesAfterItWasReplaced() {
+        Entrance door = doorOf(rig.agent);
+        rig.agent.pause();
+        awaitTakeover();
+        join(standby);
+        SimulatedBrowser browser = post(door, "/v1/assignment", "");
+
+        rig.agent.resume();
+
+        assertNotToldOfNoSession(browser);
+    }
+
+    @Test
+    void norOneThatHasJustLostTheForwarderAndTheControllers() {
+        rig.world.network().partition(List.of(rig.agent), List.of(rig.forwarder, rig.cluster));
+        awaitTakeover();
+        join(standby);
+
+        assertNotToldOfNoSession(ask(rig.agent));
+    }
+
+    @Test
+    void norOneThatStartsOnAnOldDiskWhileItsSiteIsCutOff() {
+        var old = rig.forwarder.disk().copy();
+        join(rig.agent);
+        rig.world.network().partition(List.of(rig.agent), List.of(rig.cluster));
+        List.of(standby, rig.agent, rig.forwarder).forEach(Machine::kill);
+        rig.forwarder.disk().restore(old);
+        rig.forwarder.restart();
+        rig.agent.restart();
+        rig.run(5_000);
+        SimulatedBrowser browser = ask(rig.agent);
+
+        OpenBug.breaks("It takes the disk's table for the present one.", () -> assertNotToldOfNoSession(browser));
+    }
+
+    private void awaitTakeover() {
+        rig.await("the takeover", 3_000, () -> doorOf(standby).serves(ScriptedControllers.SITE));
+    }
+
+    private void join(Machine agent) {
+        SimulatedBrowser browser = post(doorOf(agent), "/v1/tune", "{'channel': 5, 'device': 'tv'}");
+        assertThat(answerTo(browser).path("outcome").asText()).isEqualTo("admitted");
+    }
+
+    private SimulatedBrowser ask(Machine agent) {
+        return post(doorOf(agent), "/v1/assignment", "");
+    }
+
+    private SimulatedBrowser post(Entrance door, String path, String body) {
+        SimulatedBrowser browser = new SimulatedWebPort(door).browser();
+        browser.post(path, body, "Authorization", "Bearer " + rig.ticket(2).toText());
+        return browser;
+    }
+
+    private void assertNotToldOfNoSession(SimulatedBrowser browser) {
+        JsonNode answer = answerTo(browser);
+        assertThat(answer.path("assignment").isNull()).as("%s", answer).isFalse();
+    }
+
+    private JsonNode answerTo(SimulatedBrowser browser) {
+        List<JsonNode> heard = new ArrayList<>();
+        rig.await("an answer", 1_500, () -> heard.addAll(browser.takeHeard()) || !heard.isEmpty());
+        return heard.get(0);
+    }
+
+    private static Entrance doorOf(Machine agent) {
+        return agent.program(AgentNode.class).entrances().get(0);
+    }
+}
