@@ -255,7 +255,8 @@ public final class AgentSite implements Standing {
 
     /** Another agent has been granted the site, and its table has not come yet. */
     public boolean knowsOnlyOfALaterEpoch() {
-        return !ownership.owned() && ownership.highestEpoch() > delivered().owner().getEpoch();
+        return !ownership.owned()
+                && ownership.highestEpoch() > delivered().owner().getEpoch();
     }
 
     public boolean mayHaveASuccessor() {

@@ -150,10 +150,10 @@ final class WebProtocolAdapter {
             // A request goes through the controllers, but any other call is answered from memory.
             if (call.wish() == null && lane.mayHaveSleptThroughATakeover(visit.site)) {
                 lane.loop().schedule(READ_THE_NEWS_MS, MILLISECONDS, () -> {
- if (!visit.ended) {
- onLane(visit, taking);
- }
- });
+                    if (!visit.ended) {
+                        onLane(visit, taking);
+                    }
+                });
             } else {
                 taking.run();
             }
