@@ -10,7 +10,7 @@ The rule that came of it is that **an inherited fact may be used to reach a view
 | Tier, number, priority, last admission | The table | The table | It does not serve. |
 | The ticket's secret | Briefs and check-ins, whichever came last | None | It asks for a Hello when the viewer next writes. |
 | The ticket's priority | Only from the viewer, once it is the owner | The same | The ledger's stands. |
-| That priority, under an override | The note | The note | The inherited ticket's, or else the ledger's. |
+| That priority, under an override | The table, [since the note misled](bugs/old-disk-revives-old-ticket-priority.md) | The table | The inherited ticket's, or else the ledger's. |
 | The ticket's `port` | With the secret | The table, until a Hello | Its neighbours on the port are raised into its room. |
 | The address | Check-ins and briefs, both kept | None | The viewer is stranded, and does not expire. |
 | Where it is stranded | Briefs | The note | The ledger's former address. |

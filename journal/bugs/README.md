@@ -58,6 +58,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [clear-before-the-report-is-lost](clear-before-the-report-is-lost.md): Enabling a tier or clearing a rule was undone after a restore.
 - [cleared-override-is-in-force-too-early](cleared-override-is-in-force-too-early.md): A cleared override is called `in_force` before the ledger follows.
 - [cleared-override-stays](cleared-override-stays.md): A cleared override stayed if the agent came up before the forwarder.
+- [cleared-override-stays-after-empty-disk](cleared-override-stays-after-empty-disk.md): Clearing an override is answered `in_force`, but a basic viewer stays critical.
 - [client-keeps-dead-address-of-name](client-keeps-dead-address-of-name.md): Viewers kept reporting to the old address of their agent's name.
 - [clock-decides-cut-after-restore](clock-decides-cut-after-restore.md): After a restore, a clock decided whether a cut counted.
 - [clock-jump-deletes-history](clock-jump-deletes-history.md): A jump of a controller's clock deleted its history.
@@ -253,7 +254,9 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [old-agent-counts-as-the-report](old-agent-counts-as-the-report.md): A moved site's old agent counted as the site's report.
 - [old-disk-drops-stopped-monitors-reading](old-disk-drops-stopped-monitors-reading.md): An old forwarder disk ended a stopped monitor's reading.
 - [old-disk-ended-reading](old-disk-ended-reading.md): An old forwarder disk brought back an ended link reading.
+- [old-disk-forgets-retired-key](old-disk-forgets-retired-key.md): An old forwarder's disk shuts out a viewer under a retired key, which then misses its move; an empty disk does not.
 - [old-disk-never-catches-up](old-disk-never-catches-up.md): An old disk whose peers had been replaced never caught up.
+- [old-disk-revives-old-ticket-priority](old-disk-revives-old-ticket-priority.md): An old forwarder's disk gives a viewer the priority of a ticket that it has given up, and a critical viewer is parked for a standard one.
 - [old-disk-revives-replaced-monitor](old-disk-revives-replaced-monitor.md): An old disk brought back a replaced monitor's reading.
 - [old-disk-revokes-new-token](old-disk-revokes-new-token.md): A token that was granted on an old disk was revoked when a site returned.
 - [old-forwarder-disk-overspends](old-forwarder-disk-overspends.md): A forwarder with an old disk delivers above a budget that is in force.

@@ -119,8 +119,7 @@ final class Opening {
             int was = logged.slotOf(newest, slot);
             if (was != Ledger.NONE
                     && logged.rank(was) == newest.rank(slot)
-                    && newest.ticket(slot).equals(TicketTerm.getDefaultInstance())
-                    && !logged.ticket(was).equals(TicketTerm.getDefaultInstance())) {
+                    && isShortFormOf(newest.ticket(slot), logged.ticket(was))) {
                 terms.add(Renewal.newBuilder()
                         .setViewer(newest.viewer(slot))
                         .setTicket(logged.ticket(was))
@@ -128,6 +127,16 @@ final class Opening {
             }
         }
         return terms;
+    }
+
+    /** A forwarder of 0.5.0 keeps no term, and one of 0.6.0 keeps it without its priority. */
+    private static boolean isShortFormOf(TicketTerm kept, TicketTerm whole) {
+        return kept.equals(TicketTerm.getDefaultInstance())
+                ? !whole.equals(kept)
+                : kept.getPriorityValue() == 0
+                        && whole.getPriorityValue() != 0
+                        && kept.getIssuedUs() == whole.getIssuedUs()
+                        && kept.getExpiresS() == whole.getExpiresS();
     }
 
     /** Puts each viewer that has the same channel in both ledgers on the lower of its tiers. */

@@ -1,5 +1,6 @@
 package tv.tiercast.core.ledger;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.util.Arrays;
 import java.util.Objects;
@@ -17,8 +18,11 @@ final class TicketTerms {
     private static final int KEY_ID = 2;
     private static final int WIDTH = 3;
 
+    /** The priority shares the cell of the key, above it. */
+    private static final int PRIORITY_SHIFT = Integer.SIZE;
+
     /** With these, the largest site's opening still fits a log entry. */
-    private static final int MOST_PORT_BYTES = 1 << 20;
+    private static final int MOST_PORT_BYTES = 924 << 10;
 
     private long[] rows = {};
     private @Nullable String[] ports = {};
@@ -38,26 +42,35 @@ final class TicketTerms {
                 .setIssuedUs(at(slot, ISSUED_US))
                 .setExpiresS(at(slot, EXPIRES_S))
                 .setKeyId((int) at(slot, KEY_ID))
+                .setPriorityValue(priorityAt(slot))
                 .setPort(portAt(slot))
                 .build();
     }
 
     void set(int slot, TicketTerm term) {
-        set(slot, term.getIssuedUs(), term.getExpiresS(), term.getKeyId(), term.getPort());
+        set(
+                slot,
+                term.getIssuedUs(),
+                term.getExpiresS(),
+                keyCell(term.getKeyId(), term.getPriorityValue()),
+                term.getPort());
     }
 
     /** Takes one row of a snapshot. */
     void read(SiteSnapshot snapshot, int slot) {
         String port = slot < snapshot.getTicketPortCount() ? snapshot.getTicketPort(slot) : "";
+        int priority = slot < snapshot.getTicketPriority().size()
+                ? snapshot.getTicketPriority().byteAt(slot)
+                : 0;
         if (snapshot.getTicketIssuedUsCount() == 0) {
-            set(slot, 0, 0, 0, port);
+            set(slot, 0, 0, keyCell(0, priority), port);
         } else {
             rows = rows.length == 0 ? new long[WIDTH * snapshot.getViewerCount()] : rows;
             set(
                     slot,
                     snapshot.getTicketIssuedUs(slot),
                     snapshot.getTicketExpiresS(slot),
-                    snapshot.getTicketKeyId(slot),
+                    keyCell(snapshot.getTicketKeyId(slot), priority),
                     port);
         }
     }
@@ -90,15 +103,36 @@ final class TicketTerms {
     /** Fills its columns, for the snapshot's viewers. Those that would say nothing stay empty. */
     void addTo(SiteSnapshot.Builder snapshot) {
         addPortsTo(snapshot);
+        addPrioritiesTo(snapshot);
         boolean anyTerm = false;
         for (int slot = 0; slot < snapshot.getViewerCount(); slot++) {
-            anyTerm |= at(slot, ISSUED_US) != 0 || at(slot, KEY_ID) != 0;
+            anyTerm |= at(slot, ISSUED_US) != 0 || (int) at(slot, KEY_ID) != 0;
         }
         for (int slot = 0; anyTerm && slot < snapshot.getViewerCount(); slot++) {
             snapshot.addTicketIssuedUs(at(slot, ISSUED_US))
                     .addTicketExpiresS(at(slot, EXPIRES_S))
                     .addTicketKeyId((int) at(slot, KEY_ID));
         }
+    }
+
+    private void addPrioritiesTo(SiteSnapshot.Builder snapshot) {
+        byte[] priorities = new byte[snapshot.getViewerCount()];
+        boolean any = false;
+        for (int slot = 0; slot < priorities.length; slot++) {
+            priorities[slot] = (byte) priorityAt(slot);
+            any |= priorities[slot] != 0;
+        }
+        if (any) {
+            snapshot.setTicketPriority(ByteString.copyFrom(priorities));
+        }
+    }
+
+    private int priorityAt(int slot) {
+        return (int) (at(slot, KEY_ID) >>> PRIORITY_SHIFT);
+    }
+
+    private static long keyCell(int keyId, int priority) {
+        return Integer.toUnsignedLong(keyId) | Byte.toUnsignedLong((byte) priority) << PRIORITY_SHIFT;
     }
 
     private void addPortsTo(SiteSnapshot.Builder snapshot) {

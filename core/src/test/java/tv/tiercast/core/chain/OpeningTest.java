@@ -2,6 +2,7 @@ package tv.tiercast.core.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -11,6 +12,7 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.KeptSite;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.testing.OpenBug;
 
 /** Takeovers and restarts, with every kind of disk. */
@@ -639,6 +641,24 @@ class OpeningTest extends ScriptedChain {
 
         assertThat(shard.base().ticket(0).getIssuedUs()).isEqualTo(77);
         assertThat(shard.base().ticket(0).getPort()).isEqualTo("pon1");
+    }
+
+    @Test
+    void aTermsPrioritySurvivesAForwarderThatDropsIt() {
+        KeptSite.Builder kept = shard.keeper.toMessage().toBuilder();
+        SiteSnapshot.Builder base = kept.getChainBuilder().getBaseBuilder();
+        base.addTicketIssuedUs(77).addTicketExpiresS(99).addTicketKeyId(1);
+        forwarder.disks.add(
+                new ModelForwarder.Disk(base.build(), null, base.getOwner().getEpoch()));
+        base.setTicketPriority(ByteString.copyFrom(new byte[] {Priority.BASIC_VALUE}));
+        shard.keeper = new ChainKeeper(kept.build());
+        forwarder.runsOldRelease = true;
+
+        ModelAgent successor = startAllAgain(forwarder.ownDisk());
+        await(successor::owns);
+        run(1_000);
+
+        assertThat(shard.base().ticket(0).getPriority()).isEqualTo(Priority.BASIC);
     }
 
     private long declareAgainAfterALoss(long kbps) {

@@ -213,6 +213,22 @@ class EndedTicketsTest {
     }
 
     @Test
+    void aTicketOutlastsItsKeyThoughTheSiteRestartsOnADiskFromBeforeThatKey() {
+        var oldDisk = rig.forwarder.disk().copy();
+        replaceKey();
+        Ticket ticket = next(STANDARD, 0, "");
+        tune(ticket, 5).close();
+        replaceKey();
+        rig.agent.kill();
+        rig.forwarder.kill();
+        rig.forwarder.disk().restore(oldDisk);
+        rig.forwarder.restart();
+        restartAgent();
+
+        assertThat(greet(web.connect(ticket))).anyMatch(ToViewer::hasAssignment);
+    }
+
+    @Test
     void aRenewalThatACutOffSiteCannotRecordStillOutlastsItsExpiry() {
         tune(next(STANDARD, 10, ""), 5).close();
         rig.cutOff();
@@ -260,7 +276,8 @@ class EndedTicketsTest {
     }
 
     private void replaceKey() {
-        rig.controllers.masters = List.of(MasterKeys.generate(2, rig.world.random()::nextLong));
+        int id = MasterKeys.newest(rig.controllers.masters).getId() + 1;
+        rig.controllers.masters = List.of(MasterKeys.generate(id, rig.world.random()::nextLong));
         rig.run(45_000);
     }
 

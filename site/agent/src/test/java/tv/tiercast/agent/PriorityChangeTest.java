@@ -59,6 +59,41 @@ class PriorityChangeTest {
     }
 
     @Test
+    void soDoesOneWhoseSiteHasLostItsDisk() {
+        rule(CRITICAL);
+        restartTheSite(rig.forwarder.disk()::erase);
+        rule(null);
+        assertThat(held()).isEqualTo(STANDARD);
+    }
+
+    @Test
+    void anOldDiskDoesNotBringBackThePriorityOfAnEarlierTicket() {
+        rule(CRITICAL);
+        rig.run(1_000);
+        var oldDisk = rig.forwarder.disk().copy();
+        viewer.renew(SiteKey.derive(rig.master, SITE).issue(1, CRITICAL, 0));
+        rig.run(3_000);
+        rule(null);
+
+        restartTheSite(() -> rig.forwarder.disk().restore(oldDisk));
+        rule(null); // the scripted controllers number their own keys lower
+        rig.run(3_000);
+
+        assertThat(held()).isEqualTo(CRITICAL);
+    }
+
+    private void restartTheSite(Runnable meanwhile) {
+        viewer.reporting = false;
+        viewer.deaf = true;
+        rig.agent.kill();
+        rig.forwarder.kill();
+        meanwhile.run();
+        rig.forwarder.restart();
+        rig.agent.restart();
+        rig.run(8_000);
+    }
+
+    @Test
     void anOverrideIsNotAskedForUntilTheViewersChannelIsBack() {
         rig.controllers.publish(networkOf(130, 2));
         rig.run(100);

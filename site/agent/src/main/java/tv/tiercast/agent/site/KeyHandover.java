@@ -4,13 +4,13 @@ import org.jspecify.annotations.Nullable;
 import tv.tiercast.agent.viewer.Keyring;
 import tv.tiercast.protocol.site.KeyNote;
 
-/** Passes a site's ticket keys from owner to owner through the controllers, for when the two share no forwarder. */
+/** Passes a site's ticket keys from owner to owner through the controllers, for when no forwarder's note has them. */
 final class KeyHandover {
     /** Holders only become fewer, so an old list of them shuts nobody out. */
     private static final long EVERY_MS = 30_000;
 
     private final Keyring keyring;
-    /** Our forwarder has followed the owners up to this epoch, so its note is as good as theirs. */
+    /** Our forwarder has followed the owners up to this epoch, so its note is as good as any earlier one's. */
     private long forwardersEpoch;
 
     private KeyNote inherited = KeyNote.getDefaultInstance();
@@ -38,16 +38,16 @@ final class KeyHandover {
     }
 
     void onInherited(KeyNote note) {
-        if (note.getEpoch() > Math.max(forwardersEpoch, inherited.getEpoch())) {
+        if (note.getEpoch() >= forwardersEpoch && note.getEpoch() > inherited.getEpoch()) {
             inherited = note;
             keyring.onKeyNote(note.getNote());
         }
     }
 
-    /** The keyring has read the forwarder's note, which may be from before the site was moved away from it. */
+    /** The keyring has read the forwarder's note, which may be from an old disk, or from before the site was moved away from it. */
     void onForwardersNote(long ownersEpoch) {
         forwardersEpoch = ownersEpoch;
-        if (inherited.getEpoch() > ownersEpoch) {
+        if (inherited.getEpoch() >= Math.max(1, ownersEpoch)) {
             keyring.onKeyNote(inherited.getNote());
         }
     }

@@ -12,18 +12,22 @@ import tv.tiercast.protocol.ledger.TicketTerm;
 /**
  * What the ticket that governs a session gives its viewer, before any override. Of the valid tickets that the viewer has shown
  * in that session, the one that was issued last governs. It gives the priority and the port, and it alone is honoured after it
- * has ended. The ledger keeps its term, so that a new agent knows it.
+ * has ended. The ledger keeps its term and its priority, so that a new agent knows it.
  */
-record Entitlement(Priority priority, TicketTerm term) {
+record Entitlement(TicketTerm term) {
     /** For tickets with one issue time, or with none. It is a fixed order, so that two players cannot make a session swing. */
     private static final Comparator<Credential> TIE_BREAK = Comparator.<Credential>comparingInt(
                     ticket -> -ticket.priority().getNumber())
             .thenComparingInt(Credential::keyId)
             .thenComparingLong(ticket -> endS(ticket.expiresS()));
 
+    Priority priority() {
+        return term.getPriority();
+    }
+
     static Entitlement of(Credential ticket) {
         String port = ticket.port().length() <= StepLimits.MAX_PORT_CHARS ? ticket.port() : "";
-        return new Entitlement(ticket.priority(), term(ticket.issuedUs(), ticket.expiresS(), ticket.keyId(), port));
+        return of(ticket.priority(), ticket.issuedUs(), ticket.expiresS(), ticket.keyId(), port);
     }
 
     /** Null for a viewer that is no member, and has shown no valid ticket. */
@@ -32,9 +36,12 @@ record Entitlement(Priority priority, TicketTerm term) {
         if (shown != null || !session.isMember()) {
             return shown == null ? null : of(shown);
         }
-        return new Entitlement(
-                requireNonNullElse(keyring.members.ticketPriorityOf(session.viewer), Priorities.ofRank(session.rank())),
-                term(session.ticketIssuedUs, session.ticketExpiresS, session.ticketKeyId, session.ticketPort));
+        return of(
+                requireNonNullElse(session.knownTicketPriority(), Priorities.ofRank(session.rank())),
+                session.ticketIssuedUs,
+                session.ticketExpiresS,
+                session.ticketKeyId,
+                session.ticketPort);
     }
 
     /** What a new request is made with. A join starts from its own ticket, whatever was shown before it. */
@@ -110,12 +117,11 @@ record Entitlement(Priority priority, TicketTerm term) {
         if (!session.isMember()) {
             return shown;
         }
-        // An inherited or older ticket counts if neither the note nor the ledger says what the viewer's own priority
-        // is.
+        // An inherited or older ticket counts if an earlier release has left no word of the viewer's own priority.
         Credential known = shown != null ? shown : session.credential();
         if (known != null
                 && Priorities.ofRank(session.rank()) == keyring.overrideOf(session.viewer)
-                && keyring.members.ticketPriorityOf(session.viewer) == null
+                && session.knownTicketPriority() == null
                 && !keyring.expired(known)) {
             return known;
         }
@@ -135,12 +141,13 @@ record Entitlement(Priority priority, TicketTerm term) {
         return expiresS > 0 ? expiresS : Long.MAX_VALUE;
     }
 
-    private static TicketTerm term(long issuedUs, long expiresS, int keyId, String port) {
-        return TicketTerm.newBuilder()
+    private static Entitlement of(Priority priority, long issuedUs, long expiresS, int keyId, String port) {
+        return new Entitlement(TicketTerm.newBuilder()
+                .setPriority(priority)
                 .setIssuedUs(issuedUs)
                 .setExpiresS(expiresS)
                 .setKeyId(keyId)
                 .setPort(port)
-                .build();
+                .build());
     }
 }

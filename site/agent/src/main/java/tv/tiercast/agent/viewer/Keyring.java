@@ -98,12 +98,12 @@ public final class Keyring {
         return keysOnly.concat(retired.writeHolders(MAX_NOTE_BYTES - keysOnly.size()));
     }
 
-    /** Takes the retired keys, and the secrets that the controllers have lost, from an earlier owner's {@link #keyNote}. */
+    /** Adds the retired keys, and the secrets that the controllers have lost, from an earlier owner's {@link #keyNote}. */
     public void onKeyNote(ByteString found) {
         try {
             List<SiteKey> noted = usableIn(SiteKeys.parseFrom(found));
             set(present, noted);
-            retired.read(found);
+            retired.add(found);
             retired.onReplaced(noted, keys);
         } catch (InvalidProtocolBufferException e) {
             LOG.warn("Site {}: the last owner's note of its keys is unreadable", site);

@@ -40,7 +40,7 @@ final class MemberFacts {
         this.wallMs = wallMs;
     }
 
-    /** What an overridden member's ticket gave it, as far as any agent has known. */
+    /** What an overridden member's ticket gave it, by an earlier release's note. It is kept until the ledger has that. */
     @Nullable
     Priority ticketPriorityOf(long viewer) {
         return ticketPriorities.get(viewer);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -86,7 +87,8 @@ final class PriorityKeeper {
     private boolean mayOverruleLedger(Session session) {
         return session.proven()
                 || keyring.overrideOf(session.viewer) != null
-                || keyring.members.ticketPriorityOf(session.viewer) != null;
+                || keyring.members.ticketPriorityOf(session.viewer) != null
+                || (session.ticketPriority != null && session.ticketPriority != Priorities.ofRank(session.rank()));
     }
 
     private boolean isDueAnother(Session session, Ledger ledger) {
@@ -110,9 +112,10 @@ final class PriorityKeeper {
             return false;
         }
         int slot = ledger.slotOf(session.viewer);
-
-        if (slot == Ledger.NONE) {
+        if (slot == Ledger.NONE || session.ticketPriority != null) {
             keyring.members.noteTicketPriority(session.viewer, null);
+        }
+        if (slot == Ledger.NONE) {
             return true;
         }
         if (keyring.isStopped(session.viewer)) {
@@ -124,15 +127,14 @@ final class PriorityKeeper {
             return false;
         }
         Priority held = ledger.priority(slot);
-        Priority override = keyring.overrideOf(session.viewer);
-        Priority wanted = requireNonNullElse(override, own.priority());
-        keyring.members.noteTicketPriority(
-                session.viewer, override != null || own.priority() != held ? own.priority() : null);
+        Priority wanted = requireNonNullElse(keyring.overrideOf(session.viewer), own.priority());
         TicketTerm term = own.term();
         // A table from a forwarder that keeps no terms must not make every viewer ask at once.
         boolean renewed = session.hasRecordedTicket()
                 && !session.isRecorded(term.getIssuedUs(), term.getExpiresS(), term.getKeyId());
-        if (wanted == held && !renewed && session.ticketPort.equals(term.getPort())) {
+        boolean onlyInNote = keyring.members.ticketPriorityOf(session.viewer) != null;
+        boolean ownIsRecorded = !onlyInNote && own.priority() == requireNonNullElse(session.ticketPriority, held);
+        if (wanted == held && !renewed && ownIsRecorded && session.ticketPort.equals(term.getPort())) {
             // An older ticket that is still in use will count once the newest has expired.
             Credential inUse = session.provenTicket();
             return inUse == null || keyring.expired(inUse) || own.equals(Entitlement.of(inUse));

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.standby.FormerKeys;
 import tv.tiercast.protocol.ticket.SiteKey;
 
@@ -72,10 +73,26 @@ final class RetiredKeys {
     }
 
     void read(ByteString note) throws InvalidProtocolBufferException {
-        FormerKeys noted = FormerKeys.parseFrom(note);
         keys.clear();
-        noted.getFormerKeysList().forEach(key -> keys.add(new SiteKey(site, key)));
-        holders = noted.getAllListed() ? new LinkedHashSet<>(noted.getHoldersList()) : null;
+        add(note);
+    }
+
+    /** Either this note or what is known here may be the older, so both count until the holders are next counted. */
+    void add(ByteString note) throws InvalidProtocolBufferException {
+        FormerKeys noted = FormerKeys.parseFrom(note);
+        if (keys.isEmpty()) {
+            holders = new LinkedHashSet<>();
+        }
+        for (TicketKey key : noted.getFormerKeysList()) {
+            if (SiteKey.find(keys, key.getId()) == null) {
+                keys.add(new SiteKey(site, key));
+            }
+        }
+        if (holders != null && noted.getAllListed()) {
+            holders.addAll(noted.getHoldersList());
+        } else if (noted.getFormerKeysCount() > 0) {
+            holders = null;
+        }
         changed = true;
     }
 

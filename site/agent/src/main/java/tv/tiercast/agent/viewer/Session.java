@@ -10,6 +10,7 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.datagram.Datagrams;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.viewer.Assignment;
@@ -60,6 +61,9 @@ public final class Session extends SessionRow {
     long ticketExpiresS;
     int ticketKeyId;
     String ticketPort = "";
+    /** Null if an earlier release admitted it. */
+    @Nullable
+    Priority ticketPriority;
 
     // Where it stands with the site's agents. One that is away talks to another agent, or to one that has failed.
     boolean away;
@@ -160,6 +164,12 @@ public final class Session extends SessionRow {
         return ticketKeyId != 0;
     }
 
+    /** What its recorded ticket gives it. Earlier releases kept that in their note, for overridden members alone. */
+    @Nullable
+    Priority knownTicketPriority() {
+        return ticketPriority != null ? ticketPriority : keyring.members.ticketPriorityOf(viewer);
+    }
+
     boolean isRecorded(Credential ticket) {
         return isRecorded(ticket.issuedUs(), ticket.expiresS(), ticket.keyId());
     }
@@ -177,6 +187,7 @@ public final class Session extends SessionRow {
         ticketExpiresS = recorded.getExpiresS();
         ticketKeyId = recorded.getKeyId();
         ticketPort = recorded.getPort();
+        ticketPriority = Priorities.isValid(recorded.getPriority()) ? recorded.getPriority() : null;
         reviewTickets();
     }
 

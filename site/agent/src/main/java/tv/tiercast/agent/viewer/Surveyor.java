@@ -214,7 +214,7 @@ final class Surveyor {
                 .setStopped(ask.end() == Reason.STOPPED)
                 .setPriority(ask.priority)
                 .setDevice(ask.device);
-        if (ask.ticket.getKeyId() != 0 || !ask.ticket.getPort().isEmpty()) {
+        if (ask.ticket.getPriorityValue() != 0) {
             request.setTicket(ask.ticket);
         }
         int[] ladder = ladders.of(ask.channel);

@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.config.TicketKey;
 import tv.tiercast.protocol.ledger.Priority;
+import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.site.SealedSiteSettings;
 import tv.tiercast.protocol.site.SiteKeys;
 import tv.tiercast.protocol.ticket.MasterKeys;
@@ -41,6 +42,18 @@ class KeyringTest {
 
         owner.onKeys(keys.clearOverrides().build(), true, 0);
         assertThat(VIEWERS).map(successor()::ticketPriorityOf).containsOnly(Priority.PREMIUM);
+    }
+
+    @Test
+    void aNotedPriorityCountsOnlyUntilTheLedgerHasOne() {
+        owner.members.noteTicketPriority(1, Priority.BASIC);
+        Session session = new Session(1, 0, owner, unused -> {});
+        TicketTerm.Builder term = TicketTerm.newBuilder().setKeyId(1);
+
+        session.noteTicket(term.build());
+        assertThat(session.knownTicketPriority()).isEqualTo(Priority.BASIC);
+        session.noteTicket(term.setPriority(Priority.PREMIUM).build());
+        assertThat(session.knownTicketPriority()).isEqualTo(Priority.PREMIUM);
     }
 
     @Test
