@@ -181,6 +181,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [lapsed-socket-hears-later-sessions](lapsed-socket-hears-later-sessions.md): A socket whose ticket has ended is told all that its viewer watches.
 - [large-agent-on-the-default-heap](large-agent-on-the-default-heap.md): An agent with many sites and the default heap stalls.
 - [new-number-is-never-told](new-number-is-never-told.md): A viewer is not told its new number after a takeover.
+- [late-call-takes-a-phones-stream](late-call-takes-a-phones-stream.md): A call that a phone had given up came late, and replaced its newer stream.
 - [nine-controllers-trial-starved-its-sites](nine-controllers-trial-starved-its-sites.md): The trial of nine controllers starved its own sites.
 - [large-backup-cannot-be-restored](large-backup-cannot-be-restored.md): A large backup could not be restored.
 - [large-lane-unmeasured-after-takeover](large-lane-unmeasured-after-takeover.md): A large lane's viewers go unmeasured after a takeover.

@@ -144,6 +144,33 @@ class PhonesTest {
         assertThat(newest.shownAfter(3_000)).isEqualTo(3);
     }
 
+    @ParameterizedTest
+    @CsvSource({"TS, 3", "HLS_START, 3", "HLS_START, 1"})
+    void aChoiceThatMayBeOlderThanTheLastMustBeMadeAgain(PhoneCall.Kind kind, int last) {
+        call(HLS_START, 1, TICKET);
+        Reply late = new Reply();
+        rig.run(100);
+        call(HLS_START, last, TICKET);
+        callOn(late, kind, 2);
+        assertThat(late.status).isEqualTo(307);
+        assertThat(rig.agent.channelOf(7)).isEqualTo(last);
+
+        call(kind, 2, TICKET);
+        assertThat(rig.agent.channelOf(7)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"TS", "HLS_START", "HLS_PLAYLIST"})
+    void soMustOneThatMayBeOlderThanAnotherPlayers(PhoneCall.Kind kind) {
+        Reply late = call(LIST_OF_HLS, 0, TICKET);
+        rig.run(3_000);
+        rig.agent.tune(7, 3);
+        callOn(late, kind, 2);
+
+        assertThat(late.status).isEqualTo(307);
+        assertThat(rig.agent.requests).isEmpty();
+    }
+
     @Test
     void aStreamThatIsOpenedAgainOnAnotherDeviceIsPlannedForThatOne() {
         call(HLS_START, 2, TICKET);
@@ -658,6 +685,16 @@ class PhonesTest {
         return reply;
     }
 
+    private void callOn(Reply connection, PhoneCall.Kind kind, int channel) {
+        connection.calledNanos = nowNanos();
+        rig.door.accept(new PhoneCall(kind, channel, 0, TICKET, "phone", "https://relay", connection));
+        rig.run(500);
+    }
+
+    private long nowNanos() {
+        return rig.world.nowMs() * 1_000_000;
+    }
+
     private Reply segment(long number) {
         Reply reply = send(HLS_SEGMENT, 2, number, TICKET);
         rig.run(10);
@@ -695,6 +732,8 @@ class PhonesTest {
         int backlog;
         boolean open = true;
         boolean taking;
+        final long openedNanos = nowNanos();
+        long calledNanos = openedNanos;
 
         String text() {
             return body.toStringUtf8();
@@ -732,6 +771,22 @@ class PhonesTest {
         public void stream(ByteString burst) {
             status = 200;
             body = body.concat(burst);
+        }
+
+        @Override
+        public void askAgain() {
+            status = 307;
+            open = false;
+        }
+
+        @Override
+        public long idleSinceNanos() {
+            return openedNanos;
+        }
+
+        @Override
+        public long calledNanos() {
+            return calledNanos;
         }
 
         @Override

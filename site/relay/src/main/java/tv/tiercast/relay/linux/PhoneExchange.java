@@ -6,6 +6,7 @@ import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
@@ -24,6 +25,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Future;
@@ -47,6 +49,7 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
     private static final Logger LOG = LoggerFactory.getLogger(PhoneExchange.class);
     private static final int PIECE_BYTES = 256 << 10;
     private static final long IDLE_S = 30;
+    private static final CharMatcher PRINTABLE = CharMatcher.inRange('!', '~');
 
     private final EpollSocketChannel channel;
     private final String host;
@@ -57,6 +60,9 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
     private final Deque<ByteString> unwritten = new ArrayDeque<>();
     private final AtomicInteger backlog = new AtomicInteger();
     private Future<?> idleEnd;
+    private String target = "";
+    private volatile long idleSinceNanos = System.nanoTime();
+    private volatile long calledNanos;
     private boolean answering;
     private boolean streaming;
     private boolean keepAlive;
@@ -79,6 +85,8 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
             return;
         }
         answering = true;
+        calledNanos = System.nanoTime();
+        target = request.uri();
         idleEnd.cancel(false);
         keepAlive = request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
         boolean isHead = request.method().equals(HttpMethod.HEAD);
@@ -118,6 +126,27 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
     @Override
     public void refuse(int status, String why) {
         respond(status, "text/plain; charset=utf-8", ByteString.copyFromUtf8(why + "\n"));
+    }
+
+    @Override
+    public void askAgain() {
+        write(ByteString.EMPTY, () -> {
+            keepAlive = false;
+            HttpResponse head = head(HttpResponseStatus.TEMPORARY_REDIRECT.code(), "text/plain");
+            head.headers().set(HttpHeaderNames.LOCATION, PRINTABLE.retainFrom(target));
+            HttpUtil.setContentLength(head, 0);
+            channel.write(head);
+        });
+    }
+
+    @Override
+    public long idleSinceNanos() {
+        return idleSinceNanos;
+    }
+
+    @Override
+    public long calledNanos() {
+        return calledNanos;
     }
 
     @Override
@@ -162,6 +191,8 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
         if (event instanceof ChannelInputShutdownEvent) {
             counters.read();
             close();
+        } else if (event instanceof SslHandshakeCompletionEvent && !answering) {
+            idleSinceNanos = System.nanoTime();
         }
     }
 
@@ -240,6 +271,7 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
     private void endAnswer() {
         if (!streaming) {
             answering = !keepAlive;
+            idleSinceNanos = System.nanoTime();
             idleEnd = closeIfIdle();
             channel.write(LastHttpContent.EMPTY_LAST_CONTENT).addListener(written -> {
                 if (!keepAlive) {

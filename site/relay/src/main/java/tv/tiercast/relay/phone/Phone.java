@@ -32,6 +32,9 @@ final class Phone {
     /** An open stream is heard at each beat, and HLS at each call and while it takes the answer. */
     private static final long PRESENT_MS = 300;
 
+    /** A player's choice of channel may be older, and its viewer may have gone to another player since. */
+    private static final long FRESH_NANOS = 2_000_000_000;
+
     private static final int CALLS_PER_S = 10;
     private static final long CALLS_BURST_MS = 3_000;
 
@@ -62,6 +65,9 @@ final class Phone {
     private long heardMs;
     /** The same for any stream, even one that it is refused. */
     private long calledMs;
+
+    /** When the call came that last chose its channel. */
+    private long chosenNanos = Long.MIN_VALUE;
 
     private final class Playing implements StreamSink {
         final int channel;
@@ -138,6 +144,20 @@ final class Phone {
             call.refuse(PhoneConnection.TOO_MANY_REQUESTS, "a viewer may make " + CALLS_PER_S + " requests a second");
             return false;
         }
+        return true;
+    }
+
+    /**
+     * Takes a call that chooses a channel, unless it has the player make it again. TCP can deliver a call long after its
+     * player has given it up, and nothing dates it but how long its connection has been idle.
+     */
+    boolean takeChoice(PhoneCall call) {
+        PhoneConnection from = call.connection();
+        if (from.idleSinceNanos() < chosenNanos || from.calledNanos() - from.idleSinceNanos() > FRESH_NANOS) {
+            from.askAgain();
+            return false;
+        }
+        chosenNanos = from.calledNanos();
         return true;
     }
 

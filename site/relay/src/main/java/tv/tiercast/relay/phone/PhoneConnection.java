@@ -16,6 +16,15 @@ public interface PhoneConnection {
 
     void refuse(int status, String why);
 
+    /** Redirects the call to itself, and closes. Only a player that still waits for the answer makes it again. */
+    void askAgain();
+
+    /** Its last call was sent no sooner than this. */
+    long idleSinceNanos();
+
+    /** When its last call came, on the same clock. */
+    long calledNanos();
+
     /** Adds to a transport stream, which is an answer that never ends. */
     void stream(ByteString burst);
 

@@ -150,6 +150,12 @@ public final class Phones {
 
     private void answer(PhoneCall call, Phone phone) {
         HlsOutlet running = phone.channel() == call.channel() ? phone.hls() : null;
+        boolean chooses = call.kind() == PhoneCall.Kind.TS
+                || call.kind() == PhoneCall.Kind.HLS_START
+                || (call.kind() == PhoneCall.Kind.HLS_PLAYLIST && phone.channel() == 0);
+        if (chooses && !phone.takeChoice(call)) {
+            return;
+        }
         switch (call.kind()) {
             case LIST_OF_TS, LIST_OF_HLS -> ChannelM3u.send(call, guide.get());
             case TS -> start(call, phone, new TsOutlet(call.connection()));

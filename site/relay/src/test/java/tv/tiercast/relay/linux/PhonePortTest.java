@@ -67,6 +67,7 @@ class PhonePortTest {
         "GET /channels/5.ts?ticket=$,                 200, TS 5 phone http://relay:80",
         "GET /channels/5.m3u8?device=TV&ticket=$,     200, HLS_START 5 tv",
         "HEAD /channels/5.m3u8?ticket=$,              200, mpegurl",
+        "GET /channels/9.ts?ticket=$,                 307, location: /channels/9.ts?ticket=tc1.",
         "GET /channels.m3u,                           400, add ?ticket=",
         "GET /channels.m3u?ticket=tc1.x,              400, not a version 1 ticket",
         "GET /channels.m3u?ticket=%zz,                400, wrong escape",
@@ -121,6 +122,10 @@ class PhonePortTest {
     }
 
     private void echo(PhoneCall call) {
+        if (call.channel() == 9) {
+            call.connection().askAgain();
+            return;
+        }
         String read = call.kind() + " " + call.channel() + " " + call.device() + " " + call.origin();
         call.connection()
                 .answer(
