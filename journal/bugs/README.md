@@ -380,6 +380,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [request-that-fits-expires-an-audience](request-that-fits-expires-an-audience.md): A request that fitted ended an absent audience's sessions.
 - [requests-in-one-record-overfill-a-port](requests-in-one-record-overfill-a-port.md): Requests in one record overfill a port.
 - [restart-ends-a-slow-viewers-claim](restart-ends-a-slow-viewers-claim.md): A restart of the agent ends the claim of a viewer that reports seldom.
+- [restart-gives-a-watching-boxs-row-away](restart-gives-a-watching-boxs-row-away.md): After a restart of the site's machine, a box that had changed channel took the row of one that still watched.
 - [restart-reseats-a-box](restart-reseats-a-box.md): A restart put a box in another row, and at a cut-off site on the slate.
 - [restarted-forwarder-ignores-its-uplink](restarted-forwarder-ignores-its-uplink.md): A restarted forwarder ignored its uplink for 10 s.
 - [restarted-switch-keeps-old-groups](restarted-switch-keeps-old-groups.md): A cut during a restart of the switch left the old groups on the uplink.

@@ -111,6 +111,26 @@ class UnusualBoxesTest {
         assertThat(List.of(rig.agent.channelOf(1), rig.agent.channelOf(2))).containsExactly(0, 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3_000})
+    void andThoughAnotherThatHasChangedChannelIsHeardFirst(int agentsPauseMs) {
+        rig.join(LINE, BOX, 3);
+        rig.join(LINE, OTHER_BOX, 1);
+        rig.startRelay("second");
+        first.pause();
+        rig.forgetNotes();
+        rig.leave(LINE, OTHER_BOX, 1);
+        rig.agent.machine.pause();
+        rig.serving = "second";
+        rig.run(agentsPauseMs);
+        rig.agent.machine.resume();
+        rig.run(agentsPauseMs == 0 ? 150 : 0);
+        rig.join(LINE, OTHER_BOX, 2);
+        rig.run(10_000);
+
+        assertThat(List.of(rig.agent.channelOf(1), rig.agent.channelOf(2))).containsExactly(3, 2);
+    }
+
     @Test
     void aRefusedBoxTakesTheRowThatTurnsOutToHoldItsChannel() {
         rig.agent.refusal = Reason.CUT_OFF;

@@ -87,7 +87,7 @@ final class BoxLine {
             if (byGroup.size() >= screens.size() && abandoned().isEmpty()) {
                 byGroup.values().forEach(each -> each.doubt());
             }
-            if (nowMs - FIRST_ANSWERS_MS - LineMembership.slownessMs(join.version()) <= firstQueryMs) {
+            if (isInRollCall(join.version())) {
                 numbers.findBox(address.address().group());
             }
             open(address, nowMs).ifPresent(opened -> opened.onReport(join.host(), join.version()));
@@ -157,7 +157,7 @@ final class BoxLine {
         }
         if (index != 0 && nowMs >= queryAtMs) {
             ports.query(port, 0, quickQueries > 0 ? QUICK_ANSWER_MS : ANSWER_WITHIN_MS, queryVersion);
-            firstQueryMs = Math.min(firstQueryMs, nowMs);
+            firstQueryMs = Math.min(firstQueryMs, awakeMs.getAsLong());
             quickQueries = Math.max(0, quickQueries - 1);
             queryAtMs = nowMs + (quickQueries > 0 ? 1_000 : QUERY_EVERY_MS);
         }
@@ -204,7 +204,9 @@ final class BoxLine {
                 return;
             }
         }
-        if (joins && (own.refusal() == Reason.BUDGET || own.refusal() == Reason.PRIORITY)) {
+        if (joins
+                && (own.refusal() == Reason.BUDGET || own.refusal() == Reason.PRIORITY)
+                && free().stream().noneMatch(this::awaitsItsBox)) {
             // A row that has just been left has room, which a change of its channel can use. Without that, the first is
             // best.
             lingering()
@@ -214,6 +216,19 @@ final class BoxLine {
                             .findFirst())
                     .ifPresent(stream.showing::setViewer);
         }
+    }
+
+    private boolean isInRollCall(int igmpVersion) {
+        return awakeMs.getAsLong() - FIRST_ANSWERS_MS - LineMembership.slownessMs(igmpVersion) <= firstQueryMs;
+    }
+
+    /** Such a screen only looks free: the box that watches on it has yet to answer, or to be seated. */
+    private boolean awaitsItsBox(ProxyViewer screen) {
+        return screen.mayHaveUnclaimedPlace()
+                && (isInRollCall(queryVersion)
+                        || waiting().stream()
+                                .anyMatch(each -> each.address.channel()
+                                        == screen.assignment().getChannel()));
     }
 
     private Optional<ProxyViewer> lingering() {
@@ -320,7 +335,8 @@ final class BoxLine {
                         .thenComparing(screen -> !screen.isLike(free.get(0)))
                         .thenComparing(screen -> screen.assignment().getChannel() == 0))
                 .filter(best -> best.assignment().getChannel() == channel
-                        || free.stream().noneMatch(other -> !other.equals(best) && other.isRecalling()));
+                        || (!awaitsItsBox(best)
+                                && free.stream().noneMatch(other -> !other.equals(best) && other.isRecalling())));
     }
 
     /** One that has a screen, and that all its known hosts have left. */

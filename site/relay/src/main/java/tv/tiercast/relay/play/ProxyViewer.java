@@ -91,6 +91,9 @@ public final class ProxyViewer implements ViewerListener {
     /** No agent has yet said whether an earlier relay has left it a place. */
     private boolean recalling;
 
+    /** No device has wanted anything of it since it was recalled. */
+    private boolean unclaimed;
+
     private boolean shutOut;
     private long unrecognisedAtMs = NEVER;
 
@@ -195,6 +198,7 @@ public final class ProxyViewer implements ViewerListener {
     public void recall() {
         owner = true;
         recalling = true;
+        unclaimed = true;
         greet();
     }
 
@@ -228,6 +232,7 @@ public final class ProxyViewer implements ViewerListener {
     /** Asks for this channel, and reports one of these measurements every second. */
     public void want(int channel, Supplier<Measurement> measurements) {
         link = measurements;
+        unclaimed = false;
         movedTo = 0;
         resuming = false;
         shutOut = false;
@@ -358,6 +363,11 @@ public final class ProxyViewer implements ViewerListener {
     /** Whether an agent has yet to say what an earlier relay has left it. */
     public boolean isRecalling() {
         return recalling && !isUnrecognised();
+    }
+
+    /** Whether it may have an earlier relay's place, for a device that has not yet spoken to this one. */
+    public boolean mayHaveUnclaimedPlace() {
+        return unclaimed && (isRecalling() || held.getChannel() != 0);
     }
 
     private boolean hasAnotherMovedIt() {
