@@ -26,4 +26,4 @@ That last observation needs no crowded core. The `load` fixer, a model, killed a
 
 **Tests.** `OwnerSuccessionTest.aRequestIsAnsweredInTimeThoughTheOwnerFailsWithTheForwarder`, which failed under the first try, and the two after it, which guard the other side.
 
-**Cost.** Beside a standby that alone lacks the forwarder, a viewer that cannot reach the owner for a second takes a detour, and a new request in that time is refused as `FORWARDER_DOWN`.
+**Cost.** Beside a standby that alone lacks the forwarder, a viewer that cannot reach the owner for a second takes a detour, and a new request in that time was refused as `FORWARDER_DOWN`. That was [a bug](blind-standby-refuses.md), and is mended.

@@ -226,7 +226,9 @@ class OwnerSuccessionTest {
         assertThat(viewer.settled).as("the owner may have had it").isNull();
         Player newcomer = rig.player(2);
         newcomer.others = List.of(SECOND.resolve());
-        assertThat(newcomer.tune(5).getReason()).isEqualTo(Reason.FORWARDER_DOWN);
+        newcomer.ask(5);
+        rig.await("an answer", 2_000, () -> !newcomer.answers.isEmpty());
+        assertThat(newcomer.outcome(6_000).getReason()).isEqualTo(Reason.FORWARDER_DOWN);
     }
 
     @Test
@@ -244,12 +246,28 @@ class OwnerSuccessionTest {
         rig.world.network().partition(second, rig.forwarder);
         rig.run(5_000);
         var loss = rig.world.network().partition(rig.homes, rig.agent);
+        viewer.answers.clear();
         viewer.ask(6);
-        rig.await("the standby's answer", 2_000, () -> viewer.agent.equals(SECOND.resolve()));
+        rig.await("the standby's answer", 2_000, () -> !viewer.answers.isEmpty());
         loss.heal();
 
         assertThat(viewer.outcome(4_000).getOutcome()).isEqualTo(ADMITTED);
         assertThat(viewer.agent).isEqualTo(AgentRig.AGENT.resolve());
+    }
+
+    @Test
+    void aStandbyThatAloneLacksTheForwarderRefusesNothing() {
+        rig.world.network().partition(second, rig.forwarder);
+        rig.run(5_000);
+        Player newcomer = rig.player(2);
+        newcomer.others = List.of(SECOND.resolve());
+        var loss = rig.world.network().partition(rig.homes, rig.agent);
+        newcomer.ask(5);
+        rig.await("an answer", 2_000, () -> !newcomer.answers.isEmpty());
+        assertThat(newcomer.settled).isNull();
+        loss.heal();
+
+        assertThat(newcomer.outcome(2_000).getOutcome()).isEqualTo(ADMITTED);
     }
 
     /** The scripted controllers would go on counting an agent's time without hearing it. */

@@ -76,6 +76,8 @@ public final class Session extends SessionRow {
     long checkInHeardMs;
     /** When its check-ins began to say that its agent does not answer. */
     long waitingSinceMs;
+    /** Until when a standby that cannot see the owner answers it all the same. */
+    long guestUntilMs = Long.MIN_VALUE;
 
     long passedReportMs;
 

@@ -6,8 +6,10 @@ import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tv.tiercast.protocol.viewer.Answer;
 import tv.tiercast.protocol.viewer.CheckIn;
 import tv.tiercast.protocol.viewer.Redirect;
+import tv.tiercast.protocol.viewer.Request;
 import tv.tiercast.protocol.viewer.Standby;
 import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.protocol.viewer.Welcome;
@@ -39,6 +41,8 @@ final class StandbyAnnouncer {
     private static final long WAITING_MS = 2_000;
     /** An owner that runs says "pending" before a viewer has gone on saying for this long that it waits. */
     private static final long UNANSWERED_MS = 600;
+    /** Shorter than the pause between such a viewer's retries. One that checks in at once for each new id gets few. */
+    private static final long NEW_ID_MS = 50;
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -195,7 +199,7 @@ final class StandbyAnnouncer {
         if (toUs != null && !(atStandIn && agents.isAlone())) {
             return call(session, toUs, nowMs).build();
         }
-        boolean guest = checkIn.getWaiting() && isGuest(session, nowMs);
+        boolean guest = session != null && checkIn.getWaiting() && invite(session, nowMs);
         boolean standsIn = guest || agents.standsIn(nowMs);
         // A viewer soon stops saying that it waits, once we have answered. A new id has it check in with its next
         // retry.
@@ -203,7 +207,7 @@ final class StandbyAnnouncer {
         ToViewer.Builder answer = ToViewer.newBuilder()
                 .setStandby(
                         askAgain
-                                ? agents.self().setId(nowMs)
+                                ? agents.self().setId(nowMs / NEW_ID_MS)
                                 : agents.self().setNonce(checkIn.getNonce()).setStandsIn(standsIn));
         if (session != null && session.lostToOwner && !announcer.isLeftOut(session)) {
             answer.setAssignment(session.assignment());
@@ -213,16 +217,41 @@ final class StandbyAnnouncer {
     }
 
     /**
-     * Whether we stand in for this viewer alone. It has just said that its agent does not answer, and we cannot tell why.
-     * The owner may be well, so nobody else is called, and this one is soon sent back.
+     * Returns whether we stand in for this viewer alone. It has just said that its agent does not answer, and we cannot
+     * tell why. The owner may be well, so nobody else is called, and this one is soon sent back.
      */
-    boolean isGuest(@Nullable Session session, long nowMs) {
-        if (session == null || !agents.isBlind() || !waiting.containsKey(session)) {
+    private boolean invite(Session session, long nowMs) {
+        // At a site that is cut off the owner could only refuse it too, so there is nothing to wait for.
+        boolean invited = agents.isBlind() && (agents.isCutOff() || nowMs - session.waitingSinceMs >= UNANSWERED_MS);
+        if (invited) {
+            session.waitingSinceMs = nowMs; // if the owner calls it back, we do not at once call it again
+            session.guestUntilMs = nowMs + WAITING_MS;
+        }
+        return invited;
+    }
+
+    boolean isGuest(Session session, long nowMs) {
+        return nowMs <= session.guestUntilMs && agents.isBlind();
+    }
+
+    /**
+     * Answers a guest's request with "pending", and sends it back. While we hear the controllers, either the owner is
+     * well or the site will soon be ours, so nothing that we lack is a reason to refuse. Returns whether it did.
+     */
+    boolean putOff(Session session, Request request, ViewerEndpoint from) {
+        Redirect toOwner = agents.toOwner();
+        if (toOwner == null || agents.isCutOff()) {
             return false;
         }
-        // At a site that is cut off the owner could only refuse it too, so there is nothing to wait for.
-        long saidMs = waiting.getLong(session);
-        return nowMs - saidMs <= WAITING_MS && (agents.isCutOff() || saidMs - session.waitingSinceMs >= UNANSWERED_MS);
+        session.guestUntilMs = Long.MIN_VALUE;
+        from.send(ToViewer.newBuilder()
+                .setAnswer(Answer.newBuilder()
+                        .setMadeUnder(request.getMadeUnder())
+                        .setId(request.getId())
+                        .setOutcome(Answer.Outcome.PENDING))
+                .setRedirect(toOwner)
+                .build());
+        return true;
     }
 
     /** Whether {@link #answer} would only name this agent. */

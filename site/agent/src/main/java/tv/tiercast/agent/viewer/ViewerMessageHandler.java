@@ -229,6 +229,9 @@ public final class ViewerMessageHandler {
             return true;
         }
         Request request = message.getRequest();
+        if (message.hasRequest() && standbyAnnouncer.putOff(session, request, from)) {
+            return true;
+        }
         long stampMs = request.getMadeUnder() == clockId(session)
                 ? Long.divideUnsigned(request.getId(), 1_000)
                 : message.getConfirm().getSentMs();
