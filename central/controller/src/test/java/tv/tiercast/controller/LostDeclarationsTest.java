@@ -165,6 +165,7 @@ class LostDeclarationsTest {
                 .addDeclarations(leaked.sealed(0, declaration(1, 500_000).build()));
         TestAgent thief = cluster.agent(0);
         thief.ledger = Ledger.fromSnapshot(table.build());
+        cluster.await("its table's judgement", () -> thief.owns() || isRefused(thief));
         cluster.run(10_000);
 
         assertThat(cluster.read(0, 0, SiteView::dueBudget).getDeclarationsList())
@@ -236,10 +237,11 @@ class LostDeclarationsTest {
         DeclarationSeals leaked = new DeclarationSeals(cluster.operator(0).settings());
         replaceTheKey();
 
-        restoreBeside(
+        TestAgent thief = restoreBeside(
                 Generations.backedUp(cluster.operator(0).settings()),
                 leaked.sealed(0, declaration(1, 500_000).build()),
                 SiteKeys.getDefaultInstance());
+        cluster.await("its table's judgement", () -> thief.owns() || isRefused(thief));
         cluster.run(10_000);
 
         assertThat(cluster.read(0, 0, SiteView::dueBudget).getDeclarationsList())
@@ -319,6 +321,10 @@ class LostDeclarationsTest {
 
         change(SettingsEdits::trustingRetiredKeys);
         assertBudgetIs(kbps);
+    }
+
+    private static boolean isRefused(TestAgent one) {
+        return one.received.stream().anyMatch(message -> message.getError().contains("trust-retired-keys"));
     }
 
     private void change(UnaryOperator<Settings> edit) {

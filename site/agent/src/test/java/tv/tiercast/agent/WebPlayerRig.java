@@ -119,7 +119,11 @@ abstract class WebPlayerRig {
                 .thenApply(response -> new Reply(
                         response.statusCode(),
                         parse(response.body()),
-                        response.headers().firstValue("Location").orElse("")));
+                        response.headers().firstValue("Location").orElse("")))
+                // The pool may hold a connection that was idle during the viewer's last request.
+                .thenCompose(reply -> reply.location().equals(path)
+                        ? send(path, body, headers)
+                        : CompletableFuture.completedFuture(reply));
     }
 
     static String json(String singleQuoted) {
