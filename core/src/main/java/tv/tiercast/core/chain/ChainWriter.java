@@ -2,6 +2,8 @@ package tv.tiercast.core.chain;
 
 import static java.util.Objects.requireNonNull;
 
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.core.ledger.RecentRefusals;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,7 @@ final class ChainWriter implements Tenure {
         this.installer = new TailInstaller(parts, appender, chain, room);
         this.owesRecord = parts.copy().staysDoubted();
         appender.onDelivered(opened.version());
+        appender.onAnswersWaiting();
     }
 
     @Override
@@ -103,8 +106,8 @@ final class ChainWriter implements Tenure {
         return Outcome.GOES_ON;
     }
 
-    /** The site time at which the planner may have something to say by itself. */
-    long dueAtMs() {
+    @Override
+    public long dueAtMs() {
         long dueMs = hasWorkAtMs();
         return dueMs > world.nowMs() || mayPlan() ? dueMs : Long.MAX_VALUE;
     }
@@ -287,7 +290,20 @@ final class ChainWriter implements Tenure {
         return budget.equals(chain.end().budget()) ? null : budget;
     }
 
+    /** A request that an opening has withdrawn may be admitted after all, but not refused. */
+    private void keepWithdrawals(SiteRecord.Builder record) {
+        for (int i = 0; i < record.getRefusalsCount(); i++) {
+            Refusal refusal = record.getRefusals(i);
+            Refusal earlier = chain.end().refusals().of(refusal.getViewer(), refusal.getRequestKey());
+            if (earlier != null && RecentRefusals.isWithdrawal(earlier)) {
+                record.setRefusals(i, earlier);
+                planner.onRecordAltered();
+            }
+        }
+    }
+
     private void write(SiteRecord.Builder record, long parent) {
+        keepWithdrawals(record);
         ChainStep step = Steps.of(record.setSite(chain.base().site())
                 .setVersion(appender.nextVersion())
                 .setParent(parent)

@@ -21,37 +21,56 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.ledger.TicketTerm;
 import tv.tiercast.protocol.site.UnheardCut;
 
-/**
- * The ledger with which a new owner starts. It keeps every request that a viewer may have been answered for, and raises
- * nobody above a tier that it surely had.
- */
+/** The ledger with which a new owner starts: what was surely delivered, and what viewers may have heard beyond that. */
 final class Opening {
-    /** Has the members, their requests and the holds. */
+    /** Has the holds, the leaves and the refusals. */
     private final Ledger newest;
 
-    /** The newest that was surely delivered. */
-    private final Ledger sure;
-
-    /** The table beneath a standby's fallback, if that fallback is the sure ledger. */
-    private final @Nullable Ledger beforeFallback;
-
+    private final RecordsInDoubt doubted;
+    private final UnheardCut standbysCut;
     private final @Nullable Ledger logged;
 
     /**
-     * @param table as the forwarder has it after the fence, or a newer copy
-     * @param delivered the same under its fallback, if one stands
+     * @param copy has the table that the forwarder has after the fence, or a newer one
      * @param stored null if the grant came without it
      * @param alone whether the table {@link TableCopy#isWholeUnder is whole}
      */
-    Opening(Ledger table, Ledger delivered, @Nullable Chain stored, boolean alone) {
-        Chain log = alone ? null : stored;
+    Opening(TableCopy copy, @Nullable Chain stored, boolean alone, SiteWorld world) {
+        Ledger table = copy.table();
+        Ledger delivered = copy.delivered();
+        Ledger unconfirmed = copy.unconfirmed();
+        Ledger sure = delivered;
         logged = stored == null ? null : stored.end();
-        newest = log != null && isLater(log.end(), table) ? log.end() : delivered;
-        // Release 0.5.0 named no revision, and its log does not say what was delivered.
-        boolean logIsSurer =
-                log != null && isLater(log.base(), table) && log.base().budget().getRevision() > 0;
-        sure = log != null && logIsSurer ? log.base() : delivered;
-        beforeFallback = !logIsSurer && delivered.version() > table.version() ? table : null;
+        if (!alone && stored != null && isLater(stored.end(), table)) {
+            Ledger known = knownDelivered(stored, delivered, world);
+            boolean logIsSurer = isLater(known, table);
+            sure = logIsSurer ? known : delivered;
+            newest = known.version() == stored.end().version() ? known : stored.end();
+            doubted = new RecordsInDoubt(sure, (logIsSurer ? known : table).version(), newest, world::heldNumber);
+        } else if (unconfirmed != null && world.surroundings().witnessMissing()) {
+            newest = unconfirmed; // a standby may have told of it
+            doubted = new RecordsInDoubt(sure, table.version(), newest, world::heldNumber);
+        } else {
+            newest = delivered;
+            doubted = RecordsInDoubt.untold(delivered, unconfirmed == null ? delivered : unconfirmed);
+        }
+        standbysCut = sure.equals(delivered) && delivered.version() > table.version()
+                ? table.uplink().setCutKbps(delivered.budgetKbps()).build()
+                : UnheardCut.getDefaultInstance();
+    }
+
+    /** The log's base, or a later step whose number a viewer holds. */
+    private static Ledger knownDelivered(Chain log, Ledger delivered, SiteWorld world) {
+        long version = log.base().version();
+        for (int slot = 0; slot < log.end().size(); slot++) {
+            long held = world.heldNumber(log.end().viewer(slot));
+            if (held > Math.max(version, delivered.version()) && log.countThrough(held) > 0) {
+                version = held;
+            }
+        }
+        Ledger known = log.at(version);
+        // Releases up to 0.6.0 named no revision. They answered from their log, which does not say what was delivered.
+        return known.budget().getRevision() > 0 ? known : known.amendedBy(RecordsInDoubt.lowerings(delivered, known));
     }
 
     /** Versions order only one history. A log that was restored counts on by itself, but under no later owner. */
@@ -65,9 +84,14 @@ final class Opening {
         return catalog.version() >= newest.configVersion();
     }
 
-    /** Whether it may hold requests that the forwarder has never delivered. */
+    /** Whether it may hold moves that the forwarder has never delivered. */
     boolean restsOnLog() {
         return newest.equals(logged);
+    }
+
+    /** Whether a word from a viewer could still change it. */
+    boolean awaitsViewers() {
+        return doubted.guesses();
     }
 
     /** These two are from before it is fitted. */
@@ -76,7 +100,7 @@ final class Opening {
     }
 
     long loadKbps() {
-        return newest.amendedBy(lowerings()).loadKbps();
+        return newest.amendedBy(doubted.undoing()).loadKbps();
     }
 
     /** Fits it without measurements, and gives every viewer this version as its number. */
@@ -91,12 +115,10 @@ final class Opening {
         owned.apply(Steps.skipping(owned.site(), owned.version() + 1).toBuilder()
                 .setOwner(owner)
                 .addAllRenewals(lostTerms())
+                .addAllRefusals(doubted.withdrawals())
                 .setWallMs(wallMs)
                 .build());
-        Ledger opened = owned.amendedBy(lowerings());
-        UnheardCut standbysCut = beforeFallback == null
-                ? UnheardCut.getDefaultInstance()
-                : beforeFallback.uplink().setCutKbps(sure.budgetKbps()).build();
+        Ledger opened = owned.amendedBy(doubted.undoing());
         SiteRecord.Builder fitted = new SitePlanner()
                 .plan(
                         opened,
@@ -137,25 +159,5 @@ final class Opening {
                         && whole.getPriorityValue() != 0
                         && kept.getIssuedUs() == whole.getIssuedUs()
                         && kept.getExpiresS() == whole.getExpiresS();
-    }
-
-    /** Puts each viewer that has the same channel in both ledgers on the lower of its tiers. */
-    private List<Change> lowerings() {
-        List<Change> changes = new ArrayList<>();
-        for (int slot = 0; slot < newest.size(); slot++) {
-            int was = sure.slotOf(newest, slot);
-            if (was != Ledger.NONE && sure.channel(was) == newest.channel(slot) && sure.kbps(was) < newest.kbps(slot)) {
-                changes.add(Change.newBuilder()
-                        .setViewer(sure.viewer(was))
-                        .setChannel(sure.channel(was))
-                        .setKbps(sure.kbps(was))
-                        .setAddress(sure.address(was))
-                        .setSource(sure.source(was))
-                        .setReason(sure.reason(was))
-                        .setRationed(sure.isRationed(was))
-                        .build());
-            }
-        }
-        return changes;
     }
 }

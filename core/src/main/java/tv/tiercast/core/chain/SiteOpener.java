@@ -12,6 +12,11 @@ import tv.tiercast.protocol.ledger.SiteSnapshot;
 
 /** Opens a site under a grant: it fences the forwarder, reads its table, stores an {@link Opening}, and installs that. */
 final class SiteOpener implements Tenure {
+    /** A viewer reports every second, and may first have to say Hello. */
+    static final long LISTENS_MS = 1_500;
+
+    private static final long LOOKS_EVERY_MS = 20;
+
     /** An opening that has been sent to the controllers, and the table that it was made from. */
     private record Proposal(
             SiteSnapshot snapshot, Ledger ledger, long uncutLoadKbps, long tableNumber, boolean restsOnLog) {}
@@ -20,6 +25,8 @@ final class SiteOpener implements Tenure {
     private final Appender appender;
     private final long endEpoch;
     private final @Nullable Chain log;
+    private final long listensUntilMs;
+    private long looksAtMs = Long.MIN_VALUE;
     private @Nullable Proposal proposal;
     private boolean installing;
     private @Nullable ChainWriter writer;
@@ -30,6 +37,7 @@ final class SiteOpener implements Tenure {
         this.appender = new Appender(parts.world(), parts.limits(), grant.getOwner(), grant.getFirstVersion());
         this.endEpoch = grant.getEndEpoch();
         this.log = grant.hasChain() ? Chain.of(grant.getChain()) : null;
+        this.listensUntilMs = parts.world().nowMs() + LISTENS_MS;
         parts.copy().fence(grant.getOwner().getEpoch());
     }
 
@@ -50,6 +58,11 @@ final class SiteOpener implements Tenure {
     }
 
     @Override
+    public long dueAtMs() {
+        return looksAtMs > parts.world().nowMs() ? looksAtMs : Long.MAX_VALUE;
+    }
+
+    @Override
     public Outcome advance() {
         TableCopy copy = parts.copy();
         if (outcome != Outcome.GOES_ON || installing || !copy.isRead()) {
@@ -64,11 +77,17 @@ final class SiteOpener implements Tenure {
         }
         if (proposal == null || isOutdated(proposal)) {
             // One opening is under way at a time, so that a reading which wobbles cannot flood a shrunken link.
-            if (appender.wasAnswered() && parts.world().hasTimeToPlan()) {
+            long nowMs = parts.world().nowMs();
+            if (appender.wasAnswered() && nowMs >= looksAtMs && parts.world().hasTimeToPlan()) {
+                Opening opening = new Opening(copy, log, alone, parts.world());
+                if (opening.awaitsViewers() && nowMs < listensUntilMs) {
+                    looksAtMs = nowMs + LOOKS_EVERY_MS;
+                    return outcome;
+                }
                 if (alone) {
                     copy.onOpeningAlone();
                 }
-                propose(new Opening(copy.table(), copy.delivered(), log, alone));
+                propose(opening);
             }
         } else if (appender.storedVersion() >= proposal.ledger.version()
                 && parts.limits().mayDeliver(proposal.uncutLoadKbps > proposal.ledger.budgetKbps())) {

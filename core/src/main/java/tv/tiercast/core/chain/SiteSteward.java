@@ -164,6 +164,11 @@ public final class SiteSteward {
         return copy.isSaved() ? copy.delivered() : null;
     }
 
+    /** Requests up to this version may be answered as admitted, since every later opening keeps them. It is 0 except for an owner. */
+    public long admittedVersion() {
+        return tenure instanceof ChainWriter writer ? writer.appender().baseVersion() : 0;
+    }
+
     /** The owner's delivered and planned ledgers; null unless it owns the site. */
     public @Nullable Chain chain() {
         return tenure instanceof ChainWriter writer ? writer.chain() : null;
@@ -307,8 +312,7 @@ public final class SiteSteward {
         if (tenure == null) {
             return claimant == null ? Long.MAX_VALUE : claimDueMs();
         }
-        long dueMs = tenure.appender().dueAtMs();
-        return tenure instanceof ChainWriter writer ? Math.min(dueMs, writer.dueAtMs()) : dueMs;
+        return Math.min(tenure.appender().dueAtMs(), tenure.dueAtMs());
     }
 
     /** Another agent's install. If it has changed an owner's table, the owner no longer knows what viewers hold. */
@@ -329,7 +333,7 @@ public final class SiteSteward {
         if (ended instanceof ChainWriter writer) {
             plannedSeq = plannedSeq();
             beforeEarlierCut = versionBeforeUnstoredCut();
-            copy.resume(writer.chain().base(), writer.sentVersion());
+            copy.resume(writer.chain().base(), writer.chain().at(writer.sentVersion()));
         }
         knownVersion = ended.appender().nextVersion();
         tenure = null;

@@ -59,6 +59,9 @@ public interface SiteWorld {
     /** The requests with a higher {@code seq}, in order. One stays until a delivered record has settled it. */
     List<SiteRequest> requestsAfter(long seq);
 
+    /** The highest assignment number that the viewer has said it holds since {@link #onGranted}; 0 if it has not said. */
+    long heldNumber(long viewer);
+
     /** False once the site's turn on its lane is over. */
     boolean hasTimeToPlan();
 
@@ -114,10 +117,10 @@ public interface SiteWorld {
     /** A record was stored too late for its measurements, so the next should rest on younger ones. */
     void onExpired();
 
-    /** The site is open, and this ledger settles every earlier request: one that it does not show had no effect. */
+    /** The site is open, and this ledger settles every earlier request: one that it does not show is not in effect. */
     void onOpened(Ledger opened);
 
-    /** The forwarder has confirmed these records, so the requests that they settle may be answered. */
+    /** The forwarder has confirmed these records, so their leaves and refusals may be answered. */
     void onDelivered(List<SiteRecord> records);
 
     /**

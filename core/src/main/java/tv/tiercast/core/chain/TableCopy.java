@@ -62,6 +62,7 @@ final class TableCopy {
     private long ownVersion = -1;
 
     private long confirmedVersion;
+    private @Nullable Ledger unconfirmed;
 
     TableCopy(int site, ForwarderCalls calls, SiteLimits limits) {
         this.calls = calls;
@@ -126,6 +127,12 @@ final class TableCopy {
         return confirmedVersion;
     }
 
+    /** What this agent last sent as the owner, if a restarted forwarder lacks that but may have delivered it. */
+    @Nullable
+    Ledger unconfirmed() {
+        return unconfirmed != null && !unbroken && unconfirmed.version() > table.version() ? unconfirmed : null;
+    }
+
     /** The epoch of the table's owner if {@link #isWholeUnder} that, or else 0. */
     long wholeEpoch() {
         long epoch = table.owner().getEpoch();
@@ -183,12 +190,13 @@ final class TableCopy {
     }
 
     /** Takes the ledger back from an owner that has ended. */
-    void resume(Ledger delivered, long sentVersion) {
+    void resume(Ledger delivered, Ledger sent) {
         table = delivered;
         fallback = null;
         lacking = false;
         confirmedVersion = delivered.version();
-        ownVersion = sentVersion;
+        ownVersion = sent.version();
+        unconfirmed = sent.version() > delivered.version() ? sent : null;
         wasWhole = true;
         answeredEpochs.clear();
         answeredEpochs.add(delivered.owner().getEpoch());

@@ -19,6 +19,9 @@ sealed interface Tenure permits SiteOpener, ChainWriter {
 
     Appender appender();
 
+    /** The site time at which it may have work without any news, apart from its appender's. */
+    long dueAtMs();
+
     /** Does all that is due, but leaves the appender to be flushed. */
     Outcome advance();
 }

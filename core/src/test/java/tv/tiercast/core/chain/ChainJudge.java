@@ -1,5 +1,6 @@
 package tv.tiercast.core.chain;
 
+import tv.tiercast.protocol.ledger.Reason;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -65,12 +66,17 @@ final class ChainJudge {
     /** Voided versions at which a forwarder of 0.5.0 has stood, each with the version before it. */
     private final Map<Long, Long> skipped = new HashMap<>();
 
+    // For each opening, the log's end and the viewers' numbers when it was made.
+    private final Map<Long, Ledger> loggedBefore = new HashMap<>();
+    private final Map<Long, List<Long>> heardBefore = new HashMap<>();
+
     private final Set<Long> stored = new HashSet<>();
     private final Set<Long> delivered = new HashSet<>();
     private final Set<Long> durable = new HashSet<>();
     private final Set<Contents> fallbacks = new HashSet<>();
     private final IdentityHashMap<Install, Long> sentUnder = new IdentityHashMap<>();
     private final Set<Long> refused = new HashSet<>();
+    private final Set<Long> carriedOut = new HashSet<>();
     private final Set<Long> savedRevisions = new HashSet<>();
     private long inForceRevision;
     private long inForceKbps = Long.MAX_VALUE;
@@ -89,6 +95,12 @@ final class ChainJudge {
         for (ChainStep step : append.getStepsList()) {
             ChainStep earlier = written.putIfAbsent(Steps.versionOf(step), step);
             require(earlier == null || earlier.equals(step), "a version was used twice", Steps.versionOf(step));
+            if (earlier == null && step.hasOpening()) {
+                loggedBefore.put(Steps.versionOf(step), new Ledger(site.shard.end()));
+                heardBefore.put(
+                        Steps.versionOf(step),
+                        site.viewers.stream().map(viewer -> viewer.number).toList());
+            }
         }
     }
 
@@ -221,6 +233,7 @@ final class ChainJudge {
     void onAnswered(Request request, boolean admitted) {
         count(admitted ? Case.ADMISSION : Case.REFUSAL, true);
         if (!admitted) {
+            require(!carriedOut.contains(request.key), "a delivered request was refused", request.viewer);
             refused.add(request.key);
         }
     }
@@ -282,6 +295,9 @@ final class ChainJudge {
             int slot = after.slotOf(viewer.id);
             long key = slot == Ledger.NONE ? after.departures().keyOf(viewer.id) : after.requestKey(slot);
             require(!refused.contains(key), "a refused request took effect", viewer);
+            if (slot != Ledger.NONE) {
+                carriedOut.add(key);
+            }
             boolean kept = viewer.admitted == null
                     || key >= viewer.admitted.key
                     || (slot == Ledger.NONE && viewer.admitted.channel == 0);
@@ -299,10 +315,35 @@ final class ChainJudge {
             Place was = earlier.get(viewer);
             boolean sameCatalog = before.configVersion() == after.configVersion();
             if (!lost && sameCatalog && was != null && was.channel == place.channel && was.kbps > 0) {
-                require(place.kbps <= was.kbps, "an opening raised a viewer unmeasured", viewer);
+                require(place.kbps <= was.kbps || isSilent(viewer), "an opening raised a viewer unmeasured", viewer);
             }
         });
+        site.viewers.forEach(viewer -> judgeHeardPlace(viewer, after));
         lost = false;
+    }
+
+    private boolean isSilent(long id) {
+        return site.viewers.stream().anyMatch(viewer -> viewer.id == id && viewer.silent);
+    }
+
+    /** With room for all, an opening takes back nothing that the viewer had heard when it was made. */
+    private void judgeHeardPlace(ModelViewer viewer, Ledger opened) {
+        int slot = opened.slotOf(viewer.id);
+        Ledger logged = loggedBefore.get(opened.version());
+        int was = logged == null ? Ledger.NONE : logged.slotOf(viewer.id);
+        if (slot != Ledger.NONE
+                && was != Ledger.NONE
+                && logged.number(was) == viewer.number
+                && heardBefore.get(opened.version()).contains(viewer.number)
+                && logged.configVersion() == opened.configVersion()
+                && opened.budgetKbps() >= ModelShard.UPLINK_KBPS
+                && opened.reason(slot) != Reason.BUDGET
+                && opened.reason(slot) != Reason.CONSOLIDATION) {
+            require(
+                    opened.channel(slot) == viewer.channel && opened.kbps(slot) >= viewer.kbps,
+                    "an opening took back what was heard",
+                    viewer);
+        }
     }
 
     private void judgeRaises(ModelAgent from, Install install, Ledger before, long acceptedMs) {

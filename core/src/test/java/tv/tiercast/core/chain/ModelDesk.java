@@ -1,5 +1,9 @@
 package tv.tiercast.core.chain;
 
+import tv.tiercast.protocol.ledger.Refusal;
+import tv.tiercast.core.ledger.RecentRefusals;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.core.chain.ModelViewer.Request;
@@ -12,6 +16,7 @@ final class ModelDesk {
 
     private final ModelSite site;
     private final List<Queued> queue = new ArrayList<>();
+    private final Map<Request, Long> firstShownIn = new HashMap<>();
     private long lastSeq;
 
     ModelDesk(ModelSite site) {
@@ -32,6 +37,7 @@ final class ModelDesk {
     /** Viewers ask again, and the new ledger then says what became of their requests. */
     void onOpened() {
         queue.clear();
+        firstShownIn.clear();
     }
 
     void onDelivered(Ledger delivered) {
@@ -45,15 +51,20 @@ final class ModelDesk {
         int slot = delivered.slotOf(viewer.id);
         Queued queued =
                 queue.stream().filter(one -> one.request == request).findFirst().orElse(null);
+        Refusal refusal = delivered.refusals().of(viewer.id, request.key);
         if (request.epoch > epoch) {
             return;
         }
         if (slot != Ledger.NONE
                 ? delivered.requestKey(slot) == request.key
                 : delivered.departures().keyOf(viewer.id) == request.key) {
-            viewer.hear(delivered);
-            site.answer(request, true);
-        } else if (delivered.refusals().of(viewer.id, request.key) != null) {
+            if (slot == Ledger.NONE || agent.steward.admittedVersion() >= firstShownIn.merge(request, delivered.version(), Math::min)) {
+                viewer.hear(delivered);
+                site.answer(request, true);
+            }
+        } else if (RecentRefusals.isWithdrawal(refusal)) {
+            site.withdraw(request);
+        } else if (refusal != null) {
             site.answer(request, false);
         } else if (agent.surroundings().cutOff() && (queued == null || agent.mayRefuse(queued.message.getSeq()))) {
             queue.remove(queued);

@@ -74,14 +74,14 @@ class OpeningTest extends ScriptedChain {
     }
 
     @Test
-    void theLowerTiersOfTwoLedgersAreFittedToTheGroupsAllowed() {
+    void theTiersOfTwoLedgersAreFittedToTheGroupsAllowed() {
         site.configure(network -> network.getPolicyBuilder().setMaxGroups(1));
         lowerLink(tv, 800);
+        watch(newcomer, 1);
         owner.toForwarder.hold(true);
         tv.link = ModelSite.FAST;
-        await(() -> kbpsIn(shard.end(), tv) == GOAL_KBPS);
-        Request join = site.ask(newcomer, 1);
-        await(() -> holds(shard.end(), join));
+        await(() -> kbpsIn(shard.end(), tv) == GOAL_KBPS && kbpsIn(shard.end(), newcomer) == GOAL_KBPS);
+        newcomer.silent = true;
 
         await(startAllAgain(forwarder.ownDisk())::owns);
 
@@ -103,7 +103,7 @@ class OpeningTest extends ScriptedChain {
         successor.kill();
         startAllAgain(forwarder.ownDisk());
 
-        await(() -> newcomer.admitted == join);
+        await(() -> newcomer.withdrawn == join && newcomer.admitted != null);
     }
 
     @Test
@@ -167,45 +167,53 @@ class OpeningTest extends ScriptedChain {
         await(() -> critical.refused == join);
     }
 
-    /** A limit: the log and the disk are the same in both histories, and in one the viewer has been admitted. */
     @ParameterizedTest
-    @CsvSource({"false", "true"})
-    void ifTheForwarderHasRestartedTooItCountsAsAdmittedBeforeTheCut(boolean answered) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void norAfterTheForwardersRestartEvenIfALostDiskHadDeliveredIt(boolean delivered, boolean changesChannel) {
         ModelViewer critical = site.addViewer("tv", Priority.CRITICAL);
+        if (changesChannel) {
+            watch(critical, 1);
+        }
         int disk = forwarder.ownDisk();
-        Request join = site.ask(critical, 2);
-        await(() -> holds(shard.end(), join));
-        KeptSite log = shard.keeper.toMessage();
-        owner.sendsToControllers = false;
-        await(() -> !answered || critical.admitted == join);
+        Request request = site.ask(critical, 2);
+        await(() -> holds(delivered ? forwarder.table : shard.end(), request));
         owner.kill();
         site.readLink(LOWEST_KBPS);
-        assertThat(holds(forwarder.table, join)).isEqualTo(answered);
-        assertThat(shard.keeper.toMessage()).isEqualTo(log);
 
         await(startAllAgain(disk)::owns);
 
-        assertThat(deliveredKbps(critical)).isEqualTo(LOWEST_KBPS);
-        await(() -> critical.admitted == join && tv.kbps == 0);
-        if (!answered) {
-            OpenBug.breaks(
-                    "A stored join that nobody has heard of is carried out, and parks a viewer.",
-                    () -> assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS));
-        }
-        site.readLink(ModelShard.UPLINK_KBPS);
-        await(() -> tv.kbps > 0 && tv.kbps == deliveredKbps(tv));
+        assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS);
+        await(() -> critical.withdrawn == request && critical.refused != null);
+        assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS);
     }
 
     @Test
-    void butIsNotDeliveredAboveALinkThatKeepsShrinking() {
-        storeUnheard(newcomer, 2);
+    void nobodyIsAdmittedUntilTheControllersKnowOfTheDelivery() {
+        Request join = site.ask(newcomer, 2);
+        await(() -> holds(shard.end(), join));
+        owner.sendsToControllers = false;
+        run(1_000);
+        assertThat(holds(forwarder.table, join)).isTrue();
+        assertThat(newcomer.pending).isSameAs(join);
+
+        owner.sendsToControllers = true;
+
+        await(() -> newcomer.admitted == join);
+        assertThat(holds(shard.base(), join)).isTrue();
+    }
+
+    @Test
+    void aSilentViewersChannelChangeIsNotDeliveredAboveALinkThatKeepsShrinking() {
+        watch(newcomer, 1);
+        Request change = storeUnheard(newcomer, 2);
+        newcomer.silent = true;
         owner.kill();
         site.readLink(5_000);
         ModelAgent successor = startAllAgain(forwarder.ownDisk());
         await(() -> shard.end().owner().getEpoch() == 2);
         site.readLink(2_000);
 
-        await(() -> forwarder.table.contains(newcomer.id));
+        await(() -> holds(forwarder.table, change));
 
         assertThat(forwarder.table.loadKbps()).isLessThanOrEqualTo(2_000);
         run(1_000);
@@ -223,29 +231,48 @@ class OpeningTest extends ScriptedChain {
         assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
     }
 
-    /** A limit, since the same disk may be an old one that lacks a cut which the viewer has heard. */
+    @Test
+    void norDoesItIfTheForwarderHasRestartedToo() {
+        storeACutThatEnds();
+
+        await(startAllAgain(forwarder.ownDisk())::owns);
+
+        assertThat(deliveredKbps(tv)).isEqualTo(tv.kbps).isEqualTo(GOAL_KBPS);
+    }
+
     @ParameterizedTest
     @CsvSource({"false", "true"})
-    void ifTheForwarderHasRestartedTooItStandsUntilTheViewerIsMeasured(boolean heard) {
+    void aStoredCutThatWasHeardOutlastsTheDiskUntilItsViewerIsMeasured(boolean silent) {
         int disk = forwarder.ownDisk();
-        if (heard) {
-            site.readLink(5_000);
-            await(() -> tv.kbps == 4_500 && kbpsIn(shard.end(), tv) == 4_500);
-            owner.kill();
-            site.readLink(ModelShard.UPLINK_KBPS);
-        } else {
-            storeACutThatEnds();
-        }
+        site.readLink(5_000);
+        await(() -> tv.kbps == 4_500);
+        owner.sendsToControllers = false;
+        await(() -> kbpsIn(shard.end(), tv) == 4_500);
+        owner.kill();
+        tv.silent = silent;
+        site.readLink(ModelShard.UPLINK_KBPS);
 
         await(startAllAgain(disk)::owns);
 
         assertThat(deliveredKbps(tv)).isEqualTo(tv.kbps).isEqualTo(4_500);
-        if (!heard) {
-            OpenBug.breaks(
-                    "A stored cut that has ended, and was never delivered, is carried out.",
-                    () -> assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS));
-        }
         await(() -> tv.kbps == GOAL_KBPS && deliveredKbps(tv) == GOAL_KBPS);
+    }
+
+    /** The log and the disk are those of the last test, in which the silent viewer listens to the lower group. */
+    @Test
+    void onlyAViewerThatSaysNothingKeepsAMoveThatWasNeverDelivered() {
+        watch(newcomer, 1);
+        run(1_000);
+        storeACutThatEnds();
+        newcomer.silent = true;
+
+        await(startAllAgain(forwarder.ownDisk())::owns);
+
+        assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
+        assertThat(deliveredKbps(newcomer)).isEqualTo(4_500);
+        OpenBug.breaks(
+                "A silent viewer's stored move is carried out, though it was never delivered.",
+                () -> assertThat(deliveredKbps(newcomer)).isEqualTo(GOAL_KBPS));
     }
 
     private void storeACutThatEnds() {
@@ -258,32 +285,36 @@ class OpeningTest extends ScriptedChain {
         owner.kill();
     }
 
-    @Test
-    void aRaiseOutlastsTheTableAndAllAgents() {
-        loseAllAfterARaise(Appender.REPORT_MS + 2 * site.tripMs);
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "210, false", "210, true"})
+    void aRaiseThatWasHeardOutlastsTheTableAndAllAgents(long afterMs, boolean silent) {
+        lowerLink(tv, 800);
+        tv.link = ModelSite.FAST;
+        await(() -> tv.kbps == GOAL_KBPS);
+        tv.silent = silent;
+        run(afterMs);
+
+        await(startAllAgain(0)::owns);
 
         assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
     }
 
-    /** A limit: the log is that of {@link #aRaiseInTheLogIsNotDeliveredUnmeasured}. */
-    @Test
-    void oneOfTheirLastMomentIsTakenBackUnderANewNumberUntilTheViewerIsMeasured() {
-        loseAllAfterARaise(0);
-
-        assertThat(deliveredKbps(tv)).isEqualTo(tv.kbps).isEqualTo(800);
-        OpenBug.breaks(
-                "A raise whose report was lost with the table and the agents is taken back by the opening.",
-                () -> assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS));
-        await(() -> tv.kbps == GOAL_KBPS && deliveredKbps(tv) == GOAL_KBPS);
-    }
-
-    private void loseAllAfterARaise(long afterMs) {
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void soDoesOneThatOnlyALostStandbyHadToldOf(boolean silent) {
+        ModelAgent standby = standby();
         lowerLink(tv, 800);
+        owner.forwarderEvents.hold(true);
         tv.link = ModelSite.FAST;
         await(() -> tv.kbps == GOAL_KBPS);
-        run(afterMs);
+        tv.silent = silent;
+        standby.kill();
 
-        await(startAllAgain(0)::owns);
+        forwarder.restart(0);
+        owner.forwarderEvents.hold(false);
+        await(() -> owner.openings == 2);
+
+        assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
     }
 
     @Test
@@ -446,7 +477,8 @@ class OpeningTest extends ScriptedChain {
         owner.toForwarder.hold(false);
         await(() -> joiner.pending == null);
 
-        assertThat(joiner.refused).isSameAs(join);
+        assertThat(joiner.withdrawn).isSameAs(join);
+        assertThat(joiner.refused).isNotNull();
         assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS);
     }
 
@@ -480,21 +512,8 @@ class OpeningTest extends ScriptedChain {
         assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
     }
 
-    @ParameterizedTest
-    @CsvSource({"false", "true"})
-    void aJoinThatAnOldDiskLostBeforeItWasConfirmedIsPlannedAgainOrRefusedForGood(boolean refused) {
-        site.refusesEarlierRequests = refused;
-        Request join = joinThatAnOldDiskLosesUnconfirmed();
-
-        assertThat(refused ? newcomer.refused : newcomer.admitted).isSameAs(join);
-        assertThat(holds(forwarder.table, join)).isEqualTo(!refused);
-        await(startAllAgain(0)::owns);
-        assertThat(holds(forwarder.table, join)).as("from the log alone").isEqualTo(!refused);
-    }
-
-    /** A limit: to the owner this is {@link #aJoinThatItsOwnerNeverAnsweredIsJudgedAgainAfterTheForwardersRestart}. */
     @Test
-    void itIsRefusedOnlyIfItNoLongerFitsAndThenHarmsNobody() {
+    void aJoinThatAnOldDiskLostBeforeItWasConfirmedIsNotRefusedAndHarmsNobody() {
         int oldDisk = forwarder.ownDisk();
         owner.forwarderEvents.hold(true);
         Request join = site.ask(newcomer, 2);
@@ -505,34 +524,30 @@ class OpeningTest extends ScriptedChain {
         forwarder.restart(oldDisk);
         site.readLink(LOWEST_KBPS);
         owner.forwarderEvents.hold(false);
-        await(() -> newcomer.refused == join && neighbour.admitted == fitting);
+        await(() -> newcomer.refused != null && neighbour.admitted != null);
 
+        assertThat(newcomer.withdrawn).isSameAs(join).isNotSameAs(newcomer.refused);
         assertThat(newcomer.number).as("it has heard no assignment").isZero();
         assertThat(holds(forwarder.table, join)).isFalse();
         assertThat(deliveredKbps(tv)).isEqualTo(LOWEST_KBPS);
     }
 
     @Test
-    void aJoinThatWasDeliveredIsNotRefusedAfterwards() {
+    void norDoesALaterAgentRefuseIt() {
         site.refusesEarlierRequests = true;
-        Request join = joinThatAnOldDiskLosesUnconfirmed();
-
-        OpenBug.breaks(
-                "The opening cannot know of the delivery, so the refusal comes after an effect.",
-                () -> assertThat(newcomer.refused).isNotSameAs(join));
-    }
-
-    private Request joinThatAnOldDiskLosesUnconfirmed() {
         int oldDisk = forwarder.ownDisk();
         owner.forwarderEvents.hold(true);
         Request join = site.ask(newcomer, 2);
         await(() -> holds(forwarder.table, join));
-
+        newcomer.pending = null;
         forwarder.restart(oldDisk);
         owner.forwarderEvents.hold(false);
+        await(() -> owner.openings == 2);
 
-        await(() -> newcomer.pending == null);
-        return join;
+        await(startAllAgain(0)::owns);
+        newcomer.pending = join;
+
+        await(() -> newcomer.withdrawn == join);
     }
 
     @Test

@@ -48,7 +48,7 @@ class VoidingTest extends ScriptedChain {
     }
 
     @Test
-    void aVoidedRequestStaysPendingSinceASuccessorMayCarryItOut() {
+    void aVoidedRequestStaysPendingUntilAStoredStepSettlesIt() {
         Request join = storeUnheard(newcomer, 2);
         owner.reachControllers(false);
         run(ChainWriter.SILENCE_MS);
@@ -59,7 +59,7 @@ class VoidingTest extends ScriptedChain {
 
         startAllAgain(forwarder.ownDisk());
 
-        await(() -> newcomer.admitted == join);
+        await(() -> newcomer.withdrawn == join && newcomer.admitted != null);
     }
 
     @Test

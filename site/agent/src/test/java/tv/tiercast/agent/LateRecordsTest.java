@@ -89,6 +89,8 @@ class LateRecordsTest extends SiteThatPlans {
         rig.agent.restart();
         if (forwarderRestarts) {
             rig.forwarder.restart();
+            viewer.bandwidthKbps = JOIN_KBPS * 3 / 2;
+            viewer.reporting = true; // only it can now show that it has not heard of the raise
         }
         rig.run(5_000);
 
@@ -206,7 +208,8 @@ class LateRecordsTest extends SiteThatPlans {
         rig.run(1_000);
         viewer.ask(6);
 
-        assertThat(viewer.outcome(limitMs).getOutcome()).isEqualTo(ADMITTED);
+        rig.await("the new channel", limitMs, () -> viewer.assignment.getChannel() == 6);
+        assertThat(viewer.outcome(controllers.commitMs + 20).getOutcome()).isEqualTo(ADMITTED);
         assertThat(controllers.log)
                 .filteredOn(record -> record.getVersion() == viewer.assignment.getNumber())
                 .singleElement()

@@ -109,6 +109,11 @@ final class StewardsWorld implements SiteWorld {
     }
 
     @Override
+    public long heldNumber(long viewer) {
+        return site.reception().heldNumbers().of(viewer);
+    }
+
+    @Override
     public boolean hasTimeToPlan() {
         return records.isInTurn() && !awaitsSurvey() && lane.turns().take(site.id);
     }
@@ -200,6 +205,7 @@ final class StewardsWorld implements SiteWorld {
     @Override
     public void onGranted(Owner owner) {
         site.onGranted(owner);
+        site.reception().heldNumbers().listen();
     }
 
     @Override

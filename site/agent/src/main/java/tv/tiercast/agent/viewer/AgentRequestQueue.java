@@ -1,5 +1,7 @@
 package tv.tiercast.agent.viewer;
 
+import tv.tiercast.core.ledger.RecentRefusals;
+import java.util.ArrayDeque;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -20,7 +22,8 @@ import tv.tiercast.protocol.viewer.ToViewer;
 
 /**
  * A site's unsettled requests. One that is still <em>waiting</em> can be refused here. Once it is <em>under way</em>,
- * with a sequence number, only an installed record settles it, and until then the viewer hears "pending".
+ * with a sequence number, only an installed record settles it, and until then the viewer hears "pending". An admission also
+ * waits until the controllers know of its delivery, so that an opening can withdraw any that neither they nor the table show.
  */
 final class AgentRequestQueue {
     static final long PENDING_AFTER_MS = 500;
@@ -41,6 +44,7 @@ final class AgentRequestQueue {
     private final LongSupplier sleptUntilMs;
     private final WaitingRequests waiting = new WaitingRequests();
     private final Long2ObjectLinkedOpenHashMap<PendingRequest> underWay = new Long2ObjectLinkedOpenHashMap<>(0);
+    private final ArrayDeque<PendingRequest> delivered = new ArrayDeque<>(0);
     private final List<PendingRequest> inherited = new ArrayList<>();
     private final LateAnswers lateAnswers = new LateAnswers(this::reply);
     /** Those that have begun to wait since the last {@link #advance}. */
@@ -48,6 +52,8 @@ final class AgentRequestQueue {
 
     private @Nullable Reason lastObstacle;
     private long lastSeq;
+    private long openedVersion;
+    private boolean admitsInherited;
     private long pendingCheckMs;
 
     AgentRequestQueue(
@@ -80,7 +86,7 @@ final class AgentRequestQueue {
     }
 
     boolean isIdle() {
-        return !hasUnsent() && underWay.isEmpty() && lateAnswers.isIdle();
+        return !hasUnsent() && underWay.isEmpty() && delivered.isEmpty() && lateAnswers.isIdle();
     }
 
     boolean hasUnsent() {
@@ -125,7 +131,7 @@ final class AgentRequestQueue {
 
     /** The answer to a request made under another clock. If we are still catching up, the final one follows unasked. */
     Answer inherit(PendingRequest ask) {
-        if (site.caughtUp() || !ViewerClock.ofAnOwner(ask.madeUnder)) {
+        if (canJudgeInherited() || !ViewerClock.ofAnOwner(ask.madeUnder)) {
             return verdictOnInherited(ask).build();
         }
         if (ask.session.requests.inherited == null) {
@@ -136,13 +142,17 @@ final class AgentRequestQueue {
         return ask.pending().build();
     }
 
+    private boolean canJudgeInherited() {
+        return site.caughtUp() && admitsInherited;
+    }
+
     /** Starts the requests that can go, refuses those that must be, and keeps the others' viewers informed. */
     void advance(long nowMs) {
         if (!waiting.isEmpty()) {
             disposeOfWaiting(nowMs);
         }
         arrivals.clear();
-        if (!inherited.isEmpty() && site.caughtUp()) {
+        if (!inherited.isEmpty() && canJudgeInherited()) {
             inherited.forEach(first -> answerInherited(first.session, nowMs));
             inherited.clear();
         }
@@ -151,6 +161,7 @@ final class AgentRequestQueue {
             pendingCheckMs = nowMs + PENDING_AFTER_MS / 2;
             waiting.forEach(ask -> tellPendingIfLate(ask, nowMs));
             underWay.values().forEach(ask -> tellPendingIfLate(ask, nowMs));
+            delivered.forEach(ask -> tellPendingIfLate(ask, nowMs));
         }
     }
 
@@ -184,9 +195,24 @@ final class AgentRequestQueue {
         }
     }
 
-    /** An opening counts requests from 0 again. Those that it does not show have had no effect, and are planned anew. */
+    /** The controllers know that this version was delivered. */
+    void admitThrough(long version, long nowMs) {
+        while (!delivered.isEmpty() && delivered.getFirst().deliveredVersion <= version) {
+            PendingRequest ask = delivered.removeFirst();
+            conclude(ask, ask.admitted(), nowMs);
+        }
+        if (!admitsInherited && openedVersion != 0 && version >= openedVersion) {
+            admitsInherited = true;
+            site.wake();
+        }
+    }
+
+    /** An opening counts requests from 0 again. Those that it does not show are not in effect, and are planned anew. */
     void onOpened(Ledger opened, long nowMs) {
-        List<PendingRequest> earlier = List.copyOf(underWay.values());
+        List<PendingRequest> earlier = new ArrayList<>(delivered);
+        earlier.addAll(underWay.values());
+        openedVersion = opened.version();
+        delivered.clear();
         underWay.clear();
         lastSeq = 0;
         for (PendingRequest ask : earlier) {
@@ -195,33 +221,38 @@ final class AgentRequestQueue {
             boolean shown = (ask.isLeave() && !ask.isOurs())
                     ? opened.departures().keyOf(ask.session.viewer) == ask.key()
                     : isCarriedOut(ask, opened);
-            if (shown || opened.refusals().of(ask.session.viewer, ask.key()) != null) {
+            Refusal refusal = opened.refusals().of(ask.session.viewer, ask.key());
+            if (shown || (refusal != null && !RecentRefusals.isWithdrawal(refusal))) {
                 finish(ask, opened, null, nowMs);
             } else {
-                startAgain(ask, nowMs);
+                startAgain(ask, refusal, nowMs);
             }
         }
     }
 
-    private void startAgain(PendingRequest ask, long nowMs) {
+    private void startAgain(PendingRequest ask, @Nullable Refusal withdrawal, long nowMs) {
         Reason lapse = ask.lapse();
         if (lapse == null) {
             start(ask);
         } else {
-            stop(ask);
             ask.seq = 0;
-            settle(ask, ask.refused(lapse), nowMs);
+            conclude(ask, refused(ask, withdrawal, lapse), nowMs);
         }
     }
 
     private void finish(PendingRequest ask, Ledger ledger, @Nullable Refusal refusal, long nowMs) {
-        stop(ask);
-        settle(ask, outcome(ask, ledger, refusal), nowMs);
+        if (!ask.isOurs() && !ask.isLeave() && isCarriedOut(ask, ledger)) {
+            ask.deliveredVersion = ledger.version();
+            delivered.add(ask);
+        } else {
+            conclude(ask, outcome(ask, ledger, refusal), nowMs);
+        }
     }
 
-    private static void stop(PendingRequest ask) {
+    private void conclude(PendingRequest ask, Answer.Builder outcome, long nowMs) {
         ask.session.requests.underWay = null;
         ask.session.onRequest(false);
+        settle(ask, outcome, nowMs);
     }
 
     /** Refuses those of the waiting requests for a channel that fail a test, which it makes in their order. */
@@ -281,8 +312,11 @@ final class AgentRequestQueue {
         waiting.clear();
         arrivals.clear();
         underWay.clear();
+        delivered.clear();
         inherited.clear();
         lastSeq = 0;
+        openedVersion = 0;
+        admitsInherited = false;
     }
 
     /** Only our own clock is worth the wait. After a takeover, a request has waited long enough. */
@@ -327,7 +361,7 @@ final class AgentRequestQueue {
         ask.session.requests.underWay = ask;
         ask.session.onRequest(true);
         ask.seq = ++lastSeq;
-
+        ask.joins = !ask.session.isMember();
         underWay.put(ask.seq, ask);
     }
 
@@ -348,6 +382,9 @@ final class AgentRequestQueue {
     private static Answer.Builder refused(PendingRequest ask, @Nullable Refusal refusal, Reason ifUnknown) {
         if (refusal == null) {
             return ask.refused(ifUnknown);
+        }
+        if (RecentRefusals.isWithdrawal(refusal)) {
+            return ask.pending().setReason(Reason.AGENT_CHANGED);
         }
         return ask.refused(refusal.getReason())
                 .setNeededKbps(refusal.getNeededKbps())

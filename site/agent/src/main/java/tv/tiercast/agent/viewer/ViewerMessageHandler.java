@@ -31,6 +31,7 @@ public final class ViewerMessageHandler {
     private final Keyring keyring;
     private final Standing site;
     private final FlatMessage scratch = new FlatMessage();
+    private final HeldNumbers heldNumbers = new HeldNumbers();
     private long firstVersion;
     private long installedVersion;
     private boolean hadRequests;
@@ -53,6 +54,10 @@ public final class ViewerMessageHandler {
 
     public Keyring keyring() {
         return keyring;
+    }
+
+    public HeldNumbers heldNumbers() {
+        return heldNumbers;
     }
 
     /** The clock id that this viewer should use. */
@@ -239,6 +244,7 @@ public final class ViewerMessageHandler {
             return false;
         }
         noteHeld(session, message.getHeldNumber());
+        heldNumbers.onSaid(session.viewer, message.getHeldNumber());
         undoRacedMove(session, ticket, stampMs, from, nowMs);
         if (message.hasRequest()) {
             onRequest(session, ticket, message, from, nowMs);
@@ -260,6 +266,7 @@ public final class ViewerMessageHandler {
             return false;
         }
         noteHeld(session, report.heldNumber);
+        heldNumbers.onSaid(session.viewer, report.heldNumber);
         undoRacedMove(session, ticket, report.stampMs, from, nowMs);
         if (measure(session, report, nowMs)) {
             locate(session, ticket, report.stampMs, from);
@@ -298,6 +305,7 @@ public final class ViewerMessageHandler {
 
     private void noteHeard(SessionRow row, FlatMessage message, boolean isNew) {
         row.setHeldNumber(Math.max(row.heldNumber(), message.heldNumber));
+        heldNumbers.onSaid(row.viewer(), message.heldNumber);
         if (isNew) {
             row.setNewestMessageMs(Math.max(row.newestMessageMs(), message.stampMs));
             sessions.heardAsUsual(row);

@@ -3,6 +3,7 @@ package tv.tiercast.agent.web;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import tv.tiercast.protocol.ledger.Reason;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import io.netty.channel.Channel;
@@ -120,7 +121,7 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
         if (answer != null && RequestId.of(message.getAnswer()).equals(RequestId.of(answer))) {
             answer = message.getAnswer();
         }
-        if (answer != null && answer.getOutcome() != Answer.Outcome.PENDING) {
+        if (answer != null && (answer.getOutcome() != Answer.Outcome.PENDING || needsNewTune())) {
             conclude();
         }
         concludeIfAssigned();
@@ -215,7 +216,7 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
         HttpResponseStatus status = switch (answer == null ? Answer.Outcome.ADMITTED : answer.getOutcome()) {
             case ADMITTED -> HttpResponseStatus.OK;
             case REFUSED -> HttpResponseStatus.CONFLICT;
-            default -> HttpResponseStatus.ACCEPTED;
+            default -> needsNewTune() ? HttpResponseStatus.CONFLICT : HttpResponseStatus.ACCEPTED;
         };
         if (unmeasured != null) {
             // Not by its status: dash.js sends an event that got any error again with each later one, for ever.
@@ -226,6 +227,11 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
         }
         keepsConnection = keepsConnection && !precedesSilence();
         finish(Responses.json(status, body));
+    }
+
+    /** Nobody will ever know this tune's outcome, and after a 202 its player would repeat it for ever. */
+    private boolean needsNewTune() {
+        return answer != null && answer.getReason() == Reason.AGENT_CHANGED && !call.leaves();
     }
 
     /** A player that neither watches nor reports may tune at any time, and that would be dated from this response. */

@@ -2,6 +2,8 @@ package tv.tiercast.checker.priority;
 
 import static tv.tiercast.checker.replay.Promise.PRIORITY;
 
+import tv.tiercast.checker.replay.Place;
+import java.util.Comparator;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.OptionalLong;
@@ -311,6 +313,17 @@ public final class PriorityRule implements PromiseRule {
         return after;
     }
 
+    /** A lost table may take a raise with it that its viewer has not heard of, or any if the controllers have lost it too. */
+    private static int keptKbps(ReplayedViewer viewer, long forgottenUs, long opening) {
+        int heardKbps = viewer.heard().stream()
+                .filter(heard -> heard.number() < opening && forgottenUs != Long.MIN_VALUE)
+                .max(Comparator.comparingLong(Place::number))
+                .filter(heard -> heard.channel() == viewer.committed().channel())
+                .map(heard -> Math.min(heard.kbps(), viewer.place().kbps()))
+                .orElse(0);
+        return Math.max(heardKbps, viewer.lowestKbpsSince(forgottenUs));
+    }
+
     private void checkLowerings(Commit commit, PassedOver after) {
         long forgottenUs =
                 commit.kind() == Commit.Kind.OPENING ? site.forgottenSinceUs(commit.acceptedUs()) : History.NEVER_US;
@@ -326,7 +339,7 @@ public final class PriorityRule implements PromiseRule {
             Ceiling shown = ceilings.toRise(viewer, commit.decidedAfterUs(), commit.acceptedUs());
             int sureKbps = Math.min(
                     Math.max(forced.ownKbps(viewer), shown.kbps()),
-                    forgottenUs == History.NEVER_US ? presentKbps : viewer.lowestKbpsSince(forgottenUs));
+                    forgottenUs == History.NEVER_US ? presentKbps : keptKbps(viewer, forgottenUs, commit.version()));
             Ceiling kept = ceilings.toKeep(move, commit).atMost(sureKbps);
             raising.onLowered(move, kept, after);
             boolean measured = site.outages().reportsReachedPlanner(commit.decidedAfterUs(), commit.acceptedUs());

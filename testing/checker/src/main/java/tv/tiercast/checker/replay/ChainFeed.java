@@ -63,11 +63,30 @@ final class ChainFeed {
         }
         commits.expectOpening(snapshot.getVersion());
         log.forEach(this::carry);
+        takeBackUnheard(snapshot);
         takeFallback();
         if (site.isInGap() && mayHaveCutUnseen(decision.getBudgetKbps())) {
             takeLowerings(snapshot);
         }
         open(decision);
+    }
+
+    /** A stored move that was never delivered need not be carried out. The opening then starts from what the viewer holds. */
+    private void takeBackUnheard(SiteSnapshot opening) {
+        List<Placement> back = new ArrayList<>();
+        commits.forEachPlace(opening, (viewer, to) -> {
+            Place stored = viewer.committed();
+            Place held = viewer.place();
+            if (stored.number() > site.table().version()
+                    && !stored.sameGroup(held)
+                    && !stored.sameGroup(to)
+                    && to.channel() == held.channel()) {
+                back.add(CommitFeed.place(viewer, held, held, false));
+            }
+        });
+        if (!back.isEmpty()) {
+            commits.commit(Kind.FALLBACK, back);
+        }
     }
 
     private void takeLowerings(SiteSnapshot opening) {

@@ -76,7 +76,7 @@ final class DurableRule implements PromiseRule {
     public void onEnd(long atUs) {
         loss.onEnd(atUs);
         for (ReplayedViewer viewer : site.table().viewers()) {
-            for (Place place : RequestEffects.unrequested(viewer)) {
+            for (Place place : RequestEffects.unrequested(site, viewer)) {
                 if (place.isMember() && !RequestEffects.wasRefused(viewer, place)) {
                     site.report(DURABLE, viewer, place.sinceUs(), "no request of its own is left to explain " + place);
                 }

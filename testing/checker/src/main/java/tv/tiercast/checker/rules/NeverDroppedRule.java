@@ -47,7 +47,7 @@ final class NeverDroppedRule implements PromiseRule {
     @Override
     public void onEnd(long atUs) {
         for (ReplayedViewer viewer : site.table().viewers()) {
-            for (Place place : RequestEffects.unrequested(viewer)) {
+            for (Place place : RequestEffects.unrequested(site, viewer)) {
                 if (!place.isMember()
                         && !mayHaveExpired(viewer, place)
                         && place.sinceUs() < site.stoppedUs(viewer, false)) {

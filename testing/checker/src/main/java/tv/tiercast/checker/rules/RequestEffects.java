@@ -2,6 +2,8 @@ package tv.tiercast.checker.rules;
 
 import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
+import tv.tiercast.checker.history.Fault;
+import tv.tiercast.checker.replay.ReplayedSite;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.checker.replay.Place;
@@ -10,28 +12,55 @@ import tv.tiercast.checker.replay.Request;
 
 /** Matches what happened to a viewer with what it asked for. */
 final class RequestEffects {
+    private record Effect(Request request, Place place, int channelBefore) {
+        /** Whether it was lost with the forwarder's disk before its viewer had heard the place or a final answer. */
+        boolean isWithdrawnBy(Place later, ReplayedSite site, ReplayedViewer viewer) {
+            return place.isMember()
+                    && later.channel() == channelBefore
+                    && request.settledUs() > later.sinceUs()
+                    && viewer.heard().stream()
+                            .noneMatch(heard -> heard.number() >= place.number()
+                                    && heard.channel() == place.channel()
+                                    && heard.sinceUs() < later.sinceUs())
+                    && site.outages()
+                            .any(
+                                    place.sinceUs() - SLACK_US,
+                                    later.sinceUs(),
+                                    span -> span.hits(Fault.Target.FORWARDER) && (span.spoiledDisk() || span.fullDisk()));
+        }
+    }
+
     private RequestEffects() {}
 
     /**
      * The joins, channel changes and departures that no request accounts for. Each needs a request of
      * its own that was sent before it and not refused, and requests take effect in the order sent.
      */
-    static List<Place> unrequested(ReplayedViewer viewer) {
+    static List<Place> unrequested(ReplayedSite site, ReplayedViewer viewer) {
         List<Place> unrequested = new ArrayList<>(0);
         List<Request> requests = viewer.requests();
         int next = 0;
         int channel = 0;
+        Effect last = null;
         for (Place place : viewer.delivered()) {
             if (place.channel() == channel) {
                 continue;
             }
+            int channelBefore = channel;
             channel = place.channel();
+            boolean withdraws = last != null && last.isWithdrawnBy(place, site, viewer);
+            last = null;
+            if (withdraws) {
+                next--;
+                continue;
+            }
             int match = next;
             while (match < requests.size()
                     && (requests.get(match).isRefused() || !asksFor(requests.get(match), place))) {
                 match++;
             }
             if (match < requests.size()) {
+                last = new Effect(requests.get(match), place, channelBefore);
                 next = match + 1;
                 channel = requests.get(match).channel();
             } else {

@@ -1,0 +1,122 @@
+package tv.tiercast.core.chain;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.RecentRefusals;
+import tv.tiercast.protocol.ledger.Change;
+import tv.tiercast.protocol.ledger.Refusal;
+
+/**
+ * What an opening takes back of records that a lost disk may have delivered. None of their requests has been admitted, since
+ * that waits until the controllers know of the delivery. But a member is told of its move at once, so it keeps the move unless
+ * it says that it has not heard of it.
+ */
+final class RecordsInDoubt {
+    private final Ledger sure;
+    private final Ledger newest;
+    private final List<Change> undoing = new ArrayList<>();
+    private final List<Refusal> withdrawals = new ArrayList<>();
+    private boolean guesses;
+
+    /**
+     * @param sure the newest ledger that was surely delivered
+     * @param tableVersion its version beneath any fallback
+     * @param newest what the records lead to
+     * @param heldNumber as {@link SiteWorld#heldNumber}
+     */
+    RecordsInDoubt(Ledger sure, long tableVersion, Ledger newest, LongUnaryOperator heldNumber) {
+        this.sure = sure;
+        this.newest = newest;
+        for (int slot = 0; slot < newest.size(); slot++) {
+            int was = sure.slotOf(newest, slot);
+            if (was != Ledger.NONE && isUntouched(was, slot)) {
+                continue;
+            }
+            long held = heldNumber.applyAsLong(newest.viewer(slot));
+            if (was == Ledger.NONE) {
+                withdraw(slot, Change.newBuilder().setViewer(newest.viewer(slot)).setGone(true));
+            } else if (held == 0 ? sure.number(was) > tableVersion && isRaised(sure, was, newest, slot) : held <= sure.version()) {
+                putBack(was, slot);
+            } else {
+                guesses |= held == 0;
+            }
+        }
+    }
+
+    /** For records that nobody can have heard of. It undoes nothing, since the opening starts from the sure ledger. */
+    static RecordsInDoubt untold(Ledger sure, Ledger newest) {
+        RecordsInDoubt doubted = new RecordsInDoubt(sure, sure.version(), newest, viewer -> sure.version());
+        doubted.undoing.clear();
+        return doubted;
+    }
+
+    /** Takes back only the raises. */
+    static List<Change> lowerings(Ledger sure, Ledger newest) {
+        List<Change> changes = new ArrayList<>();
+        for (int slot = 0; slot < newest.size(); slot++) {
+            int was = sure.slotOf(newest, slot);
+            if (was != Ledger.NONE && isRaised(sure, was, newest, slot)) {
+                changes.add(placeIn(sure, was).build());
+            }
+        }
+        return changes;
+    }
+
+    /** The changes to the newest ledger. */
+    List<Change> undoing() {
+        return undoing;
+    }
+
+    /** For the requests that those undo. */
+    List<Refusal> withdrawals() {
+        return withdrawals;
+    }
+
+    /** Whether a viewer keeps a move only because it has said nothing. */
+    boolean guesses() {
+        return guesses;
+    }
+
+    private boolean isUntouched(int was, int slot) {
+        return sure.requestKey(was) == newest.requestKey(slot)
+                && sure.channel(was) == newest.channel(slot)
+                && sure.kbps(was) == newest.kbps(slot);
+    }
+
+    private static boolean isRaised(Ledger sure, int was, Ledger newest, int slot) {
+        return sure.channel(was) == newest.channel(slot) && sure.kbps(was) < newest.kbps(slot);
+    }
+
+    private static Change.Builder placeIn(Ledger sure, int was) {
+        return Change.newBuilder()
+                .setViewer(sure.viewer(was))
+                .setChannel(sure.channel(was))
+                .setKbps(sure.kbps(was))
+                .setAddress(sure.address(was))
+                .setSource(sure.source(was))
+                .setReason(sure.reason(was))
+                .setRationed(sure.isRationed(was))
+                .setReturnsToKbps(sure.returnsToKbps(was));
+    }
+
+    private void putBack(int was, int slot) {
+        Change.Builder change = placeIn(sure, was);
+        if (sure.requestKey(was) == newest.requestKey(slot)) {
+            undoing.add(change.build());
+            return;
+        }
+        withdraw(
+                slot,
+                change.setRequestKey(sure.requestKey(was))
+                        .setDevice(sure.device(was))
+                        .setPriority(newest.priority(slot))
+                        .setTicket(newest.ticket(slot)));
+    }
+
+    private void withdraw(int slot, Change.Builder change) {
+        undoing.add(change.build());
+        withdrawals.add(RecentRefusals.withdrawal(newest.viewer(slot), newest.requestKey(slot), newest.channel(slot)));
+    }
+}
