@@ -219,6 +219,7 @@ Read these first. They shaped the product most.
 - [baselines](baselines.md): Every doubt in the comparison goes to the baseline.
 - [library-contracts](library-contracts.md): What reading the code against its libraries and formats found.
 - [quick-ci](quick-ci.md): Every test class runs on cores and in a network of its own.
+- [asking-the-viewers](asking-the-viewers.md): Admissions wait until a quorum knows of their delivery, and viewers say which moves they have heard.
 - [limits](limits.md): Cases that no design can mend have tests of what does hold.
 - [checking-the-chain](checking-the-chain.md): Each rule of the checker got a successor for sites that plan.
 - [checking-one-path](checking-one-path.md): Allowances that had outlived their reason were taken out.

@@ -49,3 +49,5 @@ The argument rules that out only by two premises about time: viewers must be tol
 - **A fallback** was not lost when it was committed first. That fix was built, and the fifth promise lets a site without a quorum keep its assignments.
 - **A stored join** that nobody has heard of can be refused, once answers wait as above. The list prices that at a round trip. `successor-parks-for-a-stored-join.py` still fails, with no disk lost and no viewer silent. The mark in memory would mend that run too, and the ended cut after such a restart.
 - **A delivered request** that is answered "unknown" gets no false answer. The checker reports today's refusal as a broken promise.
+
+Three of the five, and most of a fourth, were then [mended](asking-the-viewers.md). The tests in the table above were replaced.

@@ -1,7 +1,5 @@
 # A request that had been delivered was refused after an old disk
 
-This is open.
-
 **Found by** the `reader`, a model, in one of 606 fresh seeds at `17e30797`: `tiercast simulate --mix lines --seed 640338`. Later code may play that seed differently.
 
 **How it showed.** A partition inside the site began at 2.85 s. A channel change was delivered at 3.19 s, but its viewer was not told. The forwarder died at 4.5 s, and returned on an old disk at 14 s.
@@ -17,3 +15,7 @@ The opening put the viewer back on its former channel, and the request was then 
 `OpeningTest.itIsRefusedOnlyIfItNoLongerFitsAndThenHarmsNobody` holds that.
 
 **The second reader, a model, put it back among the known issues.** [The argument leaves fixes that only cost time](../what-no-opening-can-know.md#why-all-five-are-known-issues-again).
+
+**The fix.** An opening notes each such request as [withdrawn](../asking-the-viewers.md), and no agent then calls it refused. The delivery itself is still undone, since nobody had heard of it.
+The checker now accepts that undoing if a disk was lost, and the viewer had heard neither the place nor a final answer. It still reports a refusal.
+`RecordsInDoubtTest.aJoinThatALostDiskMayHaveDeliveredIsNotRefusedAndParksNobody` shows it, and the chain's fuzzer demands it. The seed had stopped failing before the fix, so it shows nothing.

@@ -66,3 +66,5 @@ So the window is the case above again: it takes the owner, the disk, and a stand
 The window is now a stated limit, by [the argument for any protocol](../what-no-opening-can-know.md). Its test became `aCutThatIsLostWithEveryCopyIsTakenBackUnderANewNumber`.
 
 **The second reader, a model, put it back among the known issues.** [The argument leaves fixes that only cost time](../what-no-opening-can-know.md#why-all-five-are-known-issues-again).
+
+**It was weighed again** when [viewers became witnesses](../asking-the-viewers.md#the-lost-fallback), and stays open.

@@ -8,11 +8,15 @@
  * An early cut may go out behind one install that is under way, and any install may expire on its way.
  * Longer tails, priorities and clocks are left to the fuzzer.
  *
- * RECORDS, CLAIMS, RESTARTS, FALLBACKS and DECLARES bound how often those happen.
+ * RECORDS, CLAIMS, RESTARTS, FALLBACKS and DECLARES bound how often those happen. With SILENT, the watcher tells no
+ * opening what it has heard.
  */
 #define AGENTS 2
 #define STEPS (RECORDS + CLAIMS + FALLBACKS)
 #define WINDOW 2
+#ifndef SILENT
+#define SILENT 0
+#endif
 #ifdef BUG_DOES_NOT_LEAP
 #define LEAP 1
 #else
@@ -22,6 +26,7 @@
 /* A ledger is one number. The watcher has a tier and an assignment number, and the request has an outcome. */
 #define JOINED 1
 #define REFUSED 2
+#define WITHDRAWN 3
 #define LEDGER(version, epoch, tier, number, outcome, revision) \
     ((version) << 14 | (epoch) << 11 | (tier) << 9 | (number) << 3 | (outcome) << 1 | (revision))
 #define VERSION(l) ((l) >> 14)
@@ -57,13 +62,6 @@ int fallback;
 byte fence = 1;
 bit doubted;
 bit lost; /* since the last opening, it has lost something that it had delivered */
-bit joinLost; /* a disk has lost the delivered join */
-/* After a second restart, an outdated copy can bring that join back, though it has been refused. One search expects that. */
-#ifdef BUG_THAT_IS_OPEN
-#define SHOWS_THE_OPEN_BUG 0
-#else
-#define SHOWS_THE_OPEN_BUG (joinLost && restarts > 1)
-#endif
 int oldTable;
 int oldFallback;
 byte oldFence;
@@ -86,6 +84,7 @@ int behind[AGENTS];
 byte applied[AGENTS];
 bit broken[AGENTS]; /* an install was rejected, so only a void may follow */
 bit own[AGENTS]; /* it delivered its copy itself, and so has told of nothing later */
+bit sentJoin[AGENTS]; /* as the owner, it last sent the forwarder a ledger with the join */
 int logBase[AGENTS];
 int logEnd[AGENTS];
 
@@ -95,8 +94,8 @@ byte heardTier = 1;
 byte answer;
 
 byte records, claims, restarts, fallbacks;
-hidden int i, sure, newest, uncut, tier, result;
-hidden byte unique, keepsAnswer, keepsRefusal, followed, unraised, obeys;
+hidden int i, sure, newest, uncut, tier, result, fate;
+hidden byte unique, keepsHeard, keepsAnswer, keepsRefusal, followed, unraised, obeys;
 
 #define SHOWN (fallback -> fallback : table)
 
@@ -132,6 +131,7 @@ inline hear(ledger) {
 /* A tenure ends with the forwarder's link, or when the agent learns that it has been replaced. */
 inline standDown(a) {
     own[a] = own[a] || role[a] == OWNING;
+    sentJoin[a] = (role[a] == OWNING -> OUTCOME(sent[a]) == JOINED : sentJoin[a]);
     role[a] = STANDING_BY; sent[a] = 0; behind[a] = 0; applied[a] = 0; broken[a] = 0; planned[a] = 0;
     logBase[a] = 0; logEnd[a] = 0; next[a] = 0; stored[a] = 0
 }
@@ -142,7 +142,7 @@ inline deliver(ledger, opens) {
     keepsAnswer = answer != JOINED || OUTCOME(ledger) == JOINED;
     keepsRefusal = answer != REFUSED || OUTCOME(ledger) != JOINED;
     followed = TIER(ledger) == heardTier || NUMBER(ledger) > heardNumber;
-    unraised = TIER(ledger) <= TIER(SHOWN) || lost || !(opens || fallback);
+    unraised = TIER(ledger) <= TIER(SHOWN) || lost || !(opens || fallback) || (opens && SILENT);
     obeys = !inForce || LOAD(ledger) <= LIMIT(1);
     assert(keepsAnswer); assert(keepsRefusal); assert(unraised); assert(obeys);
     assert(followed || !IS_NEWEST(ledger));
@@ -169,11 +169,24 @@ inline open(a) {
 #ifdef BUG_TRUSTS_THE_LOG
     sure = newest;
 #endif
-    tier = MIN(MIN(TIER(sure), TIER(newest)), LIMIT(revision[a]) - (OUTCOME(newest) == JOINED));
+    if
+    :: SILENT && fallback && sure == fallback -> tier = MIN(TIER(sure), TIER(newest))
+    :: !SILENT && heardNumber <= VERSION(sure) -> tier = TIER(sure)
+    :: else -> tier = TIER(newest)
+    fi;
+#ifdef BUG_TAKES_A_RAISE_BACK
+    tier = MIN(TIER(sure), TIER(newest));
+#endif
+    keepsHeard = heardNumber != NUMBER(logEnd[a]) || VERSION(sure) > heardNumber || tier >= heardTier; assert(keepsHeard);
+    fate = (OUTCOME(sure) != JOINED && (OUTCOME(newest) == JOINED || sentJoin[a]) -> WITHDRAWN : OUTCOME(newest));
+#ifdef BUG_FORGETS_A_WITHDRAWAL
+    fate = (fate == WITHDRAWN -> 0 : fate);
+#endif
+    tier = MIN(tier, LIMIT(revision[a]) - (fate == JOINED));
 #ifdef BUG_KEEPS_OLD_NUMBERS
-    result = LEDGER(next[a], epoch[a], tier, (tier == TIER(SHOWN) -> NUMBER(SHOWN) : next[a]), OUTCOME(newest), revision[a]);
+    result = LEDGER(next[a], epoch[a], tier, (tier == TIER(SHOWN) -> NUMBER(SHOWN) : next[a]), fate, revision[a]);
 #else
-    result = LEDGER(next[a], epoch[a], tier, next[a], OUTCOME(newest), revision[a]);
+    result = LEDGER(next[a], epoch[a], tier, next[a], fate, revision[a]);
 #endif
     propose(a, result, 0, 0);
     role[a] = OPENING
@@ -261,16 +274,16 @@ inline open(a) {
             deliver(behind[a], 0); applied[a] = 2 } \
     :: d_step { role[a] == OWNING && sent[a] && !applied[a] -> sent[a] = 0; behind[a] = 0; broken[a] = 1 } \
     :: d_step { applied[a] -> delivered[a] = sent[a]; sent[a] = behind[a]; behind[a] = 0; applied[a]--; role[a] = OWNING; own[a] = 0; \
-            logBase[a] = 0; logEnd[a] = 0 } \
+            sentJoin[a] = 0; logBase[a] = 0; logEnd[a] = 0 } \
     :: d_step { role[a] != STANDING_BY -> standDown(a) } \
     /* Telling. A successor may also refuse what its opening does not hold. */ \
     :: d_step { role[a] == OWNING && NUMBER(delivered[a]) > heardNumber -> hear(delivered[a]) } \
-    :: d_step { role[a] == OWNING && !answer && OUTCOME(delivered[a]) -> answer = OUTCOME(delivered[a]) } \
+    :: d_step { role[a] == OWNING && !answer && OUTCOME(delivered[a]) && MAY_ANSWER(a) -> answer = OUTCOME(delivered[a]) } \
     :: d_step { MAY_REFUSE(a) && !answer && !OUTCOME(delivered[a]) -> answer = REFUSED } \
     /* Without owning the site: following, refilling and falling back. */ \
     :: d_step { role[a] <= GRANTED && VERSION(table) > VERSION(delivered[a]) -> delivered[a] = table; own[a] = 0 } \
     :: d_step { role[a] <= GRANTED && VERSION(REFILL(a)) > VERSION(table) && fence <= EPOCH(delivered[a]) -> \
-            keepsRefusal = answer != REFUSED || OUTCOME(REFILL(a)) != JOINED || SHOWS_THE_OPEN_BUG; assert(keepsRefusal); \
+            keepsRefusal = answer != REFUSED || OUTCOME(REFILL(a)) != JOINED; assert(keepsRefusal); \
             table = REFILL(a); fallback = 0; fence = EPOCH(table); doubted = REFILL_IS_DOUBTED(a) } \
     :: d_step { role[a] != OWNING && IS_IDLE(a) && fallbacks < FALLBACKS && !doubted && !fallback && TIER(table) > 0 \
             && MAY_FALL_BACK(a) -> fallbacks++; \
@@ -283,6 +296,11 @@ inline open(a) {
 #define MAY_REFUSE(a) (role[a] == OWNING && epoch[a] == granted && !OUTCOME(planned[a]))
 #else
 #define MAY_REFUSE(a) (role[a] == OWNING && epoch[a] == granted && UNPLANNED(a))
+#endif
+#ifdef BUG_ADMITS_AT_DELIVERY
+#define MAY_ANSWER(a) 1
+#else
+#define MAY_ANSWER(a) (OUTCOME(delivered[a]) != JOINED || (OUTCOME(base) == JOINED && EPOCH(base) == epoch[a]))
 #endif
 #ifdef BUG_IGNORES_THE_LOGS_EPOCH
 #define REFILL_IS_DOUBTED(a) (!own[a])
@@ -315,7 +333,6 @@ inline store(n) {
 inline restart(newTable, newFallback, newFence) {
     restarts++;
     lost = lost || newTable != table || newFallback != fallback;
-    joinLost = joinLost || (OUTCOME(table) == JOINED && OUTCOME(newTable) != JOINED);
     table = newTable; fallback = newFallback; fence = newFence; doubted = 1;
 #ifdef BUG_REFILLS_WITH_ITS_TAIL
     role[0] = STANDING_BY; sent[0] = 0; behind[0] = 0; applied[0] = 0;

@@ -51,17 +51,19 @@ class SlowSyncTest {
     private static void assertTwoSyncs(String node, int syncMs, long seed) {
         SimulatedRun run = SimulatedRun.of(seed, BUSY_SITES.formatted(node, syncMs));
 
-        double twoSyncsMs = 2 * 1.5 * syncMs;
         // A site falls back without waiting for the controllers' disks, but does wait for its own.
         boolean ownDisk = node.startsWith("forwarder");
         assertFitted(run, "link", ownDisk, syncMs);
         // It acts only on a declaration that is committed.
         assertFitted(run, "operator", true, syncMs);
+        // An admission takes two commits: its record's, and that of the news of its delivery.
+        int commits = ownDisk ? 1 : 2;
+        double twoSyncsMs = commits * 2 * 1.5 * syncMs;
         // The slow forwarder serves the even sites.
         List<Wait> slowed = waits(run.history(), site -> !ownDisk || site % 2 == 0);
         assertThat(median().compute(
                                 slowed.stream().map(wait -> wait.ms(wait.dueUs)).toList()))
-                .isBetween(syncMs / 2.0, 2.0 * syncMs);
+                .isBetween(syncMs / 2.0, commits * 2.0 * syncMs);
         // The slowest requests also wait for the same viewer's previous one.
         assertThat(run.figure("/tune_ms/max")).isLessThan(2 * twoSyncsMs + 50);
 
@@ -73,7 +75,7 @@ class SlowSyncTest {
         assertThat(p99(waits.stream().filter(wait -> !wait.isOvertaken()).map(wait -> wait.ms(wait.dueUs))))
                 .isLessThan(twoSyncsMs + 50);
         assertThat(p99(waits.stream().map(wait -> wait.ms(Math.max(wait.dueUs, wait.overtakenUs)))))
-                .as("the fallback is answered within two syncs")
+                .as("the fallback is answered within two syncs for each commit")
                 .isLessThan(twoSyncsMs + 50);
     }
 

@@ -1,0 +1,41 @@
+# Asking the viewers
+
+After a forwarder's restart, nobody knows whether its disk is an old one. So the records that are stored, but that the table lacks, may or may not have been delivered and told. [Five bugs](what-no-opening-can-know.md) came from guessing. The `chain` fixer, a model, replaced the guess by three rules.
+
+1. **An admission waits until a quorum knows of its delivery.** A joiner also hears of its place only then. So an opening may withdraw any join that neither the table nor the log's base has.
+2. **A member says whether it has heard of its move.** Each of its messages already bears its `held_number`. An opening with moves in doubt listens for up to 1.5 s. It takes back the moves of those who have not heard, and keeps the others'.
+3. **A withdrawn request is never called refused.** The ledger remembers it, and the answer is `PENDING` with `AGENT_CHANGED`, at which released clients ask anew. By HTTP that has the status 409, since a player repeats a 202 for ever.
+
+## Why moves do not wait for the quorum too
+
+The lead proposed that, and it was worked out on paper only. A delivery closes the member's old group, at once or within 2 s. If the site is cut off just then, one fault leaves the viewer listening to nothing, so the move must be undone on a timer.
+The forwarder would have to do that, since the agents may be gone. It must then know whether the viewer was told, which takes a second write before the telling. Every swap would be dark for a round trip and that write, and behind controllers that are slower than the timer no move would ever stand.
+
+It would also leave the case below, for a lost disk. It would close it for a disk that was kept, so we do not call that case a limit.
+
+## The silent member
+
+A told move must survive the loss of the site, so some message to the controllers makes it survive, and the telling follows the answer. Lose that answer, and the site at rest must deliver the old group, since its viewer knows no other.
+Now lose the site in both histories. The controllers hold the same bytes. The viewer listens to the new group in one and to the old group in the other, and may not be given both for over 2 s. Until it speaks, either choice is wrong in one of them.
+We keep the move, since the first promise is about what was acknowledged. That is new for raises, which used to be taken back. The README lists it.
+
+## The lost fallback
+
+It stays open. A site without a quorum that fits a shrunken link closes groups, so it must tell their viewers, and only the site knows of that. Lose the site's memory after the dip has ended, and the survivors hold what they would have held without the dip.
+
+- **Committing first** closes it, and was [built before](bugs/fallback-lost.md). A site then stays above its link for as long as it has no quorum, which the lead ruled out. The brief's fifth promise would allow it, so this is a choice and no proof.
+- **Telling only after a second copy** leaves viewers in closed groups whenever the standby is down, or ends its wait and loses the same.
+- **Viewers' numbers** show that a fallback was lost, but not its tiers. A viewer that speaks is measured and told anyway, and the harm is to those that do not.
+
+## Cost
+
+- `ADMITTED` takes a second commit, and so does a join's picture. A channel change's picture and a cut take as long as before.
+- Each install with an admission is followed by an append, which gathers like others behind busy controllers.
+- An opening with a silent member's move in doubt is 1.5 s late, and so is a cut that it must make.
+
+## Tests that changed
+
+- `RequestsTest`, `ReopeningTest`, `LateRecordsTest` and `LongTailTest` timed `ADMITTED`. Their limits now hold for the new channel or the delivery, and the answer gets one more commit.
+- `SlowSyncTest` allows a request two commits behind slow controllers. Its limits for cuts and for a slow forwarder stand.
+- `LateRecordsTest.aPredecessorsRaiseIsNotDelivered` had a silent viewer after a forwarder's restart. That viewer now reports, so the test is weaker by just the case above.
+- `LoweringTest` allowed an opening to take back a raise that was heard. Its viewers now miss that raise, and the checker reports one that they have heard.
