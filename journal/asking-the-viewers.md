@@ -39,3 +39,6 @@ It stays open. A site without a quorum that fits a shrunken link closes groups, 
 - `SlowSyncTest` allows a request two commits behind slow controllers. Its limits for cuts and for a slow forwarder stand.
 - `LateRecordsTest.aPredecessorsRaiseIsNotDelivered` had a silent viewer after a forwarder's restart. That viewer now reports, so the test is weaker by just the case above.
 - `LoweringTest` allowed an opening to take back a raise that was heard. Its viewers now miss that raise, and the checker reports one that they have heard.
+- `AgentFailoverTest.aTakeoverMovesNobodyAtASettledSite` kills its agent 20 s later. Slower joins left its site unsettled: it made two such moves without any takeover.
+- Both checkers accept that an opening undoes a request which a lost disk had delivered, if its viewer had heard neither the place nor a final answer. The lab's also lets an opening drop a stored move that was never delivered.
+- `OpeningTest` and `VoidingTest` expect a withdrawal where they expected a stored join to be carried out or refused. The fuzzer lets an opening raise a silent viewer.

@@ -171,7 +171,7 @@ class LoweringTest {
             Story story = new Story().at(1).measures(2, 50_000).joins(2, 1, 400);
             story.header.setAgentsPerSite(2);
             story.at(8).coveredPause("first-agent", pausedS).waitsUntil(20);
-            story.reported(2, 50_000, 50_000, 50_000).delivers(holds(2, 1, 4_500, Reason.RECOVERY));
+            story.reported(2, 50_000, 50_000, 50_000).deliversUntold(holds(2, 1, 4_500, Reason.RECOVERY));
             story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1)
                     .fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1);
             story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(21);
@@ -210,6 +210,15 @@ class LoweringTest {
     }
 
     @Test
+    void butItKeepsARiseThatTheViewerHasHeard() {
+        Story story = new Story().at(1).measures(2, 50_000).joins(2, 1, 1_500);
+        story.at(5).delivers(holds(2, 1, 4_500, RECOVERY));
+        story.fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 0.5).restartsForwarder("empty");
+        assertThat(story.reopensEmptyDisk(holds(2, 1, 1_500, Reason.HOLD_DOWN)).broken())
+                .containsExactly("priority");
+    }
+
+    @Test
     void butItKeepsARiseThatTheControllersHaveHadTimeToHearOf() {
         Story story = new Story().at(1).measures(2, 50_000).joins(2, 1, 1_500);
         story.at(5).delivers(holds(2, 1, 4_500, RECOVERY)).waitsUntil(7);
@@ -222,7 +231,7 @@ class LoweringTest {
     void anAgentThatFailsLongAfterItCouldHavePutTheTableBackExcusesNothing() {
         for (int failsS : new int[] {7, 9}) {
             Story story = new Story().at(1).measures(2, 50_000).joins(2, 1, 1_500);
-            story.at(5).delivers(holds(2, 1, 4_500, RECOVERY));
+            story.at(5).deliversUntold(holds(2, 1, 4_500, RECOVERY));
             story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1);
             story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(failsS);
             story.fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1).at(20);
@@ -235,7 +244,7 @@ class LoweringTest {
     void aSiteThatHasForgottenItsTableCannotKnowThatARequestAndARiseWereInstalledAsOne() {
         for (int kbps : new int[] {1_500, 400}) {
             Story story = new Story().at(1).measures(2, 50_000).asks(2, 1);
-            story.commits(holds(2, 1, 1_500, Reason.REQUESTED)).delivers(holds(2, 1, 4_500, RECOVERY));
+            story.commits(holds(2, 1, 1_500, Reason.REQUESTED)).deliversUntold(holds(2, 1, 4_500, RECOVERY));
             story.hears(2, Answer.Outcome.ADMITTED, Reason.REQUESTED);
             story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1)
                     .fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1);
@@ -266,7 +275,7 @@ class LoweringTest {
 
     private static Story openedAfterARise(Fault.Kind alsoFault, Fault.Target of, int kbps) {
         Story story =
-                new Story().at(1).measures(2, 50_000).joins(2, 1, 1_500).at(5).delivers(holds(2, 1, 4_500, RECOVERY));
+                new Story().at(1).measures(2, 50_000).joins(2, 1, 1_500).at(5).deliversUntold(holds(2, 1, 4_500, RECOVERY));
         story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1);
         story.fault(alsoFault, of, "", 1);
         story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(16);

@@ -222,6 +222,10 @@ final class Story {
         return commits(holdings).install();
     }
 
+    Story deliversUntold(Holding.Builder... holdings) {
+        return shows(commits(holdings).untoldInstall());
+    }
+
     private Story commitsSnapshot(Holding.Builder... holdings) {
         SiteSnapshot.Builder snapshot = SiteSnapshot.newBuilder()
                 .setOwner(Owner.newBuilder().setEpoch(epoch))

@@ -80,16 +80,16 @@ class AgentFailoverTest {
 
     @Test
     void aTakeoverMovesNobodyAtASettledSite() {
-        String settled = FLEET + """
+        String settled = FLEET.replace("duration_s: 25", "duration_s: 45") + """
                 zaps_per_hour: 0
                 turnover_per_hour: 0
                 links: {phone: fiber, tablet: fiber, tv: fiber}
                 events:
                   - {at_s: 0, do: budget, to_share_of_need: 0.5}
                 """;
-        SimulatedRun run = SimulatedRun.of(1, settled + "  - {at_s: 12, do: kill, node: agent-of-site-0}");
+        SimulatedRun run = SimulatedRun.of(1, settled + "  - {at_s: 32, do: kill, node: agent-of-site-0}");
         History history = run.history();
-        long killedUs = history.window().getStartUs() + 12_000_000;
+        long killedUs = history.window().getStartUs() + 32_000_000;
         Map<Long, Integer> heldKbps = new HashMap<>();
         List<Long> moved = new ArrayList<>();
         for (String part : history.parts()) {
