@@ -42,3 +42,5 @@ It stays open. A site without a quorum that fits a shrunken link closes groups, 
 - `AgentFailoverTest.aTakeoverMovesNobodyAtASettledSite` kills its agent 20 s later. Slower joins left its site unsettled: it made two such moves without any takeover.
 - Both checkers accept that an opening undoes a request which a lost disk had delivered, if its viewer had heard neither the place nor a final answer. The lab's also lets an opening drop a stored move that was never delivered.
 - `OpeningTest` and `VoidingTest` expect a withdrawal where they expected a stored join to be carried out or refused. The fuzzer lets an opening raise a silent viewer.
+
+The new tests have not been run without the fix. The old ones, which asserted the wrong outcomes, failed with it.

@@ -2,13 +2,12 @@ package tv.tiercast.core.chain;
 
 import static java.util.Objects.requireNonNull;
 
-import tv.tiercast.protocol.ledger.Refusal;
-import tv.tiercast.core.ledger.RecentRefusals;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.RecentRefusals;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.lineup.SiteTerms;
 import tv.tiercast.core.plan.FallbackPlanner;
@@ -20,6 +19,7 @@ import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.SiteRequest;
 

@@ -13,7 +13,6 @@ import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.core.plan.Work;
 import tv.tiercast.protocol.ledger.Budget;
-import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Renewal;
 import tv.tiercast.protocol.ledger.SiteRecord;

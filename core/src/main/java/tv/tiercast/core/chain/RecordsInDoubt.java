@@ -36,8 +36,11 @@ final class RecordsInDoubt {
             }
             long held = heldNumber.applyAsLong(newest.viewer(slot));
             if (was == Ledger.NONE) {
-                withdraw(slot, Change.newBuilder().setViewer(newest.viewer(slot)).setGone(true));
-            } else if (held == 0 ? sure.number(was) > tableVersion && isRaised(sure, was, newest, slot) : held <= sure.version()) {
+                withdraw(
+                        slot, Change.newBuilder().setViewer(newest.viewer(slot)).setGone(true));
+            } else if (held == 0
+                    ? sure.number(was) > tableVersion && isRaised(sure, was, newest, slot)
+                    : held <= sure.version()) {
                 putBack(was, slot);
             } else {
                 guesses |= held == 0;

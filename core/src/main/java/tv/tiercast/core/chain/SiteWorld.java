@@ -60,7 +60,9 @@ public interface SiteWorld {
     List<SiteRequest> requestsAfter(long seq);
 
     /** The highest assignment number that the viewer has said it holds since {@link #onGranted}; 0 if it has not said. */
-    long heldNumber(long viewer);
+    default long heldNumber(long viewer) {
+        return 0;
+    }
 
     /** False once the site's turn on its lane is over. */
     boolean hasTimeToPlan();

@@ -50,7 +50,8 @@ public final class Steps {
 
     static boolean admitsAnyone(SiteRecord record) {
         return record.getThroughSeq() > 0
-                && record.getChangesList().stream().anyMatch(change -> !change.getGone() && change.getPriorityValue() != 0);
+                && record.getChangesList().stream()
+                        .anyMatch(change -> !change.getGone() && change.getPriorityValue() != 0);
     }
 
     /** Whether it must pass for a {@code CutRecord}. */

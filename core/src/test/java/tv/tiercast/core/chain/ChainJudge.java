@@ -1,6 +1,5 @@
 package tv.tiercast.core.chain;
 
-import tv.tiercast.protocol.ledger.Reason;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +20,7 @@ import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteReceipt;
 import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.Rejected;
+import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /** Holds what a {@link ModelSite}'s disks, links and viewers see against the promises. It throws at a finding. */

@@ -1,13 +1,13 @@
 package tv.tiercast.core.chain;
 
-import tv.tiercast.protocol.ledger.Refusal;
-import tv.tiercast.core.ledger.RecentRefusals;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import tv.tiercast.core.chain.ModelViewer.Request;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.RecentRefusals;
+import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.site.SiteRequest;
 
 /** An agent's queue of requests, which gives every final answer that the rules allow. */
@@ -58,7 +58,8 @@ final class ModelDesk {
         if (slot != Ledger.NONE
                 ? delivered.requestKey(slot) == request.key
                 : delivered.departures().keyOf(viewer.id) == request.key) {
-            if (slot == Ledger.NONE || agent.steward.admittedVersion() >= firstShownIn.merge(request, delivered.version(), Math::min)) {
+            if (slot == Ledger.NONE
+                    || agent.steward.admittedVersion() >= firstShownIn.merge(request, delivered.version(), Math::min)) {
                 viewer.hear(delivered);
                 site.answer(request, true);
             }

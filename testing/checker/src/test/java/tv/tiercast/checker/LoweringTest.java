@@ -274,8 +274,12 @@ class LoweringTest {
     }
 
     private static Story openedAfterARise(Fault.Kind alsoFault, Fault.Target of, int kbps) {
-        Story story =
-                new Story().at(1).measures(2, 50_000).joins(2, 1, 1_500).at(5).deliversUntold(holds(2, 1, 4_500, RECOVERY));
+        Story story = new Story()
+                .at(1)
+                .measures(2, 50_000)
+                .joins(2, 1, 1_500)
+                .at(5)
+                .deliversUntold(holds(2, 1, 4_500, RECOVERY));
         story.fault(Fault.Kind.KILL, Fault.Target.FORWARDER, "disk=empty", 1);
         story.fault(alsoFault, of, "", 1);
         story.site(SiteEvent.newBuilder().setForwarderUp(false)).at(16);

@@ -1,10 +1,9 @@
 package tv.tiercast.agent.viewer;
 
-import tv.tiercast.core.ledger.RecentRefusals;
-import java.util.ArrayDeque;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -12,6 +11,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.figures.ServiceTally;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.RecentRefusals;
 import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;

@@ -2,9 +2,8 @@ package tv.tiercast.checker.priority;
 
 import static tv.tiercast.checker.replay.Promise.PRIORITY;
 
-import tv.tiercast.checker.replay.Place;
-import java.util.Comparator;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -17,6 +16,7 @@ import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.checker.replay.Commit.Refused;
 import tv.tiercast.checker.replay.DeliveryStep;
 import tv.tiercast.checker.replay.LineMates.Purpose;
+import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.Promise;
 import tv.tiercast.checker.replay.PromiseRule;
 import tv.tiercast.checker.replay.ReplayedSite;

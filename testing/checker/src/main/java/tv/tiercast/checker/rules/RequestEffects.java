@@ -2,11 +2,11 @@ package tv.tiercast.checker.rules;
 
 import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
-import tv.tiercast.checker.history.Fault;
-import tv.tiercast.checker.replay.ReplayedSite;
 import java.util.ArrayList;
 import java.util.List;
+import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.replay.Place;
+import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedViewer;
 import tv.tiercast.checker.replay.Request;
 
@@ -26,7 +26,8 @@ final class RequestEffects {
                             .any(
                                     place.sinceUs() - SLACK_US,
                                     later.sinceUs(),
-                                    span -> span.hits(Fault.Target.FORWARDER) && (span.spoiledDisk() || span.fullDisk()));
+                                    span -> span.hits(Fault.Target.FORWARDER)
+                                            && (span.spoiledDisk() || span.fullDisk()));
         }
     }
 

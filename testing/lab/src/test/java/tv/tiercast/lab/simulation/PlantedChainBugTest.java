@@ -171,7 +171,8 @@ class PlantedChainBugTest {
                                         .setSite(message.getSite())
                                         .setReceipt(SiteReceipt.newBuilder()
                                                 .setAsker(message.getAppend().getClockId())
-                                                .setStoredVersion(Steps.versionOf(step)).setBaseVersion(Steps.versionOf(step)))
+                                                .setStoredVersion(Steps.versionOf(step))
+                                                .setBaseVersion(Steps.versionOf(step)))
                                         .build()))));
         bug.frames("controller", "agent-0", ControllerFrame::newBuilder, frame -> {
             frame.addAllMessages(receipts);
