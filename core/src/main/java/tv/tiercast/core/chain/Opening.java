@@ -45,10 +45,10 @@ final class Opening {
             boolean logIsSurer = isLater(known, table);
             sure = logIsSurer ? known : delivered;
             newest = known.version() == stored.end().version() ? known : stored.end();
-            doubted = new RecordsInDoubt(sure, (logIsSurer ? known : table).version(), newest, world::heldNumber);
+            doubted = new RecordsInDoubt(sure, logIsSurer, newest, world::heldNumber);
         } else if (unconfirmed != null && world.surroundings().witnessMissing()) {
             newest = unconfirmed; // a standby may have told of it
-            doubted = new RecordsInDoubt(sure, table.version(), newest, world::heldNumber);
+            doubted = new RecordsInDoubt(sure, false, newest, world::heldNumber);
         } else {
             newest = delivered;
             doubted = RecordsInDoubt.untold(delivered, unconfirmed == null ? delivered : unconfirmed);

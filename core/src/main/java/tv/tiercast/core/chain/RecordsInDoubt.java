@@ -10,8 +10,8 @@ import tv.tiercast.protocol.ledger.Refusal;
 
 /**
  * What an opening takes back of records that a lost disk may have delivered. None of their requests has been admitted, since
- * that waits until the controllers know of the delivery. But a member is told of its move at once, so it keeps the move unless
- * it says that it has not heard of it.
+ * that waits until the controllers know of the delivery. But a member is told of its move at once, so its own word decides.
+ * One that says nothing keeps its move, unless that is a raise and the disk may be the one that never got it.
  */
 final class RecordsInDoubt {
     private final Ledger sure;
@@ -22,11 +22,11 @@ final class RecordsInDoubt {
 
     /**
      * @param sure the newest ledger that was surely delivered
-     * @param tableVersion its version beneath any fallback
+     * @param diskWasLost whether the table is known to lack something that was delivered
      * @param newest what the records lead to
      * @param heldNumber as {@link SiteWorld#heldNumber}
      */
-    RecordsInDoubt(Ledger sure, long tableVersion, Ledger newest, LongUnaryOperator heldNumber) {
+    RecordsInDoubt(Ledger sure, boolean diskWasLost, Ledger newest, LongUnaryOperator heldNumber) {
         this.sure = sure;
         this.newest = newest;
         for (int slot = 0; slot < newest.size(); slot++) {
@@ -38,19 +38,18 @@ final class RecordsInDoubt {
             if (was == Ledger.NONE) {
                 withdraw(
                         slot, Change.newBuilder().setViewer(newest.viewer(slot)).setGone(true));
-            } else if (held == 0
-                    ? sure.number(was) > tableVersion && isRaised(sure, was, newest, slot)
-                    : held <= sure.version()) {
+                continue;
+            }
+            guesses |= held == 0;
+            if (held == 0 ? !diskWasLost && isRaised(sure, was, newest, slot) : held <= sure.version()) {
                 putBack(was, slot);
-            } else {
-                guesses |= held == 0;
             }
         }
     }
 
     /** For records that nobody can have heard of. It undoes nothing, since the opening starts from the sure ledger. */
     static RecordsInDoubt untold(Ledger sure, Ledger newest) {
-        RecordsInDoubt doubted = new RecordsInDoubt(sure, sure.version(), newest, viewer -> sure.version());
+        RecordsInDoubt doubted = new RecordsInDoubt(sure, false, newest, viewer -> sure.version());
         doubted.undoing.clear();
         return doubted;
     }
@@ -77,7 +76,7 @@ final class RecordsInDoubt {
         return withdrawals;
     }
 
-    /** Whether a viewer keeps a move only because it has said nothing. */
+    /** Whether a viewer with a move in doubt has said nothing. */
     boolean guesses() {
         return guesses;
     }

@@ -315,7 +315,7 @@ final class ChainJudge {
             Place was = earlier.get(viewer);
             boolean sameCatalog = before.configVersion() == after.configVersion();
             if (!lost && sameCatalog && was != null && was.channel == place.channel && was.kbps > 0) {
-                require(place.kbps <= was.kbps || isSilent(viewer), "an opening raised a viewer unmeasured", viewer);
+                require(place.kbps <= was.kbps, "an opening raised a viewer unmeasured", viewer);
             }
         });
         site.viewers.forEach(viewer -> judgeHeardPlace(viewer, after));

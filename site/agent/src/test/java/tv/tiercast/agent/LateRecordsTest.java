@@ -89,8 +89,6 @@ class LateRecordsTest extends SiteThatPlans {
         rig.agent.restart();
         if (forwarderRestarts) {
             rig.forwarder.restart();
-            viewer.bandwidthKbps = JOIN_KBPS * 3 / 2;
-            viewer.reporting = true; // only it can now show that it has not heard of the raise
         }
         rig.run(5_000);
 
