@@ -322,16 +322,13 @@ final class ChainJudge {
         lost = false;
     }
 
-    private boolean isSilent(long id) {
-        return site.viewers.stream().anyMatch(viewer -> viewer.id == id && viewer.silent);
-    }
-
-    /** With room for all, an opening takes back nothing that the viewer had heard when it was made. */
+    /** With room for all, an opening takes back nothing that a viewer which speaks had heard when it was made. */
     private void judgeHeardPlace(ModelViewer viewer, Ledger opened) {
         int slot = opened.slotOf(viewer.id);
         Ledger logged = loggedBefore.get(opened.version());
         int was = logged == null ? Ledger.NONE : logged.slotOf(viewer.id);
-        if (slot != Ledger.NONE
+        if (!viewer.silent
+                && slot != Ledger.NONE
                 && was != Ledger.NONE
                 && logged.number(was) == viewer.number
                 && heardBefore.get(opened.version()).contains(viewer.number)

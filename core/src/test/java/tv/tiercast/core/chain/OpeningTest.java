@@ -83,7 +83,7 @@ class OpeningTest extends ScriptedChain {
         await(() -> kbpsIn(shard.end(), tv) == GOAL_KBPS && kbpsIn(shard.end(), newcomer) == GOAL_KBPS);
         newcomer.silent = true;
 
-        await(startAllAgain(forwarder.ownDisk())::owns);
+        await(startAllAgain(0)::owns);
 
         assertThat(deliveredKbps(newcomer)).isEqualTo(deliveredKbps(tv)).isEqualTo(800);
     }
@@ -299,15 +299,36 @@ class OpeningTest extends ScriptedChain {
         assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
     }
 
+    /** The log and the disk are those of {@link #aRaiseInTheLogIsNotDeliveredUnmeasured}. */
     @ParameterizedTest
     @CsvSource({"false", "true"})
-    void soDoesOneThatOnlyALostStandbyHadToldOf(boolean silent) {
+    void onADiskFromJustBeforeItOnlyItsViewerCanShowThatItWasDelivered(boolean silent) {
+        lowerLink(tv, 800);
+        run(1_000);
+        int disk = forwarder.ownDisk();
+        tv.link = ModelSite.FAST;
+        await(() -> tv.kbps == GOAL_KBPS);
+        tv.silent = silent;
+
+        await(startAllAgain(disk)::owns);
+
+        if (silent) {
+            assertThat(deliveredKbps(tv)).isEqualTo(tv.kbps).isEqualTo(800);
+            OpenBug.breaks(
+                    "A silent viewer's last raise is taken back, though it has heard of it.",
+                    () -> assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS));
+        } else {
+            assertThat(deliveredKbps(tv)).isEqualTo(GOAL_KBPS);
+        }
+    }
+
+    @Test
+    void aRaiseThatOnlyALostStandbyHadToldOfOutlastsTheDisk() {
         ModelAgent standby = standby();
         lowerLink(tv, 800);
         owner.forwarderEvents.hold(true);
         tv.link = ModelSite.FAST;
         await(() -> tv.kbps == GOAL_KBPS);
-        tv.silent = silent;
         standby.kill();
 
         forwarder.restart(0);

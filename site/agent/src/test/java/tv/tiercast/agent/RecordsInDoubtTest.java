@@ -49,6 +49,9 @@ class RecordsInDoubtTest extends SiteThatPlans {
     @ValueSource(booleans = {false, true})
     void aRaiseThatWasHeardOutlastsTheDiskAndTheAgent(boolean speaks) {
         var oldDisk = rig.forwarder.disk().copy();
+        if (!speaks) {
+            viewer.tune(6); // the log then shows that the disk is an old one
+        }
         controllers.raiseGoals();
         awaitTold(RAISED_KBPS, 200);
         viewer.reporting = speaks;

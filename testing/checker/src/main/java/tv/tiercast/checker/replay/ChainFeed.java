@@ -1,5 +1,6 @@
 package tv.tiercast.checker.replay;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -63,7 +64,9 @@ final class ChainFeed {
         }
         commits.expectOpening(snapshot.getVersion());
         log.forEach(this::carry);
-        takeBackUnheard(snapshot);
+        if (site.isDoubted()) {
+            takeBackUnheard(snapshot);
+        }
         takeFallback();
         if (site.isInGap() && mayHaveCutUnseen(decision.getBudgetKbps())) {
             takeLowerings(snapshot);
@@ -71,22 +74,32 @@ final class ChainFeed {
         open(decision);
     }
 
-    /** A stored move that was never delivered need not be carried out. The opening then starts from what the viewer holds. */
+    /** An opening may start from an earlier place than the log's, if the later ones were never delivered, or lost unheard. */
     private void takeBackUnheard(SiteSnapshot opening) {
         List<Placement> back = new ArrayList<>();
         commits.forEachPlace(opening, (viewer, to) -> {
-            Place stored = viewer.committed();
-            Place held = viewer.place();
-            if (stored.number() > site.table().version()
-                    && !stored.sameGroup(held)
-                    && !stored.sameGroup(to)
-                    && to.channel() == held.channel()) {
-                back.add(CommitFeed.place(viewer, held, held, false));
+            Place earlier = viewer.committed().covers(to) ? null : earlierPlace(viewer, to);
+            if (earlier != null) {
+                viewer.forgetRequestAfter(earlier);
+                back.add(CommitFeed.place(viewer, earlier, earlier, false));
             }
         });
         if (!back.isEmpty()) {
             commits.commit(Kind.FALLBACK, back);
         }
+    }
+
+    private @Nullable Place earlierPlace(ReplayedViewer viewer, Place opened) {
+        for (int i = viewer.delivered().size() - 1; i >= 0; i--) {
+            Place place = viewer.delivered().get(i);
+            if (place.covers(opened)) {
+                return place;
+            }
+            if (!site.mayHaveLostUnheard(viewer, place, commits.acceptedUs())) {
+                return null;
+            }
+        }
+        return opened.isMember() ? null : Place.NOWHERE;
     }
 
     private void takeLowerings(SiteSnapshot opening) {

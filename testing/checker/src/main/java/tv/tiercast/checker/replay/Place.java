@@ -28,6 +28,11 @@ public record Place(long number, int channel, int kbps, Reason reason, long sinc
         return channel == other.channel && kbps == other.kbps;
     }
 
+    /** Whether the other is this group, or a lower one of its channel. */
+    boolean covers(Place other) {
+        return channel == other.channel && kbps >= other.kbps;
+    }
+
     /** Put here on account of its own measurements, or of its line. */
     public boolean isForLink() {
         return reason == Reason.OWN_LINK || reason == Reason.LOSS || reason == Reason.SHARED_PORT;

@@ -4,7 +4,6 @@ import static tv.tiercast.checker.replay.ReplayedSite.SLACK_US;
 
 import java.util.ArrayList;
 import java.util.List;
-import tv.tiercast.checker.history.Fault;
 import tv.tiercast.checker.replay.Place;
 import tv.tiercast.checker.replay.ReplayedSite;
 import tv.tiercast.checker.replay.ReplayedViewer;
@@ -15,19 +14,9 @@ final class RequestEffects {
     private record Effect(Request request, Place place, int channelBefore) {
         /** Whether it was lost with the forwarder's disk before its viewer had heard the place or a final answer. */
         boolean isWithdrawnBy(Place later, ReplayedSite site, ReplayedViewer viewer) {
-            return place.isMember()
-                    && later.channel() == channelBefore
+            return later.channel() == channelBefore
                     && request.settledUs() > later.sinceUs()
-                    && viewer.heard().stream()
-                            .noneMatch(heard -> heard.number() >= place.number()
-                                    && heard.channel() == place.channel()
-                                    && heard.sinceUs() < later.sinceUs())
-                    && site.outages()
-                            .any(
-                                    place.sinceUs() - SLACK_US,
-                                    later.sinceUs(),
-                                    span -> span.hits(Fault.Target.FORWARDER)
-                                            && (span.spoiledDisk() || span.fullDisk()));
+                    && site.mayHaveLostUnheard(viewer, place, later.sinceUs());
         }
     }
 
