@@ -134,6 +134,37 @@ class JudgedOpeningsTest {
     }
 
     @Test
+    void itMayWithdrawAStoredChannelChangeThatWasNeverDelivered() {
+        for (int kbps : new int[] {1_500, 4_500}) {
+            Story story = Story.ofChain().at(1).joins(1, 1, 4_500).joins(4, 2, 1_500);
+            story.asks(4, 3).commits(holds(4, 3, 4_500, REQUESTED)).grants().restartsForwarder("kept");
+            assertThat(opens(story, 4_500, kbps).broken().contains("fresh")).isEqualTo(kbps > 1_500);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"empty, false, true", "empty, true, false", "kept, false, false"})
+    void aDeliveredOneOnlyIfItWasLostUnheard(String disk, boolean heard, boolean allowed) {
+        Story story = chainOfTwo().asks(4, 3);
+        story = heard
+                ? story.delivers(holds(4, 3, 4_500, REQUESTED))
+                : story.deliversUntold(holds(4, 3, 4_500, REQUESTED));
+        story.fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1).restartsForwarder(disk);
+        assertThat(opens(story.grants(), 4_500, 4_500).broken().contains("durable"))
+                .isEqualTo(!allowed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"empty, false, true", "empty, true, false", "kept, false, false"})
+    void theSameHoldsForADeliveredCut(String disk, boolean heard, boolean allowed) {
+        Story story = chainOfTwo().linkReads(5_000).budget(5_000);
+        story = heard ? story.delivers(holds(4, 2, 400, BUDGET)) : story.deliversUntold(holds(4, 2, 400, BUDGET));
+        story.fault(Fault.Kind.KILL, Fault.Target.AGENT, "", 1).restartsForwarder(disk);
+        story.grants().linkReads(10_000).budget(10_000);
+        assertThat(opens(story, 4_500, 4_500).broken().contains("fresh")).isEqualTo(!allowed);
+    }
+
+    @Test
     void itEndsNoWaitForARaise() {
         for (int untilS : new int[] {12, 20}) {
             Story story = opens(cutAndBack().waitsUntil(11), 4_500, 400).waitsUntil(untilS - 2);

@@ -79,7 +79,7 @@ final class ChainFeed {
         List<Placement> back = new ArrayList<>();
         commits.forEachPlace(opening, (viewer, to) -> {
             Place earlier = viewer.committed().covers(to) ? null : earlierPlace(viewer, to);
-            if (earlier != null) {
+            if (earlier != null && !earlier.sameGroup(viewer.committed())) {
                 viewer.forgetRequestAfter(earlier);
                 back.add(CommitFeed.place(viewer, earlier, earlier, false));
             }
@@ -89,17 +89,17 @@ final class ChainFeed {
         }
     }
 
+    /** The last such place that explains the opening's, or else the earliest on its channel. */
     private @Nullable Place earlierPlace(ReplayedViewer viewer, Place opened) {
+        Place found = null;
         for (int i = viewer.delivered().size() - 1; i >= 0; i--) {
             Place place = viewer.delivered().get(i);
-            if (place.covers(opened)) {
-                return place;
-            }
-            if (!site.mayHaveLostUnheard(viewer, place, commits.acceptedUs())) {
-                return null;
+            found = place.channel() == opened.channel() ? place : found;
+            if (place.covers(opened) || !site.mayHaveLostUnheard(viewer, place, commits.acceptedUs())) {
+                return found;
             }
         }
-        return opened.isMember() ? null : Place.NOWHERE;
+        return opened.isMember() ? found : Place.NOWHERE;
     }
 
     private void takeLowerings(SiteSnapshot opening) {

@@ -80,18 +80,25 @@ class AgentFailoverTest {
 
     @Test
     void aTakeoverMovesNobodyAtASettledSite() {
-        String settled = FLEET.replace("duration_s: 25", "duration_s: 45") + """
+        String settled = FLEET + """
                 zaps_per_hour: 0
                 turnover_per_hour: 0
                 links: {phone: fiber, tablet: fiber, tv: fiber}
                 events:
                   - {at_s: 0, do: budget, to_share_of_need: 0.5}
                 """;
-        SimulatedRun run = SimulatedRun.of(1, settled + "  - {at_s: 32, do: kill, node: agent-of-site-0}");
-        History history = run.history();
-        long killedUs = history.window().getStartUs() + 32_000_000;
+        SimulatedRun run = SimulatedRun.of(1, settled + "  - {at_s: 12, do: kill, node: agent-of-site-0}");
+
+        assertThat(run.figure("/failovers/agent_takeovers")).isEqualTo(1);
+        // The planner may have a last raise to make in any case, for one of two equal viewers.
+        assertThat(movedAfterSecond12(run.history()))
+                .isEqualTo(movedAfterSecond12(SimulatedRun.of(1, settled).history()));
+    }
+
+    private static List<String> movedAfterSecond12(History history) {
+        long killedUs = history.window().getStartUs() + 12_000_000;
         Map<Long, Integer> heldKbps = new HashMap<>();
-        List<Long> moved = new ArrayList<>();
+        List<String> moved = new ArrayList<>();
         for (String part : history.parts()) {
             history.readPart(
                     part,
@@ -99,14 +106,12 @@ class AgentFailoverTest {
                         Integer before = heldKbps.put(holding.getViewer(), holding.getKbps());
                         if (event.getAtUs() >= killedUs
                                 && !Integer.valueOf(holding.getKbps()).equals(before)) {
-                            moved.add(holding.getViewer());
+                            moved.add("channel " + holding.getChannel() + " from " + before + " to " + holding.getKbps());
                         }
                     }));
         }
-
-        assertThat(run.figure("/failovers/agent_takeovers")).isEqualTo(1);
         assertThat(heldKbps).hasSize(400);
-        assertThat(moved).isEmpty();
+        return moved;
     }
 
     private JsonNode play(String scenario) {
