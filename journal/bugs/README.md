@@ -279,6 +279,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [open-quote-drops-table-rows](open-quote-drops-table-rows.md): An open quotation mark dropped the rest of a table.
 - [opening-carries-out-what-nobody-was-told](opening-carries-out-what-nobody-was-told.md): An opening carried out what nobody had been told.
 - [operators-cut-is-slow](operators-cut-is-slow.md): An operator's cut takes over a second while a controller fails.
+- [outdated-copy-delivers-a-refused-join](outdated-copy-delivers-a-refused-join.md): An old copy of the table brought a refused join back.
 - [overload-refuses-critical-for-basic](overload-refuses-critical-for-basic.md): Under overload, critical joins were refused while basic viewers were served.
 - [override-asked-for-ever](override-asked-for-ever.md): An override on a removed channel was asked for every 2 s.
 - [overtaken-rtp-counts-as-lost](overtaken-rtp-counts-as-lost.md): An RTP datagram that was overtaken counted as lost.
@@ -523,6 +524,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [stranded-viewer-expires](stranded-viewer-expires.md): Stranded viewers expired once the new owner had restarted.
 - [stray-marks-between-a-rows-numbers](stray-marks-between-a-rows-numbers.md): Stray quotation marks between a row's numbers still swallowed it.
 - [stream-repeats-an-alarm](stream-repeats-an-alarm.md): The stream can repeat or miss an alarm when another copy takes over.
+- [successor-carries-out-stored-records](successor-carries-out-stored-records.md): A join that was never delivered parked a viewer.
 - [superseded-cut-falls-back](superseded-cut-falls-back.md): A site fell back for a cut that was answered `superseded`.
 - [surfing-reversals](surfing-reversals.md): Surfing in a deep shortage reversed viewers too often.
 - [swinging-link-keeps-viewers-low](swinging-link-keeps-viewers-low.md): A link that swung well above the load kept viewers low for ever.
@@ -534,6 +536,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [third-waiting-box-gets-no-slate](third-waiting-box-gets-no-slate.md): The third box that waited for a row got no slate.
 - [ticket-secret-in-the-clear](ticket-secret-in-the-clear.md): A ticket's secret travelled in the clear by default.
 - [timely-readings-dropped-as-late](timely-readings-dropped-as-late.md): Timely readings were dropped as late.
+- [told-raise-is-taken-back](told-raise-is-taken-back.md): A raise that its viewer had heard was lost with a disk.
 - [trial-site-names-the-restored-cluster](trial-site-names-the-restored-cluster.md): A trial's leftover site named a cluster that was restored without a backup.
 - [ts-av1-spliced-at-any-picture](ts-av1-spliced-at-any-picture.md): AV1 was spliced at any picture.
 - [ts-listed-video-never-sent](ts-listed-video-never-sent.md): A listed picture that was not sent silenced the program.

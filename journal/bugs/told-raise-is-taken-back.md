@@ -6,8 +6,11 @@
 
 **Cause.** An opening gave each viewer the lower of its stored tier and its surely delivered one, so that nobody would be raised on an old report. An owner that lived also dropped a raise that only its lost standby had told of.
 
-**The fix.** A stored move stands [unless its viewer says that it has not heard of it](../asking-the-viewers.md). The script passes.
+**The fix.** The opening [asks the viewer](../asking-the-viewers.md), and keeps a raise that it has heard. A silent viewer keeps it if the disk is known to be lost.
 
-**Tests.** `RecordsInDoubtTest.aRaiseThatWasHeardOutlastsTheDiskAndTheAgent`, and `OpeningTest.soDoesOneThatOnlyALostStandbyHadToldOf`.
+**Tests.** `RecordsInDoubtTest.aRaiseThatWasHeardOutlastsTheDiskAndTheAgent`, and `OpeningTest.aRaiseThatOnlyALostStandbyHadToldOfOutlastsTheDisk`.
 
-**Cost.** A silent viewer now gets a stored raise that was never delivered.
+**What is left.** A silent viewer loses the raise if the disk is a copy from just before it. `OpeningTest.onADiskFromJustBeforeItOnlyItsViewerCanShowThatItWasDelivered` expects that.
+Keeping every silent viewer's raise was built first. It delivered old raises after a plain restart, so we took it back.
+
+**Cost.** After a disk that is known to be lost, a silent viewer can get a stored raise that was never delivered.

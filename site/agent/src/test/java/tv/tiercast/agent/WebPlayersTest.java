@@ -61,6 +61,20 @@ class WebPlayersTest extends WebPlayerRig {
     }
 
     @Test
+    void aTuneWhoseOutcomeNobodyKnowsIsNotLeftToBeRepeatedForEver() {
+        String[] id = settled("/v1/tune", TUNE).body().get("id").asText().split("-", -1);
+        site.stopNewestAgent();
+        origin = "http://" + site.startAgent(WebSettings.PLAIN);
+
+        String earlier = id[0] + "-" + (Long.parseLong(id[1]) - 1);
+        Reply unknown = settled("/v1/tune", "{'channel': 6, 'device': 'tv', 'id': '" + earlier + "'}");
+
+        assertThat(unknown.status()).isEqualTo(409);
+        assertThat(unknown.body().get("outcome").asText()).isEqualTo("pending");
+        assertThat(unknown.body().get("reason").asText()).isEqualTo("agent_changed");
+    }
+
+    @Test
     void aCallThatThrowsCostsOnlyAFreshStartOfItsSite() {
         assertThat(settled("/v1/tune", TUNE).status()).isEqualTo(200);
         Entrance lane = site.newestAgent();
