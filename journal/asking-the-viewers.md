@@ -55,3 +55,5 @@ The third, a cut from the tail, is caught by a new assertion that no request is 
 - Both checkers accept that an opening undoes a request which a lost disk had delivered, if its viewer had heard neither the place nor a final answer. The lab's accepts the same for a lowering, and lets an opening drop a stored move that was never delivered. `JudgedOpeningsTest` shows the edges of that.
 - `OpeningTest` and `VoidingTest` expect a withdrawal where they expected a stored join to be carried out or refused.
 - `PlantedChainBugTest` forges receipts, which must now name a base before anyone is admitted.
+
+With the old rules put back by hand, all six cases of `RecordsInDoubtTest`, 17 of `OpeningTest`, the fuzzer and the test of the 409 fail.

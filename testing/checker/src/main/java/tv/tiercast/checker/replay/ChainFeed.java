@@ -1,9 +1,9 @@
 package tv.tiercast.checker.replay;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.checker.replay.Commit.Kind;
 import tv.tiercast.checker.replay.Commit.Placement;
 import tv.tiercast.protocol.forwarder.Decision;

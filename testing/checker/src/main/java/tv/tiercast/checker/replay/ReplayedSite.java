@@ -308,7 +308,8 @@ public final class ReplayedSite {
     /** Whether the forwarder's disk may have lost this delivery by that time, before the viewer had heard of it. */
     public boolean mayHaveLostUnheard(ReplayedViewer viewer, Place place, long atUs) {
         return place.isMember()
-                && viewer.heard().stream().noneMatch(heard -> heard.number() >= place.number() && heard.sinceUs() < atUs - SLACK_US)
+                && viewer.heard().stream()
+                        .noneMatch(heard -> heard.number() >= place.number() && heard.sinceUs() < atUs - SLACK_US)
                 && outages()
                         .any(
                                 place.sinceUs() - SLACK_US,

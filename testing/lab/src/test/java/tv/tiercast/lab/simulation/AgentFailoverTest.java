@@ -106,7 +106,8 @@ class AgentFailoverTest {
                         Integer before = heldKbps.put(holding.getViewer(), holding.getKbps());
                         if (event.getAtUs() >= killedUs
                                 && !Integer.valueOf(holding.getKbps()).equals(before)) {
-                            moved.add("channel " + holding.getChannel() + " from " + before + " to " + holding.getKbps());
+                            moved.add(
+                                    "channel " + holding.getChannel() + " from " + before + " to " + holding.getKbps());
                         }
                     }));
         }

@@ -128,7 +128,10 @@ class SlowSyncTest {
                     dueUs += last == null ? 0 : last.heldUs(dueUs);
                     waits.put(
                             new Asked(
-                                    site, event.getViewer(), event.getRequest().getMadeUnder() ^ event.getRequest().getId()),
+                                    site,
+                                    event.getViewer(),
+                                    event.getRequest().getMadeUnder()
+                                            ^ event.getRequest().getId()),
                             new Wait(dueUs, event.getAtUs(), 0, History.NEVER_US));
                 } else if (fallback > fallbacks.getOrDefault(site, 0L)) {
                     fallbacks.put(site, fallback);
