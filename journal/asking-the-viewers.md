@@ -51,7 +51,7 @@ The third, a cut from the tail, is caught by a new assertion that no request is 
 
 - `RequestsTest`, `ReopeningTest`, `LateRecordsTest`, `LongTailTest` and `SlowSyncTest` timed `ADMITTED`. Their limits now hold for the new channel or the delivery, and the answer gets one more commit. `SlowSyncTest` leaves out the time for which a viewer's previous request awaited that commit.
 - `LoweringTest` allowed an opening to take back a raise that was heard. Its viewers now miss that raise, and the checker reports one that they have heard.
-- `AgentFailoverTest.aTakeoverMovesNobodyAtASettledSite` keeps its seed and its times. With slower joins its site makes two late raises even without a takeover, so it now demands exactly the moves of that run.
+- `AgentFailoverTest.aTakeoverMovesNobodyAtASettledSite` keeps its seed and its times. With slower joins its site makes two late raises even without a takeover, so it now allows just the moves of that run.
 - Both checkers accept that an opening undoes a request which a lost disk had delivered, if its viewer had heard neither the place nor a final answer. The lab's accepts the same for a lowering, and lets an opening drop a stored move that was never delivered. `JudgedOpeningsTest` shows the edges of that.
 - `OpeningTest` and `VoidingTest` expect a withdrawal where they expected a stored join to be carried out or refused.
 - `PlantedChainBugTest` forges receipts, which must now name a base before anyone is admitted.

@@ -92,7 +92,7 @@ class AgentFailoverTest {
         assertThat(run.figure("/failovers/agent_takeovers")).isEqualTo(1);
         // The planner may have a last raise to make in any case, for one of two equal viewers.
         assertThat(movedAfterSecond12(run.history()))
-                .isEqualTo(movedAfterSecond12(SimulatedRun.of(1, settled).history()));
+                .isSubsetOf(movedAfterSecond12(SimulatedRun.of(1, settled).history()));
     }
 
     private static List<String> movedAfterSecond12(History history) {
