@@ -10,7 +10,7 @@ Its test now shows how far the harm goes, or what ends it. Keeping the expected 
 | A lost fallback | Every copy is gone. [Committing first](bugs/fallback-lost.md) left a site 6 s above its link. | The viewer keeps a group, and is told which once it speaks. |
 | Two old disks | No byte that survives differs from a history without the write. | One old disk loses nothing, and a damaged last write is never read. |
 | A recovery or a restore | The same. | What a site heard stays, and the rest can be repeated. |
-| A forwarder's old disk | It looks like a long power cut, after which the table must be delivered. | The owner's return ends the excess. |
+| A forwarder's old disk | It was no limit, and is [mended](bugs/old-forwarder-disk-overspends.md) except at a cut-off site. | There is no excess while the agent is away. |
 | A call without a `sequence` | A late copy is the same as a new call, and calls that overlap may take either order. | With numbers, both come out right. |
 | A viewer behind a NAT | Only the viewer can open it. | It keeps its session, and an agent at the old address redirects it. |
 | `max_groups` lowers an equal | It follows from the objective. Forbidding it cost 0.9% of viewers their goal. | No higher priority is lowered so. |

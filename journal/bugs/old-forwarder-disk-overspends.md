@@ -1,6 +1,6 @@
 # A forwarder with an old disk delivers above a budget that is in force
 
-**Found by** the project's own records. The model tester `record` showed it on real processes. It is mended while an agent is in reach, and **open without one**.
+**Found by** the project's own records. The model tester `record` showed it on real processes. It is mended, [except at a cut-off site that has forgotten the cut](#the-third-try-wait-however-long). The first two sections tell the earlier tries.
 
 **How it shows.** A cut is in force. The forwarder restarts on a copy of its disk from before the cut, while its agent is paused. It delivers the old table until an agent reaches it.
 
@@ -37,3 +37,17 @@ A site whose agents are down would stay dark after a plain reboot, which is like
 **Asking a controller: not built.** A forwarder has neither their addresses nor a link to them. The budget would not be enough either, since viewers listen to the cut's own groups, so it would need the ledger. That is an agent's opening, and a second agent gives it today.
 
 What is left is a reboot, or a site without a bridge, with no agent in reach. If no controller is in reach either, the proof above holds.
+
+## The third try: wait, however long
+
+The `wire` fixer, a model, took up the wait that had been dropped, since a fault may cost time but not a right answer. `CatchUp` releases a table when an owner has witnessed it, or an agent has installed a record or a new fallback. No timer does.
+The one exception is promise 5. If every live agent says that it is cut off and has handed back all that it knows, and none has ever named a later version, the table is delivered.
+
+Two things had to follow. While it waits, the forwarder renews the joins of the groups that still arrive, or a bridge would go dark after 260 s. And an agent may read a held-back table while a switch's driver fails, or each would wait for the other.
+
+**Cost.** After a reboot, or without a bridge, a site is dark until an agent comes. If its owner hears the controllers but not the forwarder, that is until the takeover: `StaleStandbyTest` waits up to 10 s where it waited 2 s. A bridge's lost entries are not mended meanwhile.
+
+**What is left.** A site whose forwarder has an old disk, and whose live agents are all cut off and have missed or forgotten the cut, has the same bytes as one that was never cut. It delivers them, and `OldForwarderDiskTest` expects that failure. By reading, an owner that has been replaced without knowing it can also witness an old table.
+
+**Tests.** `OldForwarderDiskTest.itWaitsForAPausedAgentHoweverLong` and `andForANewAgentWhoseControllersAreSlow`, `SurvivingGroupsTest`, and on real processes `tools/limits/old-forwarder-disk-is-refilled.py`, which now forbids any excess.
+Tests that restarted a forwarder with no agent now have an owner witness the table. `SiteRelaysTest.aSilentRelayIsReplacedAndThenStandsBy` had a beat exactly at the limit of 600 ms, so the simulated network's jitter decided it. It now asks every 20 ms, and pins the limit between 590 and 610 ms.

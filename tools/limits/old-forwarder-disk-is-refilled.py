@@ -1,8 +1,5 @@
 #!/usr/bin/env python3
-"""A forwarder that returns with an old disk delivers more than the budget in force only until its agent comes.
-
-The agent is paused until the forwarder has given up waiting for it.
-"""
+"""A forwarder that returns with an old disk never delivers more than the budget in force, though its agent is paused."""
 import shutil
 import signal
 import time
@@ -10,7 +7,7 @@ import time
 from rig.cluster import Cluster, network, port
 from rig.deliveries import Deliveries
 from rig.players import UdpPlayer
-from rig.script import main, now, until, within
+from rig.script import main, until, within
 
 
 def case() -> tuple[bool, str]:
@@ -23,14 +20,12 @@ def case() -> tuple[bool, str]:
     c.wipe("f0")
     shutil.copytree("old", "data/f0")
     time.sleep(0.5)
-    since = now()
     c.start("f0")
-    until("the forwarder is back", lambda: forwarder.all("delivery")[-1]["t"] > since)
-    time.sleep(3)
+    time.sleep(10)
     before = forwarder.load_kbps()
     c.signal("a0", signal.SIGCONT)
     fits = within(5, lambda: forwarder.load_kbps() <= 4000 and len(forwarder.groups) == len(viewers))
-    return not fits, (f"under a budget of 4000 kbit/s the forwarder delivered {before},"
+    return before > 4000 or not fits, (f"under a budget of 4000 kbit/s the forwarder last showed {before},"
                       f" and with its agent {forwarder.load_kbps()} to {len(forwarder.groups)} viewers")
 
 

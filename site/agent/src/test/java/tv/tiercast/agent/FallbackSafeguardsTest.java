@@ -38,12 +38,11 @@ class FallbackSafeguardsTest {
         rig.forwarder.restart();
         rig.agent.restart();
         rig.run(6_000);
-        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(JOIN_KBPS);
 
         rig.setCapacity(1_000);
         rig.run(500);
 
-        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(JOIN_KBPS);
+        assertThat(rig.holdings).as("a fallback would be delivered").isEmpty();
     }
 
     /** The rig's monitor says nothing unless a test makes it. */
@@ -84,7 +83,7 @@ class FallbackSafeguardsTest {
         rig.setCapacity(1_000);
         rig.run(500);
 
-        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(JOIN_KBPS);
+        assertThat(rig.holdings).as("a fallback would be delivered").isEmpty();
     }
 
     @Test
@@ -247,7 +246,7 @@ class FallbackSafeguardsTest {
         rig.setCapacity(500);
         rig.run(2_000);
 
-        assertThat(rig.holdings.get(1L).getNumber()).isNotEqualTo(heardNumber);
+        assertThat(rig.holdings.values()).noneMatch(holding -> holding.getNumber() == heardNumber);
     }
 
     /** The viewer hears of it and the owner does not. Then the standby and the forwarder's disk are lost. */

@@ -49,26 +49,37 @@ class OldForwarderDiskTest {
     }
 
     @Test
-    void withNoAgentInReachItDeliversWhatItHas() {
-        rig.agent.kill();
+    void itWaitsForAPausedAgentHoweverLong() {
+        rig.agent.pause();
         rig.forwarder.restart();
-        rig.run(1_000);
+        rig.run(20_000);
+        rig.agent.resume();
+        rig.run(3_000);
 
-        assertThat(loadsKbps).allMatch(kbps -> kbps <= JOIN_KBPS).last().isNotEqualTo(0L);
-        assertThat(rig.holdings).containsKey(1L);
-        OpenBug.breaks(
-                "A forwarder on an old disk exceeds a budget that is in force until an agent reaches it.",
-                () -> assertThat(loadsKbps).allMatch(kbps -> kbps <= 800));
+        assertThat(loadsKbps).containsOnly(0L, 800L);
     }
 
     @Test
-    void soItDoesIfItsAgentIsNewAndCutOff() {
+    void andForANewAgentWhoseControllersAreSlow() {
+        rig.controllers.settlesRequests = false;
+        rig.forwarder.restart();
+        rig.agent.restart();
+        rig.run(20_000);
+
+        assertThat(loadsKbps).containsOnly(0L);
+    }
+
+    @Test
+    void aSiteThatIsCutOffAndKnowsNoBetterKeepsWhatItsDiskHas() {
         rig.cutOff();
         rig.agent.restart();
         rig.forwarder.restart();
-        rig.run(3_200);
+        rig.run(3_500);
 
         assertThat(loadsKbps).endsWith((long) JOIN_KBPS);
+        OpenBug.breaks(
+                "A cut-off site whose forwarder and agents have all forgotten a cut exceeds its budget.",
+                () -> assertThat(loadsKbps).allMatch(kbps -> kbps <= 800));
     }
 
     private final class LoadRecorder extends IdlePlane {

@@ -42,7 +42,7 @@ class StaleStandbyTest {
     @Test
     void itStillPutsBackATableThatFitsTheNewBudget() {
         missBudget(JOIN_KBPS);
-        rig.await("the table", 2_000, () -> rig.holdings.containsKey(1L));
+        rig.await("the table", 10_000, () -> rig.holdings.containsKey(1L));
     }
 
     @Test

@@ -38,16 +38,9 @@ import tv.tiercast.runtime.Link;
 
 /**
  * One site's table, and the links that are told what becomes of it. The disk may be an old one, so after a start the site
- * delivers nothing until its owner has vouched for the table or brought it up to date, or has had the time to.
- * It goes on waiting while the switch shows what may be a later cut.
+ * delivers nothing until it has {@linkplain CatchUp caught up}.
  */
 final class ForwardedSite {
-    /** From the forwarder's start. A running agent dials at least every 250 ms. */
-    private static final long AGENTS_DIAL_US = 800_000;
-
-    /** The same once an agent has come that must first ask the controllers: it is new, or holds a later table back. */
-    private static final long AGENTS_MEND_US = 3_000_000;
-
     private record Watcher(Link link, Watch wants) {}
 
     private final int id;
@@ -60,6 +53,7 @@ final class ForwardedSite {
     private final MonitorWatch monitors;
     private final OwnReading own;
     private final @Nullable SwitchTrials trials;
+    private final CatchUp catchUp = new CatchUp();
     private final LateReadings late = new LateReadings();
     private final List<Link> agents = new ArrayList<>();
     private final List<Watcher> watchers = new ArrayList<>();
@@ -69,12 +63,6 @@ final class ForwardedSite {
     private boolean diskRefuses;
     private boolean reloaded = true;
     private boolean mayLackFallback;
-    private boolean metNewAgent;
-
-    /** Since the start. An agent does that only on a table that it trusts. */
-    private boolean hasFallenBack;
-
-    private long newestHeardOf;
     /** What every agent has been sent last; null if some have had another since. */
     private @Nullable PortList toldPorts;
 
@@ -181,9 +169,9 @@ final class ForwardedSite {
         boolean raises = install.records().stream().anyMatch(delivered.ledger()::isRaisedBy);
         LongList changed = delivered.deliver(sent, install, nowUs);
         boolean wasReloaded = reloaded;
-        hasFallenBack |= sent.hasFallback() && !sent.getRestores();
+        catchUp.onSaved(sent);
         reloaded &= install.records().isEmpty() && !sent.getWitnessed();
-        if (!wasReleased && !reloaded) {
+        if (!wasReleased && catchUp.isConfirmed()) {
             release(decisions.get(), nowUs);
         }
         mark(CutStage.DELIVERED, sent);
@@ -217,13 +205,16 @@ final class ForwardedSite {
         followReadings(nowUs);
     }
 
-    /** @param sinceStartUs for how long agents have been able to reach the forwarder */
-    void releaseIfDue(long sinceStartUs, long nowUs) {
-        boolean agentAsks = metNewAgent || newestHeardOf > delivered.committed().version();
-        if (!delivered.isReleased()
-                && sinceStartUs >= (agentAsks ? AGENTS_MEND_US : AGENTS_DIAL_US)
-                && (hasFallenBack || !plane().keepsLessThan(() -> Fanout.feedsOf(delivered.ledger())))) {
+    /** Even a cut-off site waits while its switch shows what may be a later cut. */
+    void releaseIfDue(long nowUs) {
+        if (delivered.isReleased()) {
+            return;
+        }
+        if (catchUp.givesUp(delivered.committed().version(), colleagues.areCutOff(), nowUs)
+                && !plane().carriesLessThan(() -> Fanout.feedsOf(delivered.ledger()))) {
             release(List.of(), nowUs);
+        } else {
+            plane().keepAsFound();
         }
     }
 
@@ -259,8 +250,7 @@ final class ForwardedSite {
                     delivered.committed().version());
             followReadings(nowUs);
         }
-        metNewAgent |= open.getHaveVersion() == 0;
-        newestHeardOf = Math.max(newestHeardOf, open.getHaveVersion());
+        catchUp.onOpen(open);
         if (open.getFollow()) {
             colleagues.follow(agent, open);
         }

@@ -60,7 +60,6 @@ final class ForwarderLane {
     private TableLog log;
     private int batchesAtDisk;
     private int tick;
-    private long listeningSinceUs = Long.MAX_VALUE;
     private final Supplier<NodeVitals> ownVitals;
     private NodeVitals vitals;
 
@@ -106,11 +105,6 @@ final class ForwarderLane {
         return loop;
     }
 
-    /** Agents can reach the forwarder from now on. */
-    void onListening() {
-        listeningSinceUs = clockUs.getAsLong();
-    }
-
     private ForwardedSite add(SavedTable saved) {
         DataPlane plane = planes.open(saved.ledger().site(), loop, clockUs);
         ForwardedSite site = new ForwardedSite(saved, plane, outbox, pulses, this::saveTaken, clockUs.getAsLong());
@@ -120,7 +114,6 @@ final class ForwarderLane {
             outbox.confirmThrough(
                     site.id(), send -> confirmer.execute(() -> afterSaving(List.of(), List.of(send))), plane::leftOut);
         }
-        site.releaseIfDue(clockUs.getAsLong() - listeningSinceUs, clockUs.getAsLong());
         byId.put(site.id(), site);
         sites.add(site);
         return site;
@@ -374,7 +367,7 @@ final class ForwarderLane {
         }
         for (int i = 0; i < sites.size(); i++) {
             ForwardedSite site = sites.get(i);
-            site.releaseIfDue(nowUs - listeningSinceUs, nowUs);
+            site.releaseIfDue(nowUs);
             site.endDueHandoffs(nowUs);
             site.sendLoss();
             if (i % TICKS_PER_COUNTERS == tick) {

@@ -105,7 +105,6 @@ public final class ForwarderNode {
                                 catalog,
                                 ports,
                                 clockUs));
-        lanes.forEach(lane -> lane.loop().execute(lane::onListening));
     }
 
     /** Takes what this machine reads of a site's uplink, which stands until the next. Any thread may call it. */

@@ -50,6 +50,17 @@ final class SiteAgents {
                 .toList();
     }
 
+    /** Whether some agent is alive, and each that is has handed back all that it knows and can ask no controller. */
+    boolean areCutOff() {
+        List<Attendance> alive = roster.getEntriesList().stream()
+                .filter(entry -> !entry.getSilent())
+                .map(AgentRoster.Entry::getAttendance)
+                .toList();
+        return !alive.isEmpty()
+                && alive.stream()
+                        .allMatch(agent -> agent.getHandedBack() && (!agent.getInTouch() || agent.getUnheard()));
+    }
+
     /** The link gets the other agents' installs and briefings too. */
     void follow(Link agent, Open open) {
         followers.put(agent, open);

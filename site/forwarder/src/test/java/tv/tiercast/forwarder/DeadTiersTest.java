@@ -213,6 +213,7 @@ class DeadTiersTest {
         rig.restart();
         agent = rig.connect(Role.AGENT, "0");
         agent.open(0);
+        rig.witness();
         run(8_000);
         assertThat(dead()).containsExactly(HD);
         assertThat(findings()).isEmpty();

@@ -108,6 +108,7 @@ class DrivenPlaneTest {
         rig.restart();
         agent = rig.connect(Role.AGENT, "again", "0");
         agent.call(0, ForwarderCall.newBuilder().setOpen(Open.getDefaultInstance()));
+        rig.witness();
         rig.world.runFor(ofSeconds(5));
         assertThat(agent.events)
                 .filteredOn(event -> event.hasTable() || event.hasCounters())
@@ -219,6 +220,7 @@ class DrivenPlaneTest {
         rig.restart();
         error = null;
         orders.clear();
+        rig.witness();
         rig.world.runFor(ofSeconds(40));
 
         assertThat(orders).flatMap(Order::leave).containsExactly(new Flow(1, 0));

@@ -62,6 +62,8 @@ final class FakeSwitch implements MulticastSwitch {
 
     long leaveMs = 2;
     boolean losesReports;
+    /** Each flow that the site has said it wants. */
+    final Set<Flow> reported = new HashSet<>();
     /** Each flow that was left, and the flows that were to be spared. */
     final Map<Flow, Set<Flow>> spared = new HashMap<>();
     /** One that sends whatever the site says. */
@@ -215,6 +217,7 @@ final class FakeSwitch implements MulticastSwitch {
 
     @Override
     public void join(Collection<Flow> flows) {
+        reported.addAll(flows);
         if (!losesReports) {
             flows.forEach(flow -> flowsUntilMs.put(flow, Long.MAX_VALUE));
         }

@@ -199,10 +199,7 @@ class ForwarderFallbackTest {
         monitor.call(0, ForwarderCall.newBuilder().setWatch(Watch.getDefaultInstance()));
         if (restarted) {
             restarted = false;
-            rig.world.runUntil(
-                    "a wait for the owner ends",
-                    ofSeconds(3),
-                    () -> monitor.events.stream().anyMatch(ForwarderEvent::hasDelivery));
+            rig.witness();
         }
         Delivery delivery = monitor.last(ForwarderEvent::hasDelivery, ForwarderEvent::getDelivery);
 

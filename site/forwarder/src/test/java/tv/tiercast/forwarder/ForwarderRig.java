@@ -63,6 +63,15 @@ final class ForwarderRig {
                 new ForwarderNode(platform, new ForwarderSettings(ADDRESS, Path.of("data"), SITES, 2, 4_096), planes));
     }
 
+    /** Site 0's owner says that its table is the last that was delivered, so that a restarted forwarder delivers it. */
+    void witness() {
+        Peer owner = connect(Identity.Role.AGENT, "witness", "0");
+        owner.call(
+                0,
+                ForwarderCall.newBuilder()
+                        .setInstall(install(owner.open(0).getEpoch()).setWitnessed(true)));
+    }
+
     Peer connect(Identity.Role role, String sites) {
         return connect(role, "peer", sites);
     }

@@ -52,6 +52,8 @@ class ForwarderTest {
         ForwarderRig.Peer watcher = rig.connect(Role.MONITOR, "all");
         watcher.call(0, ForwarderCall.newBuilder().setWatch(Watch.getDefaultInstance()));
         rig.world.runFor(ofSeconds(5));
+        rig.witness();
+        rig.world.runFor(ofSeconds(1));
 
         assertThat(watcher.events)
                 .filteredOn(event -> event.hasDelivery() || event.hasCounters())

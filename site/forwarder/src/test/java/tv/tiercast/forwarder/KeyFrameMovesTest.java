@@ -346,6 +346,7 @@ class KeyFrameMovesTest extends MulticastPlaneRig {
         stop.run();
         rig.world.runFor(ofMillis(2_200));
         start.run();
+        rig.witness();
         rig.world.runFor(ofSeconds(3));
 
         assertThat(at(moments, movedMs + 1_700)).containsOnly(2_500, 4_500);

@@ -81,8 +81,8 @@ class MulticastPlaneTest extends MulticastPlaneRig {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void picturesOutliveTheForwarderWhichThenMendsTheTable(boolean withAgent) {
+    @ValueSource(longs = {0, 20_000})
+    void picturesOutliveTheForwarderWhichThenMendsTheTable(long withoutAgentMs) {
         List<Moment> moments = settle(0, place(1, 7, 2_500, REQUESTED), place(2, 8, 800, REQUESTED));
         rig.forwarder.kill();
         Flow stray = new Flow((int) (FakeSwitch.address(9, 400) >>> 16), 0);
@@ -90,11 +90,8 @@ class MulticastPlaneTest extends MulticastPlaneRig {
         device.table.add(new Entry("p4", stray));
         device.join(List.of(stray));
         rig.forwarder.restart();
-        if (withAgent) {
-            rig.connect(Role.AGENT, "0").install(ForwarderRig.install(1).setWitnessed(true));
-        } else {
-            rig.world.runFor(ofMillis(800)); // it waits for one
-        }
+        rig.world.runFor(ofMillis(withoutAgentMs));
+        rig.witness();
         rig.world.runFor(ofMillis(500));
 
         assertThat(moments).allMatch(moment -> moment.kbps().equals(Set.of(2_500)));

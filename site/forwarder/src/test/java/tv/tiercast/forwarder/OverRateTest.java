@@ -64,6 +64,7 @@ class OverRateTest {
         rig.restart();
         agent = rig.connect(Role.AGENT, "0");
         agent.open(0);
+        rig.witness();
         follow(590);
         assertThat(charges()).hasSize(2);
         follow(20);

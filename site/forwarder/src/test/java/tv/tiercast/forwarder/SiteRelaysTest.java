@@ -158,9 +158,9 @@ class SiteRelaysTest {
     @Test
     void aSilentRelayIsReplacedAndThenStandsBy() {
         beatBothFor(15);
-        for (int beats = 0; beats < 8; beats++) {
-            assertThat(beat(second, false).getServe()).isEqualTo(beats >= 6);
-            rig.world.runFor(ofMillis(80));
+        rig.world.runFor(ofMillis(10));
+        for (int silentMs = 110; silentMs < 800; silentMs += 20) {
+            assertThat(beat(second, false).getServe()).isEqualTo(silentMs > 600);
         }
 
         assertThat(beat(first, true).getServe()).isFalse();

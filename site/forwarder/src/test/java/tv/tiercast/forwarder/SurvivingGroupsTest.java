@@ -11,9 +11,12 @@ import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.forwarder.ToForwarder;
+import tv.tiercast.protocol.standby.Attendance;
 import tv.tiercast.runtime.Identity.Role;
 
-/** A forwarder is about to start on a disk from before a cut from 4,500 to 800 kbit/s, and no agent is in reach. */
+/** A forwarder is about to start on a disk from before a cut from 4,500 to 800 kbit/s. Its only agent is cut off. */
 class SurvivingGroupsTest extends MulticastPlaneRig {
     SurvivingGroupsTest() {
         ChannelConfig.Builder channel = ChannelConfig.newBuilder().setNumber(1);
@@ -51,9 +54,24 @@ class SurvivingGroupsTest extends MulticastPlaneRig {
         assertStartsWith(4_500);
     }
 
+    @Test
+    void withoutAnyAgentItRenewsTheJoinsOfWhatStillArrivesAndOfNothingElse() {
+        device.change(List.of(entry(9_000)), List.of(entry(800))); // as for a box, and for a group that was just left
+        rig.restart();
+        device.reported.clear();
+        rig.world.runFor(ofSeconds(20));
+
+        assertThat(device.reported).containsExactly(entry(800).flow());
+    }
+
     private void assertStartsWith(int kbps) {
         rig.restart();
-        rig.world.runFor(ofSeconds(20));
+        Attendance.Builder cutOff = Attendance.newBuilder().setLaneId(1).setHandedBack(true);
+        ForwarderRig.Peer alone = rig.connect(Role.AGENT, "0");
+        for (int pulse = 0; pulse < 1_000; pulse++) {
+            alone.link.send(ToForwarder.newBuilder().setPulse(1).build().toByteArray());
+            alone.call(0, ForwarderCall.newBuilder().setAttend(cutOff));
+        }
         assertThat(device.entries()).containsExactly(entry(kbps));
     }
 

@@ -55,11 +55,11 @@ public interface DataPlane {
     /** Gives each viewer's group by the table that was on the disk at the start, which may be an old one. */
     default void recall(Supplier<Map<Long, Feed>> reloaded) {}
 
-    /**
-     * Whether the switch still carries other groups than this table has, and less in all. It then keeps those joined, for as
-     * long as this is asked again. Ask only before the first delivery.
-     */
-    default boolean keepsLessThan(Supplier<Map<Long, Feed>> table) {
+    /** Keeps what an earlier forwarder has left running from lapsing, and adds nothing. Call it often until the first delivery. */
+    default void keepAsFound() {}
+
+    /** Whether the switch still carries other groups than this table has, and less in all. Ask only before the first delivery. */
+    default boolean carriesLessThan(Supplier<Map<Long, Feed>> table) {
         return false;
     }
 

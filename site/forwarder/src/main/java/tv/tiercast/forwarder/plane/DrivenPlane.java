@@ -315,6 +315,9 @@ public final class DrivenPlane implements DataPlane {
 
     private void onTableFailed(String cause) {
         noteError(cause);
+        if (awaitsTable && !hasTable) {
+            doneChanges = changes; // the switch gets no table until an agent has read it
+        }
         Set<Entry> held = awaitsTable ? seats.entriesOf(recalled) : done.entries();
         boolean lasts = strikes >= TRIES_BEFORE_DARKENING;
         boolean refuses = strikes > 0 && answersProbes;

@@ -83,7 +83,7 @@ public final class MulticastPlane implements DataPlane {
         tiers = new TierWatch(upstream, meter, loss);
         reserved = new ReservedFeeds(upstream);
         entries = new PortEntries(device);
-        surviving = new SurvivingGroups(device);
+        surviving = new SurvivingGroups(device, meter, clockUs.getAsLong());
         tuners = new Tuners(upstream, entries);
         deadlines = new HandoffDeadlines(device, tuners, entries);
         switcher = new KeyFrameSwitcher(tuners, upstream, tiers.dead);
@@ -126,8 +126,13 @@ public final class MulticastPlane implements DataPlane {
     }
 
     @Override
-    public boolean keepsLessThan(Supplier<Map<Long, Feed>> table) {
-        return surviving.areKeptInPlaceOf(table, clockUs.getAsLong());
+    public void keepAsFound() {
+        surviving.keepJoined(clockUs.getAsLong());
+    }
+
+    @Override
+    public boolean carriesLessThan(Supplier<Map<Long, Feed>> table) {
+        return surviving.areLessThan(table, clockUs.getAsLong());
     }
 
     @Override

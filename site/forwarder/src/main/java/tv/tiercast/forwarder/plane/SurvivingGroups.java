@@ -16,21 +16,45 @@ import java.util.function.Supplier;
 final class SurvivingGroups {
     private static final long LOOK_EVERY_US = 1_000_000;
 
-    private final MulticastSwitch device;
-    private Supplier<Collection<Feed>> allTiers = List::of;
-    private long keptUntilUs = Long.MIN_VALUE;
+    /** Longer than a group arrives once it is left, so that none is joined again that the last forwarder has closed. */
+    private static final long JOIN_EVERY_US = 5_000_000;
 
-    SurvivingGroups(MulticastSwitch device) {
+    private final MulticastSwitch device;
+    private final UplinkMeter meter;
+    private final long startUs;
+    private Supplier<Collection<Feed>> allTiers = List::of;
+    private long readUs;
+    private long lessUntilUs = Long.MIN_VALUE;
+
+    SurvivingGroups(MulticastSwitch device, UplinkMeter meter, long nowUs) {
         this.device = device;
+        this.meter = meter;
+        startUs = nowUs;
+        readUs = nowUs;
     }
 
     void readAllTiers(Supplier<Collection<Feed>> tiers) {
         allTiers = tiers;
     }
 
-    /** See {@link DataPlane#keepsLessThan}. Groups that are only missing prove nothing, since a switch can lose entries. */
-    boolean areKeptInPlaceOf(Supplier<Map<Long, Feed>> table, long nowUs) {
-        if (nowUs < keptUntilUs) {
+    /** It goes by what arrives, since a box's group has no entry, and a group that was left may still have one. */
+    void keepJoined(long nowUs) {
+        if (nowUs - readUs < JOIN_EVERY_US) {
+            return;
+        }
+        meter.read(nowUs);
+        if (readUs > startUs) {
+            device.join(allTiers.get().stream()
+                    .map(Feed::flow)
+                    .filter(flow -> meter.hasMovedSince(flow, readUs))
+                    .collect(toSet()));
+        }
+        readUs = nowUs;
+    }
+
+    /** See {@link DataPlane#carriesLessThan}. Groups that are only missing prove nothing, since a switch can lose entries. */
+    boolean areLessThan(Supplier<Map<Long, Feed>> table, long nowUs) {
+        if (nowUs < lessUntilUs) {
             return true;
         }
         Set<Flow> flows = Sets.difference(device.entries(), device.fleeting()).stream()
@@ -43,8 +67,7 @@ final class SurvivingGroups {
         if (flowsOf(wanted).containsAll(flowsOf(found)) || kbpsOf(found) >= kbpsOf(wanted)) {
             return false;
         }
-        device.join(flowsOf(found));
-        keptUntilUs = nowUs + LOOK_EVERY_US;
+        lessUntilUs = nowUs + LOOK_EVERY_US;
         return true;
     }
 
