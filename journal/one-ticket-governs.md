@@ -25,7 +25,7 @@ A session held the ticket that spoke last, the one before it, the newest, and a 
 
 ## Costs and what is left
 
-- If a renewal is never recorded, its agent is replaced, and the new ticket ends before any owner has heard it, the viewer needs another ticket within 260 s.
+- If a renewal is neither recorded nor [noted](bugs/renewal-in-a-cut-off-is-forgotten.md), its agent is replaced, and the new ticket ends before any owner has heard it, the viewer needs another ticket within 260 s.
 - A player that keeps an older ticket, after a newer one was shown for its viewer, is shut out when its own ends.
 - Undated tickets, such as boxes', now take a term in the ledger, and a renewal at each rotation.
 - A member whose term an earlier release did not keep is known by the first ticket that it shows, until it changes channel.

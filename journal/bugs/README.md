@@ -361,6 +361,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [renamed-region-ends-its-rules](renamed-region-ends-its-rules.md): Renaming a region ended its rules.
 - [renewal-by-pass-is-ignored](renewal-by-pass-is-ignored.md): A renewal that only its pass showed left the old ticket in charge.
 - [renewal-fails-over-to-the-standby](renewal-fails-over-to-the-standby.md): Every renewal of a certificate made the standby take over.
+- [renewal-in-a-cut-off-is-forgotten](renewal-in-a-cut-off-is-forgotten.md): A ticket renewed during a cut-off is forgotten with the owner, and its viewer is shut out for good.
 - [renewal-opens-every-site-again](renewal-opens-every-site-again.md): Renewing an owner's certificate opened all its sites again.
 - [renewal-raises-a-false-alarm](renewal-raises-a-false-alarm.md): A timely renewal raised the critical alarm `certificate`.
 - [renewed-phone-loses-its-picture](renewed-phone-loses-its-picture.md): A phone that renewed its ticket lost its picture at its next move.

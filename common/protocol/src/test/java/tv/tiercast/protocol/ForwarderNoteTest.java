@@ -9,6 +9,7 @@ import tv.tiercast.protocol.site.SiteKeys;
 import tv.tiercast.protocol.standby.FormerKeys;
 import tv.tiercast.protocol.standby.Silences;
 import tv.tiercast.protocol.standby.StrandedMembers;
+import tv.tiercast.protocol.standby.TicketMarks;
 import tv.tiercast.protocol.standby.TicketPriorities;
 
 /** An agent's note is several messages end to end, and each is parsed from the whole of it. */
@@ -19,6 +20,7 @@ class ForwarderNoteTest {
                                 SiteKeys.getDescriptor(),
                                 TicketPriorities.getDescriptor(),
                                 Silences.getDescriptor(),
+                                TicketMarks.getDescriptor(),
                                 StrandedMembers.getDescriptor(),
                                 FormerKeys.getDescriptor())
                         .flatMap(part -> part.getFields().stream())

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.agent.web.SimulatedBrowser;
 import tv.tiercast.agent.web.SimulatedWebPort;
@@ -23,6 +24,7 @@ import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.protocol.viewer.ToViewer;
+import tv.tiercast.simulator.SimDisk;
 
 /** One ticket governs a session. Any other has no say in it, and is shut out once it has ended. */
 class EndedTicketsTest {
@@ -219,11 +221,7 @@ class EndedTicketsTest {
         Ticket ticket = next(STANDARD, 0, "");
         tune(ticket, 5).close();
         replaceKey();
-        rig.agent.kill();
-        rig.forwarder.kill();
-        rig.forwarder.disk().restore(oldDisk);
-        rig.forwarder.restart();
-        restartAgent();
+        restartTheSiteOn(oldDisk);
 
         assertThat(greet(web.connect(ticket))).anyMatch(ToViewer::hasAssignment);
     }
@@ -244,6 +242,52 @@ class EndedTicketsTest {
 
         tune(renewed, 0);
         assertThat(rig.holdings).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, true", "true, false"})
+    void soItDoesIfItsAgentIsReplacedInTheCutOff(boolean restartBefore, boolean restartAfter) {
+        Ticket first = next(STANDARD, 10, "");
+        tune(first, 5).close();
+        rig.cutOff();
+        rig.run(3_000);
+        if (restartBefore) {
+            restartAgent();
+        }
+        Ticket unused = next(STANDARD, 15, "");
+        Ticket renewed = next(CRITICAL, 15, "");
+        greet(web.connect(renewed));
+        rig.run(20_000);
+        if (restartAfter) {
+            restartAgent();
+        }
+        rig.world.network().healAll();
+        rig.run(15_000);
+
+        assertThat(greet(web.connect(unused))).isEmpty();
+        assertThat(greet(web.connect(renewed))).anyMatch(ToViewer::hasAssignment);
+        rig.run(1_000);
+        assertThat(rig.holdings.get(1L).getPriority()).isEqualTo(CRITICAL);
+        assertThat(greet(web.connect(first))).isEmpty();
+    }
+
+    @Test
+    void aNotedRenewalIsOfNoUseInALaterSessionThoughAnOldDiskBringsItBack() {
+        Ticket lasting = next(STANDARD, 0, "");
+        tune(lasting, 5).close();
+        rig.cutOff();
+        rig.run(3_000);
+        Ticket renewed = next(CRITICAL, 15, "");
+        greet(web.connect(renewed));
+        rig.run(20_000);
+        var oldDisk = rig.forwarder.disk().copy();
+        rig.world.network().healAll();
+        rig.run(15_000);
+        tune(renewed, 0).close();
+        tune(lasting, 6).close();
+        restartTheSiteOn(oldDisk);
+
+        assertThat(greet(web.connect(renewed))).isEmpty();
     }
 
     @Test
@@ -279,6 +323,14 @@ class EndedTicketsTest {
         int id = MasterKeys.newest(rig.controllers.masters).getId() + 1;
         rig.controllers.masters = List.of(MasterKeys.generate(id, rig.world.random()::nextLong));
         rig.run(45_000);
+    }
+
+    private void restartTheSiteOn(SimDisk.Copy disk) {
+        rig.agent.kill();
+        rig.forwarder.kill();
+        rig.forwarder.disk().restore(disk);
+        rig.forwarder.restart();
+        restartAgent();
     }
 
     private void restartAgent() {

@@ -323,8 +323,12 @@ public final class AgentSite implements Standing {
 
     /** Moves requests along, and keeps the site's other agents informed. */
     void serveViewers(Ledger table, boolean mayRank, long nowMs) {
-        if (caughtUp && mayRank && flowing()) {
+        boolean canRecord = caughtUp && mayRank && flowing();
+        if (canRecord) {
             audience.keepPriorities(table, nowMs);
+        }
+        if (keyring.unrecorded.advance(canRecord, nowMs) && ownerDetector.standsIn(nowMs)) {
+            records.saveNote(); // an owner does that by itself
         }
         audience.advance(nowMs);
         ownerDetector.advance(shard(), records.hasHandedBack(), nowMs);

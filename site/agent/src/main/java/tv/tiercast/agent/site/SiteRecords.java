@@ -235,6 +235,10 @@ final class SiteRecords {
         reports.tellAll(reports.header().setKeyNote(keys));
     }
 
+    void saveNote() {
+        steward.saveNote();
+    }
+
     void onTurn() {
         reports.restart();
         summaryDue = true;

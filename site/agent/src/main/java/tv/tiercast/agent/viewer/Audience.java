@@ -141,7 +141,7 @@ public final class Audience {
 
     /** Notes what earlier agents' requests came to, before any of ours can overwrite it. */
     public void onCaughtUp(Ledger ledger, long forwarderAgeMs, long nowMs) {
-        priorities.onCaughtUp();
+        priorities.onCaughtUp(ledger);
         lines.clear();
         for (Session session : sessions.all()) {
             int slot = ledger.slotOf(session.viewer);

@@ -13,6 +13,7 @@ import tv.tiercast.protocol.ledger.TicketTerm;
  * What the ticket that governs a session gives its viewer, before any override. Of the valid tickets that the viewer has shown
  * in that session, the one that was issued last governs. It gives the priority and the port, and it alone is honoured after it
  * has ended. The ledger keeps its term and its priority, so that a new agent knows it.
+ * Until it can, {@link UnrecordedTickets} does.
  */
 record Entitlement(TicketTerm term) {
     /** For tickets with one issue time, or with none. It is a fixed order, so that two players cannot make a session swing. */
@@ -69,7 +70,7 @@ record Entitlement(TicketTerm term) {
             return ticket.hasTermOf(shown);
         }
         if (!session.isMember() || session.hasRecordedTicket()) {
-            return session.isRecorded(ticket);
+            return session.isRecorded(ticket) || keyring.unrecorded.has(session, ticket);
         }
         // An earlier release kept no term for this member, so the first ticket that it shows is taken for its own.
         Credential inUse = session.provenTicket();
@@ -89,9 +90,18 @@ record Entitlement(TicketTerm term) {
      */
     static void weigh(Session session, Credential ticket, boolean chosen, Keyring keyring) {
         Credential newest = session.newestTicket;
-        if (!keyring.expired(ticket)
-                && (newest == null || keyring.expired(newest) || outranks(ticket, newest, chosen))) {
+        boolean takesOver = keyring.expired(ticket)
+                ? newest == null && keyring.unrecorded.has(session, ticket)
+                : newest == null || keyring.expired(newest) || outranks(ticket, newest, chosen);
+        if (takesOver && !ticket.equals(newest)) {
             session.newestTicket = ticket;
+            if (session.hasRecordedTicket()
+                    && !session.isRecorded(ticket)
+                    && ticket.equals(governing(session, keyring))) {
+                keyring.unrecorded.add(session, ticket);
+            } else if (newest != null && keyring.unrecorded.has(session, newest)) {
+                keyring.unrecorded.remove(session.viewer);
+            }
         }
         session.reviewTickets();
     }

@@ -29,6 +29,11 @@ public final class Keyring {
     /** What a forwarder keeps, less room for a {@code MoveMark}. */
     private static final int MAX_NOTE_BYTES = (64 << 10) - 6;
 
+    /** The part of {@link MemberFacts} that is written however little room there is. */
+    private static final int LEAST_FACTS_BYTES = PriorityOverrides.MAX_PER_SITE + 1_024;
+
+    public final UnrecordedTickets unrecorded = new UnrecordedTickets();
+
     final MemberFacts members;
     final RetiredKeys retired;
 
@@ -79,8 +84,9 @@ public final class Keyring {
 
     /** The keys and the facts about members, as the forwarder keeps them for the next agent. */
     public ByteString note() {
-        if (note == null || members.changed() || retired.changed()) {
+        if (note == null || members.changed() || retired.changed() || unrecorded.changed()) {
             note = keyBytes.concat(retired.writeKeys());
+            note = note.concat(unrecorded.write(MAX_NOTE_BYTES - LEAST_FACTS_BYTES - note.size()));
             note = note.concat(members.write(overrides, MAX_NOTE_BYTES - note.size()));
             note = note.concat(retired.writeHolders(MAX_NOTE_BYTES - note.size()));
         }
@@ -133,6 +139,7 @@ public final class Keyring {
             SiteKeys noted = DiscardUnknownFieldsParser.wrap(SiteKeys.parser()).parseFrom(found);
             set(keys.isEmpty() || !owned ? noted : present, usableIn(noted));
             members.read(found, overridesOf(noted));
+            unrecorded.read(found);
             retired.read(found);
             retired.onReplaced(usableIn(noted), keys);
         } catch (InvalidProtocolBufferException e) {

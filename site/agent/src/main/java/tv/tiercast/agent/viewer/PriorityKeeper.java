@@ -46,7 +46,8 @@ final class PriorityKeeper {
     }
 
     /** An earlier agent may have left some of this undone. */
-    void onCaughtUp() {
+    void onCaughtUp(Ledger ledger) {
+        keyring.unrecorded.keepOnly(ledger::contains);
         applied = null;
     }
 

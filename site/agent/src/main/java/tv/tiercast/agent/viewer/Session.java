@@ -181,8 +181,11 @@ public final class Session extends SessionRow {
     }
 
     void noteTicket(TicketTerm recorded) {
-        if (requests.underWay == null
-                && !isRecorded(recorded.getIssuedUs(), recorded.getExpiresS(), recorded.getKeyId())) {
+        boolean isNew = !isRecorded(recorded.getIssuedUs(), recorded.getExpiresS(), recorded.getKeyId());
+        if (isNew && hasRecordedTicket()) {
+            keyring.unrecorded.remove(viewer);
+        }
+        if (isNew && requests.underWay == null) {
             newestTicket = null; // another agent has chosen since, perhaps in a later session
         }
         ticketIssuedUs = recorded.getIssuedUs();

@@ -18,6 +18,7 @@ import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.viewer.TicketClaims;
+import tv.tiercast.testing.OpenBug;
 
 class KeyringTest {
     private static final List<Long> VIEWERS = LongStream.range(0, PriorityOverrides.MAX_PER_SITE)
@@ -54,6 +55,25 @@ class KeyringTest {
         assertThat(session.knownTicketPriority()).isEqualTo(Priority.BASIC);
         session.noteTicket(term.setPriority(Priority.PREMIUM).build());
         assertThat(session.knownTicketPriority()).isEqualTo(Priority.PREMIUM);
+    }
+
+    @Test
+    void theNoteHasRoomForThousandsOfUnrecordedTickets() {
+        TicketKey master = MasterKeys.generate(1, () -> 7);
+        owner.onKeys(MasterKeys.forSite(List.of(master), 1, 0), true, 0);
+        Credential ticket = owner.credential(
+                1, SiteKey.derive(master, 0).issue(1, Priority.BASIC, 0).claimBytes());
+        List<Session> members = LongStream.range(0, 10_000)
+                .mapToObj(i -> new Session(Ticket.MAX_VIEWER - i, 0, owner, unused -> {}))
+                .toList();
+        members.forEach(member -> owner.unrecorded.add(member, ticket));
+
+        UnrecordedTickets next = nextKeyring().unrecorded;
+
+        assertThat(members.subList(0, 3_500)).allMatch(member -> next.has(member, ticket));
+        OpenBug.breaks(
+                "The note has no room for all of a large site's unrecorded tickets.",
+                () -> assertThat(next.has(members.get(9_999), ticket)).isTrue());
     }
 
     @Test
@@ -139,10 +159,14 @@ class KeyringTest {
     }
 
     private MemberFacts successor() {
+        return nextKeyring().members;
+    }
+
+    private Keyring nextKeyring() {
         ByteString note = owner.note();
         assertThat(note.size()).isLessThanOrEqualTo(64 << 10);
         Keyring next = new Keyring(0, () -> 1);
         next.onNote(note, false);
-        return next.members;
+        return next;
     }
 }
