@@ -11,6 +11,9 @@
 **Tests.** `RecordsInDoubtTest.aRaiseThatWasHeardOutlastsTheDiskAndTheAgent`, and `OpeningTest.aRaiseThatOnlyALostStandbyHadToldOfOutlastsTheDisk`.
 
 **What is left.** A silent viewer loses the raise if the disk is a copy from just before it. `OpeningTest.onADiskFromJustBeforeItOnlyItsViewerCanShowThatItWasDelivered` expects that.
-Keeping every silent viewer's raise was built first. It delivered old raises after a plain restart, so we took it back.
+Keeping every silent viewer's raise was built first. It passed the tester's script, but delivered old raises after a plain restart, so we took it back.
+**The script therefore still fails.** Its viewer is silent, and its site writes nothing between the copy and the raise.
+
+**A lead.** An owner could deliver an empty record before a raise at a quiet site, and hold the raise until the controllers know of that. Only a copy from within that one commit would then pass for the forwarder's own disk. It narrows the case without closing it, and was not built.
 
 **Cost.** After a disk that is known to be lost, a silent viewer can get a stored raise that was never delivered.

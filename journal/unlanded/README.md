@@ -1,6 +1,6 @@
 # Work that has not landed
 
-Failures of the models' service took most of one session. Each patch here is one fixer's unfinished work on `0056c255` or `73d5d22a`, and a text file of its name has that fixer's notes. None has passed CI or met a tester, and `chain.patch` fails tests. Apply one with `git apply -3`, and delete it when it lands.
+Failures of the models' service took most of one session. Each patch here is one fixer's unfinished work on `0056c255` or `73d5d22a`, and a text file of its name has that fixer's notes. None has passed CI or met a tester. Apply one with `git apply -3`, and delete it when it lands.
 
 The folders hold three testers' reports and scripts as those models wrote them, with their paths. Each open find has a row in the README, and its script has yet to move to `tools/known-bugs`.
 
