@@ -8,10 +8,12 @@
 
 **Designs that lost.** Dating it by the earliest moment at which it can have been sent would refuse honest requests from any client with a pool of connections, since timing cannot tell those from late ones. Waiting 300 ms for the caller's hang-up breaks no client, but fails if that packet is lost once more.
 
-**Fix.** Only the caller knows whether it still wants the call, so it is asked. If the connection has been idle since before the viewer's last request, the agent answers 307 with the same URL and closes it. A socket gets 503. A paused agent cannot tell how long a new connection has waited, so it also reads the connection once more, and drops the call if its caller has hung up.
+**Fix.** Only the caller knows whether it still wants the call, so it is asked. If the connection has been idle since before the viewer's last request, the agent answers 307 with the same URL and closes it. A socket gets 503. A paused agent cannot tell how long a new connection has waited, so for 2 s after a pause it drops a call whose caller has hung up.
+
+**A regression.** The first version dropped every such call, pause or none. The tester `lodger`, a model, found as lodger-2 that a player which posts its leave and exits then kept its room for 260 s.
 
 **Still open.** Behind a proxy, and on a socket that answers no ping, nothing bounds a call's age. Asking every such caller again would break each one that follows no redirect, at every tune. An `id` is safe everywhere.
 
-**Tests.** `LateWebCallsTest`. The socket's case was seen failing without the fix, and the proxy's expected failure takes the old path of the HTTP case. The tester's script passes on real processes. Only that script, with `--pause --tune`, shows the hang-up.
+**Tests.** `LateWebCallsTest`. The socket's case was seen failing without the fix, and the proxy's expected failure takes the old path of the HTTP case. The tester's script passes on real processes. `AbandonedWebCallsTest` has the hang-up, with a pause and without.
 
-**Cost.** A millisecond for each request without an `id`. A client with several connections must follow a 307 that it never saw at a site with one agent. A leave whose caller does not wait for the answer may be dropped, and the session then expires.
+**Cost.** A millisecond for each request without an `id`. A client with several connections must follow a 307 that it never saw at a site with one agent. Just after a pause, a leave whose caller does not wait for the answer is dropped, and the session then expires.

@@ -141,6 +141,12 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     }
 
     @Override
+    public long runningForMs() {
+        long nowMs = clock.nowMs();
+        return nowMs - clock.runningSinceMs(nowMs);
+    }
+
+    @Override
     public boolean hasOldCopy(int number) {
         AgentSite site = site(number);
         return site != null

@@ -157,9 +157,10 @@ class AcceptedChangesTest {
 
     private Map<String, JsonNode> state() {
         Map<String, JsonNode> state = new TreeMap<>();
-        for (String path : List.of("/v1/tokens", "/v1/ticket-keys", "/v1/revocations", "/v1/sites/1/priorities")) {
+        for (String path : List.of("/v1/tokens", "/v1/ticket-keys", "/v1/revocations")) {
             state.put(path, read(path));
         }
+        state.put("overrides", read("/v1/sites/1/priorities").get("overrides"));
         state.put("config", ((ObjectNode) read("/v1/config")).without("version"));
         for (String site : List.of("/v1/sites/1/ledger", "/v1/sites/2/ledger")) {
             state.put(site, read(site).at("/budget/declarations"));

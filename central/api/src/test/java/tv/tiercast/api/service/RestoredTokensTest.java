@@ -129,10 +129,12 @@ class RestoredTokensTest {
                 .setUnheard(UnheardOverrides.getDefaultInstance())
                 .build();
         SiteOrigin givenUp = awaited.toBuilder().setConfigVersion(10).build();
+        Settings.Builder twoSites = Settings.newBuilder().setGeneration(9);
+        twoSites.getConfigBuilder().addSitesBuilder().setId(0);
+        twoSites.getConfigBuilder().addSitesBuilder().setId(1);
 
         assertThat(List.of(List.of(heard, awaited), List.of(givenUp), List.of(heard, givenUp)))
-                .map(origins -> RestoredTokens.haveReported(Settings.newBuilder()
-                        .setGeneration(9)
+                .map(origins -> RestoredTokens.haveReported(twoSites.clone()
                         .addAllSiteOrigins(origins)
                         .build()))
                 .containsExactly(false, false, true);

@@ -13,6 +13,9 @@ public interface Entrance {
 
     long siteTimeUs();
 
+    /** Since it last came out of a pause. */
+    long runningForMs();
+
     Ladders ladders();
 
     /** The site time at which this machine last woke from a sleep; 0 if it never has. */

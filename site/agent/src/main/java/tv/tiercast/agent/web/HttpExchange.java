@@ -91,7 +91,9 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
     }
 
     private void begin() {
-        if (!over) {
+        if (over) {
+            door.takeAbandoned(visit, call);
+        } else {
             door.call(visit, call, Math.max(0, afterNumber));
         }
     }

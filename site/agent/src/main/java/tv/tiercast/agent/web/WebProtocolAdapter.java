@@ -43,6 +43,7 @@ final class WebProtocolAdapter {
     private static final String ENDED = "the ticket has expired, or its key has been retired";
     static final String OVERTAKEN = "a later request may have overtaken this one; ask again";
     private static final long READ_THE_NEWS_MS = 150;
+    private static final long READ_THE_BACKLOG_MS = 2_000;
     static final int MAX_VISITS_PER_VIEWER = 8;
     /** Set by a proxy that follows each site's owner. Its players have one address, and must hear of no other. */
     static final String PROXY_HEADER = "Tiercast-Proxy";
@@ -156,6 +157,16 @@ final class WebProtocolAdapter {
                 });
             } else {
                 taking.run();
+            }
+        });
+    }
+
+    /** Its caller has hung up. Just after a pause it may have waited unread for any time, and is dropped. */
+    void takeAbandoned(Visit visit, Call call) {
+        onLane(visit, () -> {
+            if (lane.runningForMs() > READ_THE_BACKLOG_MS) {
+                call(visit, call, 0);
+                end(visit);
             }
         });
     }

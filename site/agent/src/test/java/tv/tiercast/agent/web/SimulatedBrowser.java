@@ -30,10 +30,24 @@ public final class SimulatedBrowser {
 
     /** Single quotes stand for double ones, here and in {@link #say}. */
     public void post(String target, String body, String header, String value) {
+        send(target, body, header, value);
+        passAMoment();
+    }
+
+    public void postAndHangUp(String target, String body, String header, String value) {
+        send(target, body, header, value);
+        channel.pipeline().fireChannelInactive();
+        passAMoment();
+    }
+
+    private void send(String target, String body, String header, String value) {
         FullHttpRequest request = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1, HttpMethod.POST, target, Unpooled.copiedBuffer(body.replace('\'', '"'), UTF_8));
         request.headers().set(header, value);
         channel.writeInbound(request);
+    }
+
+    private void passAMoment() {
         channel.advanceTimeBy(1, MILLISECONDS);
         channel.runScheduledPendingTasks();
     }
