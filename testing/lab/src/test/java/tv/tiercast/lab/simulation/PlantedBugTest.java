@@ -22,12 +22,14 @@ class PlantedBugTest {
 
     @Test
     void aForwarderThatForgetsWhatItSavedBreaksDurable() {
-        // An agent that reached the restarted forwarder while that still waits for one would put the table back unseen.
+        // A restarted forwarder delivers its disk unconfirmed only at a cut-off site, whose agents must know no better.
         String events = ZAPPING + """
                 events:
                   - {at_s: 8, do: kill, node: forwarder-of-site-0, for_s: 1}
-                  - {at_s: 8.9, do: pause, node: standby-of-site-0, for_s: 1.4}
-                  - {at_s: 8.9, do: pause, node: agent-of-site-0, for_s: 1.4}
+                  - {at_s: 8, do: kill, node: standby-of-site-0, for_s: 1}
+                  - {at_s: 8, do: kill, node: agent-of-site-0, for_s: 1}
+                  - {at_s: 8, do: isolate, node: agent-of-site-0, from: controllers, for_s: 5}
+                  - {at_s: 8, do: isolate, node: standby-of-site-0, from: controllers, for_s: 5}
                 """;
         assertCaught(Promise.DURABLE, "went back from version", events, bug -> {
             World world = bug.simulation().world();
