@@ -239,6 +239,7 @@ Read these first. They shaped the product most.
 - [joining-catalogs](joining-catalogs.md): What sites hand back, in any order.
 - [late-bytes-in-the-simulator](late-bytes-in-the-simulator.md): Late bytes in the simulated network.
 - [one-home-for-a-reading](one-home-for-a-reading.md): One home for a link's reading.
+- [one-agreed-time](one-agreed-time.md): How controllers agree on the time, and what goes by it.
 - [shared-loss-is-an-amount](shared-loss-is-an-amount.md): Shared loss is an amount.
 - [stricter-checks-not-in-use](stricter-checks-not-in-use.md): Stricter checks that were not in use.
 - [testing-the-fixes](testing-the-fixes.md): What testing the fixes found.

@@ -64,6 +64,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [clock-jump-deletes-history](clock-jump-deletes-history.md): A jump of a controller's clock deleted its history.
 - [clock-set-back-stays-pending](clock-set-back-stays-pending.md): A request from a clock that was set back stayed pending.
 - [clock-step-makes-requests-guesses](clock-step-makes-requests-guesses.md): After a clock's step, requests got tiers far above their links.
+- [cmcd-dated-by-agents-wrong-clock](cmcd-dated-by-agents-wrong-clock.md): CMCD events were dated by the agent's own clock.
 - [cmcd-player-on-a-lower-track-is-not-lowered](cmcd-player-on-a-lower-track-is-not-lowered.md): A CMCD player on a lower track keeps its tier where the rungs are close.
 - [cmcd-player-on-its-own-track-is-lowered](cmcd-player-on-its-own-track-is-lowered.md): A CMCD player on its own track was lowered.
 - [cmcd-raises-viewer-past-its-link](cmcd-raises-viewer-past-its-link.md): A CMCD player was raised far past its link.
@@ -119,6 +120,8 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [fallback-reuses-a-lost-number](fallback-reuses-a-lost-number.md): A fallback reused the number of a lost one.
 - [fast-clock-dates-a-ticket](fast-clock-dates-a-ticket.md): A ticket dated by a fast clock outranked later ones.
 - [fast-clock-deletes-rules](fast-clock-deletes-rules.md): One fast clock deleted running rules and disabled tiers.
+- [fast-clock-prolongs-expiries](fast-clock-prolongs-expiries.md): One fast clock prolonged tickets, cuts and disabled tiers.
+- [fast-controller-expires-a-sites-tickets](fast-controller-expires-a-sites-tickets.md): An agent that heard only a fast controller refused valid tickets.
 - [fenced-standbys-ledger-adopted](fenced-standbys-ledger-adopted.md): After a restore, an older ledger could be adopted for good.
 - [findings-of-fresh-seeds](findings-of-fresh-seeds.md): Rare findings of the simulation that were traced and left.
 - [findings-of-the-lines-mix](findings-of-the-lines-mix.md): What fresh seeds of the lines mix found.
@@ -614,5 +617,6 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [woken-relay-retunes-boxes](woken-relay-retunes-boxes.md): A replaced relay that woke changed boxes' channels.
 - [wrong-agent-clock-judges-tickets](wrong-agent-clock-judges-tickets.md): Tickets expired by the agent's own clock.
 - [wrong-clock-blocks-cuts](wrong-clock-blocks-cuts.md): One fast clock silenced a source.
+- [wrong-clock-reorders-audit](wrong-clock-reorders-audit.md): One wrong clock misdated and reordered the audit trail.
 - [wrong-cursor-fills-heap](wrong-cursor-fills-heap.md): A wrong cursor ran the controller out of memory.
 - [zap-to-a-better-row-loses-the-place](zap-to-a-better-row-loses-the-place.md): A channel change onto a better row gave the box's place away.

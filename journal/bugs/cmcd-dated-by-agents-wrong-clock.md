@@ -1,9 +1,11 @@
-# CMCD events are dated by the agent's own wall clock
+# CMCD events were dated by the agent's own clock
 
-**Found by** the tester `players`, a model, as players-6. This is its report. **The bug is open, and CI has no test of it.** Its script is in `journal/unlanded/players`.
+**Found by** the tester `players`, a model, as players-6.
 
-- **Harm:** wrong answer. With that clock 20 s behind, events 20 s old raise a player from 2,000 to 7,800, and fresh events of a starved player are thrown away, so it is never lowered.
-- **Promise:** B5a, G1 (wrong clocks), W11. players.md asks for `&sent=` only if the *player's* clock may be wrong. The shipped set-ups always send it, so they are spared.
-- **Takes:** one wrong clock, the agent's. Controller and players are right.
-- **Cause:** `HttpCalls.cmcd` uses `System.currentTimeMillis()`, not the controllers' time (`SiteClock.wallMs`) as tickets do.
-- **Script:** `cmcd-dated-by-agents-wrong-clock.py`
+**How it showed.** With the agent's clock 20 s behind, events 20 s old raised a player from 2,000 to 7,800 kbit/s, and a starved player's fresh events were thrown away.
+
+**Cause.** Without `&sent=`, an event's `ts` was compared with the machine's clock.
+
+**Fix.** It is compared with the controllers' time, as a ticket's expiry is. See [one agreed time](../one-agreed-time.md).
+
+**Test.** `WebReportsTest.cmcdEventsAreDatedByTheControllersClocks`, which fails with the machine's clock put back. The tester's script passes on real processes.

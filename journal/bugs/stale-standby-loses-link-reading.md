@@ -13,7 +13,7 @@
 - An opening takes the log's readings for the monitors that have not spoken, in place of inherited ones (`inherited_stamp`).
 - The forwarder does the same when it gets that opening.
 
-**What was tried.** A first draft compared figures and dates at the opening. It passed the tester's script, but by reading it left the outdated reading in a standby that does not open the site at once, and trusted the clock. With only the first two rules above, the tester's random model (`readings.py LAUNCHER 2 10 clock`) went from 14 wrong sites to 2: a withdrawn reading returned beside a running monitor's lower one. That gave the third rule. A variant with old disks and stepping clocks alone then had 3 wrong sites, where a date from a fast clock outranked a later reading. That gave the fourth.
+**What was tried.** A first draft compared figures and dates at the opening. It passed the tester's script, but by reading it left the outdated reading in a standby that does not open the site at once, and trusted the clock. With only the first two rules above, the tester's random model (`readings.py LAUNCHER 2 10 clock`) went from 14 wrong sites to 2: a withdrawn reading returned beside a running monitor's lower one. That gave the third rule. A variant with old disks and stepping clocks alone then had 3 wrong sites, where a date from a fast clock outranked a later reading. That gave the fourth, after which it had none in ten rounds.
 
 One run of the model had 7 sites still at the old disk's figure 11 s after a restart of both agents. Two clusters shared three cores, and a like run logged `site_not_open` for some seconds. The same seed passed that round before and afterwards, and that one run was not traced.
 

@@ -184,6 +184,11 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
     }
 
     private void shareClockAndVitals() {
+        if (node.fleet().directory().members().stream()
+                .allMatch(member -> member.id() == node.id()
+                        || node.fleet().directory().gone().contains(member.id()))) {
+            node.clock().onOnlyMember();
+        }
         PeerMessage.Builder message =
                 PeerMessage.newBuilder().setWallMs(node.wallMs().getAsLong()).setVitals(operator.ownVitals());
         node.clock().agreedMs().ifPresent(message::setAgreedWallMs);

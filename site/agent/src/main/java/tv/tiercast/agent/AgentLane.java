@@ -99,6 +99,11 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     }
 
     @Override
+    public long wallMs() {
+        return clock.wallMs();
+    }
+
+    @Override
     public long siteTimeUs() {
         return clock.nowUs();
     }

@@ -21,7 +21,12 @@ class AbandonedWebCallsTest {
             rig.run(1_000);
         }
 
-        web.browser().postAndHangUp("/v1/leave", "", "Authorization", "Bearer " + rig.ticket(1).toText());
+        web.browser()
+                .postAndHangUp(
+                        "/v1/leave",
+                        "",
+                        "Authorization",
+                        "Bearer " + rig.ticket(1).toText());
         if (paused) {
             rig.agent.resume();
         }

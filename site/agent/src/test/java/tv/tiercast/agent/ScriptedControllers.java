@@ -116,6 +116,7 @@ final class ScriptedControllers {
     long echoHeldMs;
 
     long announcedCommitMs;
+    long clockAheadMs;
     boolean busy;
     boolean served = true;
     boolean grantsClaims = true;
@@ -473,7 +474,7 @@ final class ScriptedControllers {
                 .setPresence(Presence.newBuilder()
                         .setController(id)
                         .setProtocol(SiteProtocol.VERSION)
-                        .setWallMs(wallMs.getAsLong())
+                        .setWallMs(wallMs.getAsLong() + clockAheadMs)
                         .addShards(ShardPresence.newBuilder()
                                 .setTerm(term)
                                 .setLeader(leader)

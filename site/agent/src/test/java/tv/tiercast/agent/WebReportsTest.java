@@ -65,6 +65,16 @@ class WebReportsTest extends WebPlayerRig {
     }
 
     @Test
+    void cmcdEventsAreDatedByTheControllersClocks() {
+        settled("/v1/tune", TUNE);
+        site.script(cluster -> cluster.clockAheadMs = 60_000);
+        site.await(cluster -> site.newestAgent().wallMs() > System.currentTimeMillis() + 50_000);
+
+        Reply reply = call("/v1/cmcd", "e=t,mtp=(50000),sta=p,ts=" + System.currentTimeMillis());
+        assertThat(reply.body().path("unmeasured").asText()).contains("ms ago");
+    }
+
+    @Test
     void aBatchOfEventsIsTakenAndALargerBodyIsRefusedInWords() {
         String event = "e=rr,mtp=(50000),sta=p,url=\"" + "x".repeat(600) + "\"\n";
         assertThat(call("/v1/cmcd", event.repeat(100)).status()).isEqualTo(200);

@@ -33,14 +33,16 @@ final class Alarms {
     private final List<Alarm> alarms = new ArrayList<>();
     private final Status status;
     private final FleetQueries.View view;
+    private final long wallMs;
 
-    private Alarms(Status status, FleetQueries.View view) {
+    private Alarms(long wallMs, Status status, FleetQueries.View view) {
+        this.wallMs = wallMs;
         this.status = status;
         this.view = view;
     }
 
-    static List<Alarm> of(Status status, FleetQueries.View view, Map<Integer, NodeVitals> controllers) {
-        Alarms found = new Alarms(status, view.where(false));
+    static List<Alarm> of(long wallMs, Status status, FleetQueries.View view, Map<Integer, NodeVitals> controllers) {
+        Alarms found = new Alarms(wallMs, status, view.where(false));
         found.shards();
         found.sites();
         status.getControllersList()
@@ -80,7 +82,6 @@ final class Alarms {
         parked(SiteState::getWithoutTier, "left without a channel, or a tier for a device, by the configuration");
         counted("site_refusing", false, SiteState::getRefused, "too full for more channels: %d viewers were refused");
         sites("site_short", false, Condition.SHORT, "short of budget, with viewers below their goal");
-        long wallMs = System.currentTimeMillis();
         view.states().stream()
                 .filter(site -> SiteAlarm.READING_OVERDUE.standsAt(site, wallMs))
                 .collect(Collectors.groupingBy(
@@ -131,7 +132,7 @@ final class Alarms {
 
     /** One piece of advice stands in for all the alarms of the sites that are under maintenance. */
     private void maintenance(FleetQueries.View quiet) {
-        Alarms held = new Alarms(status, quiet);
+        Alarms held = new Alarms(wallMs, status, quiet);
         held.sites();
         held.siteNodes();
         String names = held.alarms.stream()

@@ -40,7 +40,7 @@ final class AuditCollector {
         Settings saved = SettingsWriter.update(backend, before -> {
             Settings after = SettingsWriter.withAccess(
                     AuditEntries.addedTo(before, declared.entries),
-                    access -> accountFor(backend.directory().gone(), access));
+                    access -> accountFor(backend.directory().gone(), access, startWallMs));
             return after.equals(before) || !declared.complete
                     ? after
                     : after.toBuilder().setAuditCopiedWallMs(startWallMs).build();
@@ -57,6 +57,7 @@ final class AuditCollector {
             return;
         }
         AuditEntry entry = AuditEntries.of(
+                backend.wallMs(),
                 AuditEntries.NOBODY,
                 "restore",
                 "from the backup of " + Instant.ofEpochMilli(backupWallMs).truncatedTo(ChronoUnit.SECONDS)
@@ -81,9 +82,11 @@ final class AuditCollector {
         SettingsWriter.update(backend, before -> {
             entries.clear();
             for (TakenBack change : before.getUnauditedList()) {
-                entries.add(AuditEntries.of(AuditEntries.NOBODY, change.getAction(), change.getDetail()).toBuilder()
-                        .setConfigVersion(change.getConfigVersion())
-                        .build());
+                entries.add(
+                        AuditEntries.of(backend.wallMs(), AuditEntries.NOBODY, change.getAction(), change.getDetail())
+                                .toBuilder()
+                                .setConfigVersion(change.getConfigVersion())
+                                .build());
             }
             return AuditEntries.addedTo(before.toBuilder().clearUnaudited().build(), entries);
         });
@@ -91,13 +94,14 @@ final class AuditCollector {
     }
 
     /** A controller can be given up with no entry: unasked, or through one that died before it had a quorum. */
-    static void accountFor(Collection<Integer> gone, Access.Builder access) {
+    static void accountFor(Collection<Integer> gone, Access.Builder access, long wallMs) {
         List<AuditEntry> missing = gone.stream()
                 .filter(id -> !access.getAuditedGoneList().contains(id))
                 .filter(id -> access.getAuditList().stream()
                         .noneMatch(entry -> entry.getAction().equals(AuditLog.GONE)
                                 && entry.getDetail().equals("" + id)))
                 .map(id -> AuditEntries.of(
+                        wallMs,
                         AuditEntries.NOBODY,
                         AuditLog.GONE,
                         id + ", by the cluster itself or by a call that was never confirmed"))

@@ -63,10 +63,10 @@ final class AuditEntries {
 
     private AuditEntries() {}
 
-    static AuditEntry of(String who, String action, String detail) {
+    static AuditEntry of(long wallMs, String who, String action, String detail) {
         String oneLine = detail.replaceAll("\\p{Cc}", " ");
         return AuditEntry.newBuilder()
-                .setWallMs(System.currentTimeMillis())
+                .setWallMs(wallMs)
                 .setWho(who)
                 .setAction(action)
                 .setDetail(

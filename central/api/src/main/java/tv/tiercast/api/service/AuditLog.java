@@ -68,7 +68,7 @@ public final class AuditLog {
 
     /** Commits an edit of the settings together with its entry, and returns the result. */
     Settings change(String who, String action, String detail, UnaryOperator<Settings> edit) {
-        AuditEntry entry = AuditEntries.of(who, action, detail);
+        AuditEntry entry = AuditEntries.of(backend.wallMs(), who, action, detail);
         Settings changed = SettingsWriter.update(backend, before -> {
             Settings after = edit.apply(requireCaller(who, before));
             long version = after.getConfig().getVersion();
@@ -85,7 +85,7 @@ public final class AuditLog {
 
     /** Records what is about to happen outside the settings. */
     void note(String who, String action, String detail) {
-        AuditEntry entry = AuditEntries.of(who, action, detail);
+        AuditEntry entry = AuditEntries.of(backend.wallMs(), who, action, detail);
         AuditEntries.log(entry);
         notes.save(new Note(entry, false));
     }
@@ -100,7 +100,7 @@ public final class AuditLog {
 
     /** The same for a change of which only a part may take effect. */
     void aroundParts(String who, String action, String detail, Supplier<Done> change) {
-        AuditEntry entry = AuditEntries.of(who, action, detail);
+        AuditEntry entry = AuditEntries.of(backend.wallMs(), who, action, detail);
         AuditEntry asked =
                 entry.toBuilder().setAction(action + " (unconfirmed)").build();
         if (action.equals(GONE) || action.equals(RECOVER)) {
@@ -121,7 +121,8 @@ public final class AuditLog {
         Note first = new Note(asked, done.sure);
         if (done.detail != null) {
             AuditEntry made = entry.toBuilder()
-                    .setDetail(AuditEntries.of(who, action, done.detail).getDetail())
+                    .setDetail(AuditEntries.of(backend.wallMs(), who, action, done.detail)
+                            .getDetail())
                     .build();
             AuditEntries.log(made);
             notes.save(first, new Note(made, false));

@@ -36,11 +36,11 @@ final class BudgetAudit {
                 .max()
                 .orElseThrow();
         return AuditEntries.of(
+                        wallMs,
                         AuditEntries.NOBODY,
                         "incomplete",
                         "budgets declared during or before the upgrade from 0.1.0 may be missing, at sites " + sites)
                 .toBuilder()
-                .setWallMs(wallMs)
                 .setCall(DeclarationHistory.GAP_CALL)
                 .setSites(sites.size())
                 .build();
@@ -74,12 +74,12 @@ final class BudgetAudit {
                 ? ""
                 : " until " + PlannedWork.time(first.getExpiresWallMs());
         return AuditEntries.of(
+                        first.getMadeWallMs(),
                         expired || started ? AuditEntries.NOBODY : first.getWho(),
                         "budget",
                         first.getSource() + (first.getBorrowed() == 0 ? " #" + first.getSequence() : "") + ": " + figure
                                 + from + until + " at sites " + sites + PlannedBudgets.remark(first))
                 .toBuilder()
-                .setWallMs(first.getMadeWallMs())
                 .setCall(first.getCall())
                 .setSites(sites.size())
                 .build();

@@ -168,8 +168,9 @@ public final class CertificateCalls {
                 .anyMatch(peer -> peer.issuer() != null && peer.issued().getEpochSecond() > enrolledS);
     }
 
-    private static AuditEntry entry(int site, String machine, String detail) {
-        return AuditEntries.of("(" + SiteMachines.fullName(site, machine) + ")", AuditEntries.ENROLMENT, detail);
+    private AuditEntry entry(int site, String machine, String detail) {
+        return AuditEntries.of(
+                backend.wallMs(), "(" + SiteMachines.fullName(site, machine) + ")", AuditEntries.ENROLMENT, detail);
     }
 
     private static ApiException refusalOfStranger(MachineClaim claim, MachineRecord machine, MachineRegister register) {

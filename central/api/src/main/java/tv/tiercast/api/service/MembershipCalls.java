@@ -98,7 +98,7 @@ public final class MembershipCalls {
         Backup.Builder backup = Backup.newBuilder();
         return (parts.mayLack().isEmpty() ? backup : backup.setMayLack(parts.mayLack()))
                 .setFormat(JsonFiles.FORMAT)
-                .setWallMs(System.currentTimeMillis())
+                .setWallMs(backend.wallMs())
                 .addAllControllers(directory.members().stream()
                         .filter(member -> !directory.gone().contains(member.id()))
                         .map(MemberAddresses::toMessage)

@@ -83,8 +83,6 @@ public final class RestoredAccess {
     }
 
     private static AuditEntry entry(long wallMs, String action, String detail) {
-        return AuditEntries.of(AuditEntries.NOBODY, action, detail).toBuilder()
-                .setWallMs(wallMs)
-                .build();
+        return AuditEntries.of(wallMs, AuditEntries.NOBODY, action, detail);
     }
 }

@@ -53,7 +53,7 @@ public final class RestoredTokens {
                 String why = revoked.contains(BearerTokens.mark(token))
                         ? ", as the sites had it"
                         : ", as the sites have forgotten older revocations";
-                AuditEntry entry = AuditEntries.of(AuditEntries.NOBODY, "token revoke", token.getName() + why);
+                AuditEntry entry = AuditEntries.of(wallMs, AuditEntries.NOBODY, "token revoke", token.getName() + why);
                 next = AuditEntries.addedTo(TokenCalls.without(token, next), List.of(entry));
             }
         }

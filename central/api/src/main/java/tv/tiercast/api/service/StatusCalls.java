@@ -136,7 +136,8 @@ public final class StatusCalls {
             }
         }
         Status facts = status.build();
-        return status.addAllAlarms(Alarms.of(facts, view, vitals)).build();
+        return status.addAllAlarms(Alarms.of(backend.wallMs(), facts, view, vitals))
+                .build();
     }
 
     private static List<SiteCatalog> siteCatalogs(List<SiteState> sites) {

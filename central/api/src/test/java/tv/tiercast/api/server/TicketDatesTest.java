@@ -35,6 +35,24 @@ class TicketDatesTest {
         }
     }
 
+    @Test
+    void theAuditTrailIsDatedByTheAgreedTime(@TempDir Path folder) throws Exception {
+        try (ThreeControllers cluster = new ThreeControllers(folder)) {
+            cluster.start(folder, cluster.members, (id, data) -> {}, (id, real) -> slow(real));
+            ThreeControllers.await(
+                    () -> cluster.call("POST", "/v1/tickets", REQUEST).status() == 200);
+            ThreeControllers.await(() -> cluster.call("GET", "/v1/backup", "").status() == 200);
+
+            long agreedMs = System.currentTimeMillis() - slowByMs.get();
+            ThreeControllers.await(
+                    () -> cluster.call("GET", "/v1/audit", "").body().contains("backup"));
+            assertThat(cluster.call("GET", "/v1/audit", "").json().path("entries"))
+                    .filteredOn(entry -> entry.path("action").asText().equals("backup"))
+                    .isNotEmpty()
+                    .allMatch(entry -> entry.path("wall_ms").asLong() < agreedMs + 1_000);
+        }
+    }
+
     private Platform slow(Platform real) {
         return Reflection.newProxy(
                 Platform.class,

@@ -29,7 +29,10 @@ class AlarmsTest {
                 List.of(site(4, 9000), site(5, 0), site(6, 0)),
                 0);
         List<Alarm> alarms = Alarms.of(
-                status.build(), view, Map.of(0, disk(9000).build(), 1, disk(500).build(), 2, disk(0).build()));
+                System.currentTimeMillis(),
+                status.build(),
+                view,
+                Map.of(0, disk(9000).build(), 1, disk(500).build(), 2, disk(0).build()));
         assertThat(alarms)
                 .extracting(
                         alarm -> (alarm.getCritical() ? "! " : "") + alarm.getDetail() + " [" + alarm.getSites() + "]")
@@ -59,7 +62,10 @@ class AlarmsTest {
                         .name())
                 .containsExactly("OK", "REFUSING", "REFUSING", "DARK");
         assertThat(Alarms.of(
-                        Status.getDefaultInstance(), new FleetQueries.View(List.of(), Map.of(), states, 0), Map.of()))
+                        System.currentTimeMillis(),
+                        Status.getDefaultInstance(),
+                        new FleetQueries.View(List.of(), Map.of(), states, 0),
+                        Map.of()))
                 .extracting(alarm -> alarm.getName() + " " + alarm.getSites())
                 .containsExactly("site_refusing 1", "agent_refusing 2");
     }
@@ -75,7 +81,7 @@ class AlarmsTest {
         site.addVitalsBuilder().addConcernsBuilder().setName("no_standby").setAdvice(true);
         FleetQueries.View view = new FleetQueries.View(List.of(), Map.of(), List.of(site.build()), 0);
 
-        assertThat(Alarms.of(Status.getDefaultInstance(), view, Map.of()))
+        assertThat(Alarms.of(System.currentTimeMillis(), Status.getDefaultInstance(), view, Map.of()))
                 .extracting(alarm -> alarm.getName() + " " + Metrics.severity(alarm))
                 .containsExactly("agent_takeover warning", "no_standby warning");
     }
@@ -90,7 +96,10 @@ class AlarmsTest {
                 claimed(3, false, nowS - 60));
 
         assertThat(Alarms.of(
-                        Status.getDefaultInstance(), new FleetQueries.View(List.of(), Map.of(), sites, 0), Map.of()))
+                        System.currentTimeMillis(),
+                        Status.getDefaultInstance(),
+                        new FleetQueries.View(List.of(), Map.of(), sites, 0),
+                        Map.of()))
                 .extracting(alarm -> alarm.getName() + " " + alarm.getSites())
                 .containsExactly("certificate 0");
     }
@@ -107,7 +116,11 @@ class AlarmsTest {
         status.addChecksBuilder().setName("directory").setPassing(false);
         status.addShardsBuilder().setServed(true);
 
-        assertThat(Alarms.of(status.build(), new FleetQueries.View(List.of(), Map.of(), List.of(), 0), Map.of()))
+        assertThat(Alarms.of(
+                        System.currentTimeMillis(),
+                        status.build(),
+                        new FleetQueries.View(List.of(), Map.of(), List.of(), 0),
+                        Map.of()))
                 .extracting(alarm -> alarm.getName() + " " + Metrics.severity(alarm))
                 .containsExactly("no_directory critical");
     }
@@ -135,7 +148,7 @@ class AlarmsTest {
                         state.setSite(2).setParked(5).setWithoutTier(5).build(),
                         state.setSite(3).setParked(5).setWithoutTier(1).build()),
                 0);
-        assertThat(Alarms.of(Status.getDefaultInstance(), view, Map.of()))
+        assertThat(Alarms.of(System.currentTimeMillis(), Status.getDefaultInstance(), view, Map.of()))
                 .extracting(alarm -> alarm.getDetail() + " [" + alarm.getSites() + "]")
                 .satisfiesExactly(
                         pending -> assertThat(pending).contains("losing packets"),

@@ -14,10 +14,11 @@ class AuditLogTest {
     @Test
     void aFleetThatEnrolsPushesOutNeitherItsTokensEntryNorAnyOther() {
         List<AuditEntry> earlier = List.of(
-                AuditEntries.of("operator", "token add", "night-shift"),
-                AuditEntries.of("night-shift", AuditEntries.ENROLMENT_TOKENS, "all"));
+                AuditEntries.of(System.currentTimeMillis(), "operator", "token add", "night-shift"),
+                AuditEntries.of(System.currentTimeMillis(), "night-shift", AuditEntries.ENROLMENT_TOKENS, "all"));
         List<AuditEntry> fleet = IntStream.range(0, 3000)
-                .mapToObj(site -> AuditEntries.of("(site-" + site + "-main)", AuditEntries.ENROLMENT, ""))
+                .mapToObj(site -> AuditEntries.of(
+                        System.currentTimeMillis(), "(site-" + site + "-main)", AuditEntries.ENROLMENT, ""))
                 .toList();
 
         assertThat(AuditEntries.merged(earlier, fleet))
@@ -43,9 +44,10 @@ class AuditLogTest {
 
     @Test
     void aFloodOfOneKindOfChangePushesOutNoOther() {
-        AuditEntry token = AuditEntries.of("noc", "token add", "crm");
+        AuditEntry token = AuditEntries.of(System.currentTimeMillis(), "noc", "token add", "crm");
         List<AuditEntry> priorities = IntStream.range(0, 700)
-                .mapToObj(viewer -> AuditEntries.of("crm", AuditEntries.PRIORITY, "viewer " + viewer))
+                .mapToObj(viewer ->
+                        AuditEntries.of(System.currentTimeMillis(), "crm", AuditEntries.PRIORITY, "viewer " + viewer))
                 .toList();
         List<AuditEntry> trail = AuditEntries.merged(List.of(budget(1, 1), token), priorities);
         assertThat(trail).hasSize(502).contains(budget(1, 1), token).endsWith(priorities.get(699));
@@ -56,9 +58,11 @@ class AuditLogTest {
 
     @Test
     void oneTokensFloodOfPrioritiesPushesOutOnlyItsOwn() {
-        AuditEntry ruling = AuditEntries.of("noc", AuditEntries.PRIORITY, "viewer 1 at site 0: revoked");
+        AuditEntry ruling = AuditEntries.of(
+                System.currentTimeMillis(), "noc", AuditEntries.PRIORITY, "viewer 1 at site 0: revoked");
         List<AuditEntry> flood = IntStream.range(0, 700)
-                .mapToObj(viewer -> AuditEntries.of("crm", AuditEntries.PRIORITY, "viewer " + viewer))
+                .mapToObj(viewer ->
+                        AuditEntries.of(System.currentTimeMillis(), "crm", AuditEntries.PRIORITY, "viewer " + viewer))
                 .toList();
 
         assertThat(AuditEntries.merged(List.of(ruling), flood))
@@ -69,12 +73,13 @@ class AuditLogTest {
 
     @Test
     void aControllerThatWasGivenUpWithoutAnEntryGetsOneOnce() {
-        Access.Builder access = Access.newBuilder().addAudit(AuditEntries.of("noc", AuditLog.GONE, "1"));
-        AuditCollector.accountFor(List.of(1, 2), access);
+        Access.Builder access =
+                Access.newBuilder().addAudit(AuditEntries.of(System.currentTimeMillis(), "noc", AuditLog.GONE, "1"));
+        AuditCollector.accountFor(List.of(1, 2), access, System.currentTimeMillis());
         assertThat(access.getAuditList())
                 .extracting(entry -> entry.getWho() + " " + entry.getDetail().charAt(0))
                 .containsExactly("noc 1", "(cluster) 2");
-        AuditCollector.accountFor(List.of(1, 2), access.clearAudit());
+        AuditCollector.accountFor(List.of(1, 2), access.clearAudit(), System.currentTimeMillis());
         assertThat(access.getAuditList()).isEmpty();
     }
 

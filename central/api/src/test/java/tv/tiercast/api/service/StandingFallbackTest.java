@@ -16,7 +16,7 @@ class StandingFallbackTest {
     void onlyOneThatLastsRaisesAnAlarm() {
         FleetQueries.View view =
                 new FleetQueries.View(List.of(summary(1, 40), summary(2, 6_000)), Map.of(), List.of(), 0);
-        assertThat(Alarms.of(Status.getDefaultInstance(), view, Map.of()))
+        assertThat(Alarms.of(System.currentTimeMillis(), Status.getDefaultInstance(), view, Map.of()))
                 .filteredOn(alarm -> alarm.getName().equals("fallback_standing"))
                 .extracting(alarm -> alarm.getCritical() + " " + alarm.getSites())
                 .containsExactly("true 2");

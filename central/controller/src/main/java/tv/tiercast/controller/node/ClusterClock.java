@@ -1,7 +1,6 @@
 package tv.tiercast.controller.node;
 
 import com.google.common.primitives.Longs;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -34,16 +33,14 @@ public final class ClusterClock {
         }
     }
 
-    /** The range of the other clocks, less the monotonic one, and until when two of them are known. */
-    private record Others(long leastMs, OptionalLong mostMs, long untilMs) {}
-
     private final LongSupplier wallMs;
     private final LongSupplier monotonicMs;
     private final Map<Integer, Reading> readings = new TreeMap<>();
-    private volatile Others others = new Others(0, OptionalLong.empty(), Long.MIN_VALUE);
-    private long aheadSinceMs = Long.MAX_VALUE;
 
-    /** What {@link #latestMs} was, less the monotonic clock, when a reading last settled. */
+    /** What {@link #commonMs} was at the last reading, less the monotonic clock. Empty until a time has been agreed. */
+    private volatile OptionalLong commonOffsetMs = OptionalLong.empty();
+
+    /** What {@link #highestMs} was, less the monotonic clock, when a reading last settled. */
     private OptionalLong settledOffsetMs = OptionalLong.empty();
 
     /** The same, from when the clocks last agreed or had a majority. */
@@ -63,22 +60,25 @@ public final class ClusterClock {
         boolean settled = before != null && before.isBorneOutBy(theirWallMs, nowMs);
         readings.put(controller, new Reading(theirWallMs, nowMs, settled));
         if (settled) {
-            settledOffsetMs = OptionalLong.of(latestMs() - nowMs);
+            settledOffsetMs = OptionalLong.of(highestMs() - nowMs);
             agreedOffsetMs = isAgreed() ? settledOffsetMs : agreedOffsetMs;
         }
-        readings.values().removeIf(reading -> nowMs - reading.atMs > FORGET_MS);
-        LongSummaryStatistics offsets = readings.values().stream()
-                .mapToLong(reading -> reading.wallMs - reading.atMs)
-                .summaryStatistics();
-        // Readings that have waited on a link make the others look slow, so only a lasting lead counts.
-        boolean ahead = wallMs.getAsLong() - nowMs > offsets.getMax() + SLACK_MS;
-        aheadSinceMs = ahead ? Math.min(aheadSinceMs, nowMs) : Long.MAX_VALUE;
-        others = new Others(
-                offsets.getMin(),
-                ahead && nowMs - aheadSinceMs >= 2 * EXCHANGE_MS
-                        ? OptionalLong.of(offsets.getMax())
-                        : OptionalLong.empty(),
-                offsets.getCount() < 2 ? Long.MIN_VALUE : nowMs + FORGET_MS);
+        publish();
+    }
+
+    private void publish() {
+        if (keptOffsetMs().isPresent()) {
+            commonOffsetMs = OptionalLong.of(commonMs() - monotonicMs.getAsLong());
+        }
+    }
+
+    /** Call it while the cluster has no other controller. This clock is then all that an operator can set. */
+    public synchronized void onOnlyMember() {
+        readings.clear();
+        settledOffsetMs = OptionalLong.empty();
+        agreedOffsetMs = OptionalLong.empty();
+        toldOffsetMs = OptionalLong.empty();
+        commonOffsetMs = OptionalLong.empty();
     }
 
     /** Takes the {@link #agreedMs} that came with the reading just {@link #heard}. */
@@ -89,6 +89,7 @@ public final class ClusterClock {
             // One that is not settled may have waited, and so be behind.
             toldOffsetMs =
                     OptionalLong.of(reading.settled ? offsetMs : Math.max(offsetMs, toldOffsetMs.orElse(offsetMs)));
+            publish();
         }
     }
 
@@ -99,36 +100,50 @@ public final class ClusterClock {
                 .findAny();
     }
 
-    /** Whether the common time rests on more than one clock's word. */
+    /**
+     * Whether the common time rests on more than one clock's word. A kept time needs one clock that still shows it, since a
+     * sleep may have stopped the monotonic one.
+     */
     public synchronized boolean isBorneOut() {
         long[] all = times();
-        return keptOffsetMs().isPresent() || (all.length > 1 && all[all.length - 1] - all[0] <= TOLERANCE_MS);
+        if (keptOffsetMs().isEmpty()) {
+            return all.length > 1 && all[all.length - 1] - all[0] <= TOLERANCE_MS;
+        }
+        long commonMs = commonMs();
+        return LongStream.of(all).anyMatch(timeMs -> Math.abs(timeMs - commonMs) <= TOLERANCE_MS);
     }
 
     private OptionalLong keptOffsetMs() {
         return agreedOffsetMs.isPresent() ? agreedOffsetMs : toldOffsetMs;
     }
 
-    /** This controller's time, unless two others say that it is wrong. It takes no lock. */
+    /** This controller's time, unless the common one says that it is wrong. It takes no lock. */
     public long likeliestMs() {
         long ownMs = wallMs.getAsLong();
-        long nowMs = monotonicMs.getAsLong();
-        Others known = others;
-        long nearestMs = Math.max(nowMs + known.leastMs, Math.min(nowMs + known.mostMs.orElse(ownMs - nowMs), ownMs));
-        return nowMs <= known.untilMs && Math.abs(nearestMs - ownMs) > SLACK_MS ? nearestMs : ownMs;
+        OptionalLong offsetMs = commonOffsetMs;
+        long commonMs = offsetMs.isEmpty() ? ownMs : monotonicMs.getAsLong() + offsetMs.getAsLong();
+        return Math.abs(commonMs - ownMs) > SLACK_MS ? commonMs : ownMs;
     }
 
     /** A time that has surely come, or 0 if no second clock bears this one out. */
-    public long earliestMs(int controllers) {
+    public synchronized long earliestMs(int controllers) {
         long[] times = times();
         if (times.length < Math.min(2, controllers)) {
             return 0;
         }
-        return times[times.length < 3 ? 0 : 1];
+        long secondMs = times[times.length < 3 ? 0 : 1];
+        // The kept time and one clock outvote a slow one.
+        long keptMs = Math.min(agreedMs().orElse(secondMs), times[times.length - 1]);
+        return times.length == 2 && keptMs - secondMs > TOLERANCE_MS ? keptMs : secondMs;
     }
 
-    /** A time that is surely not behind. Only settled readings may outvote a clock. */
+    /** The time from which a duration counts. Only if none was ever agreed is it the fastest clock's, so as to end nothing early. */
     public synchronized long latestMs() {
+        return keptOffsetMs().isPresent() ? commonMs() : highestMs();
+    }
+
+    /** Only settled readings may outvote a clock. */
+    private long highestMs() {
         long[] settled = times(Reading::settled);
         if (settled.length > 1) {
             return settled[settled.length - (settled.length < 3 ? 1 : 2)];
@@ -141,19 +156,23 @@ public final class ClusterClock {
     }
 
     /**
-     * The time for dating things, and for telling what has ended. Of clocks that disagree with no majority, it follows the one
-     * that has kept the time last agreed. Without such a time it takes the slower, since a fast date can do lasting harm.
+     * The time for dating things, and for telling what has ended. Without a majority it is the time last agreed, unless two
+     * clocks both say that this is too early or too late. Without such a time it is the slower clock's, since a fast date can
+     * do lasting harm.
      */
     public synchronized long commonMs() {
         if (isAgreed()) {
-            return latestMs();
+            return highestMs();
         }
-        long[] all = times();
-        if (keptOffsetMs().isEmpty()) {
+        OptionalLong keptMs = agreedMs();
+        if (keptMs.isEmpty()) {
+            long[] all = times();
             return all[(all.length - 1) / 2];
         }
-        long keptMs = monotonicMs.getAsLong() + keptOffsetMs().getAsLong();
-        return Longs.constrainToRange(keptMs, all[0], all[all.length - 1]);
+        long[] settled = times(Reading::settled);
+        return settled.length < 2
+                ? keptMs.getAsLong()
+                : Longs.constrainToRange(keptMs.getAsLong(), settled[0], settled[settled.length - 1]);
     }
 
     private boolean isAgreed() {

@@ -44,7 +44,7 @@ public interface Operator {
     /** The controllers' common time, which one wrong clock does not upset. */
     long wallMs();
 
-    /** False from a controller's start until it has learnt the time from another, or has found that their clocks agree. */
+    /** False until a controller has learnt the time from another or found that their clocks agree, and while no clock shows it. */
     boolean knowsTime();
 
     /** A site's shard is its number modulo this. */

@@ -158,7 +158,7 @@ public final class ShardStateMachine implements ShardMachine, HostedShard {
         chunks.forEach(chunk -> steps.add(() -> {
             SiteImage image = pieces.add(chunk);
             if (image != null) {
-                logs.add(new SiteLog(image, node.wallMs().getAsLong()));
+                logs.add(new SiteLog(image, node.clock().likeliestMs()));
             }
         }));
         steps.add(() -> {

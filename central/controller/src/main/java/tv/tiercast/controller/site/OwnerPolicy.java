@@ -46,7 +46,7 @@ final class OwnerPolicy {
                 && CountLimit.allows(
                         attach.getForwarderEpoch(),
                         present.getEpoch(),
-                        host.node().wallMs().getAsLong());
+                        host.node().clock().likeliestMs());
         return possible ? null : "the viewer address or the forwarder's epoch is out of range";
     }
 
@@ -83,7 +83,7 @@ final class OwnerPolicy {
                 .setCertificateEndsWallS(attach.getCertificateEndsWallS())
                 .setReplaced(sameAgent ? "" : replaced)
                 .setFormerAddress(present.getViewerAddress())
-                .setSinceWallMs(host.node().wallMs().getAsLong())
+                .setSinceWallMs(host.node().clock().likeliestMs())
                 .setClockId(clockId)
                 .setViewerAddress(attach.getViewerAddress());
     }

@@ -146,7 +146,7 @@ public final class StoredSite implements SiteView {
                 && !log.awaitsClaim(host.node().fleet())) {
             owner.onMessage(origin, message);
             policy.onOwnersVitals(message.getSummary().getVitalsList());
-            reports.onMessage(message, host.node().wallMs().getAsLong());
+            reports.onMessage(message, host.node().clock().likeliestMs());
             forLeader |= message.hasLinkStates() && !survey.onAnswer(message);
             revisions.settle();
         }
@@ -405,7 +405,7 @@ public final class StoredSite implements SiteView {
     }
 
     private void sample() {
-        long wallMs = host.node().wallMs().getAsLong();
+        long wallMs = host.node().clock().likeliestMs();
         long sentKbps = isConnected() ? owner.summary().getSentKbps() : 0;
         StandingFallback fallback = fallback();
         if (fallback != null) {

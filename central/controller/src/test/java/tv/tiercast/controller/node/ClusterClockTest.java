@@ -139,6 +139,34 @@ class ClusterClockTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 86400000", "86400000, 0", "-86400000, 0", "0, -86400000"})
+    void oneWrongClockOfTwoMovesNoExpiryAndMisleadsNoAgent(long ownErrorMs, long otherErrorMs) {
+        long wrongFromMs = nowMs + 10_000;
+        ClusterClock own = new ClusterClock(() -> nowMs + (nowMs < wrongFromMs ? 0 : ownErrorMs), () -> nowMs);
+        for (int second = 0; second < 20; second++) {
+            nowMs += 1_000;
+            own.heard(1, nowMs + (nowMs < wrongFromMs ? 0 : otherErrorMs));
+        }
+
+        assertThat(new long[] {own.latestMs(), own.likeliestMs(), own.earliestMs(3)})
+                .containsOnly(nowMs);
+        assertThat(own.isBorneOut()).isTrue();
+    }
+
+    @Test
+    void aFastControllerThatHearsNobodyKeepsTheAgreedTimeButDoesNotVouchForIt() {
+        hearBothForSeconds(3, -600_000);
+        nowMs += 7_000;
+        assertThat(new long[] {clock.latestMs(), clock.commonMs(), clock.likeliestMs()})
+                .containsOnly(nowMs - 600_000);
+        assertThat(clock.isBorneOut()).isFalse();
+
+        clock.onOnlyMember();
+        assertThat(new long[] {clock.latestMs(), clock.commonMs(), clock.likeliestMs()})
+                .containsOnly(nowMs);
+    }
+
     private static void tell(ClusterClock from, long wallMs, ClusterClock to) {
         to.heard(1, wallMs);
         from.agreedMs().ifPresent(agreedMs -> to.heardOfAgreement(1, agreedMs));

@@ -13,7 +13,7 @@ final class ToldTime {
     private record Reading(long offsetMs, long atMs) {}
 
     private final Map<Integer, Reading> byController = new HashMap<>();
-    private OptionalLong offsetMs = OptionalLong.empty();
+    private volatile OptionalLong offsetMs = OptionalLong.empty();
 
     /** Between an even number of controllers, this machine's clock decides. */
     void heard(int controller, long wallMs, long ownWallMs, long nowMs) {

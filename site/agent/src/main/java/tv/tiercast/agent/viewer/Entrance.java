@@ -16,6 +16,9 @@ public interface Entrance {
     /** Since it last came out of a pause. */
     long runningForMs();
 
+    /** Unix time by the controllers' clocks. Any thread may ask. */
+    long wallMs();
+
     Ladders ladders();
 
     /** The site time at which this machine last woke from a sleep; 0 if it never has. */

@@ -198,12 +198,11 @@ final class HttpCalls extends SimpleChannelInboundHandler<FullHttpRequest> {
         return PlayerJson.parse(request.content().toString(UTF_8));
     }
 
-    private static Call cmcd(FullHttpRequest request, Map<String, List<String>> query) {
+    private Call cmcd(FullHttpRequest request, Map<String, List<String>> query) {
         List<String> parts = new ArrayList<>(query.getOrDefault(Cmcd.QUERY, List.of()));
         Cmcd.HEADERS.forEach(name -> parts.addAll(request.headers().getAll(name)));
-        Long sentWallMs = query.containsKey("sent")
-                ? Longs.tryParse(query.get("sent").get(0))
-                : Long.valueOf(System.currentTimeMillis());
+        Long sentWallMs =
+                query.containsKey("sent") ? Longs.tryParse(query.get("sent").get(0)) : Long.valueOf(door.wallMs());
         if (sentWallMs == null || sentWallMs < 0) {
             throw Rejection.badRequest("'sent' must be the player's Unix time in milliseconds");
         }

@@ -203,6 +203,10 @@ final class WebProtocolAdapter {
         lane.loop().execute(() -> answer.accept(lane.serves(site)));
     }
 
+    long wallMs() {
+        return lane.wallMs();
+    }
+
     void end(Visit visit) {
         lane.loop().execute(() -> {
             visit.ended = true;
