@@ -477,6 +477,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [shared-loss-strands-paced-viewers](shared-loss-strands-paced-viewers.md): Slight shared loss kept paced viewers low.
 - [shared-loss-walks-a-surfer-down](shared-loss-walks-a-surfer-down.md): Shared loss walked a surfing viewer down to its lowest tier.
 - [short-rule-ends-a-long-one](short-rule-ends-a-long-one.md): A short rule ended a long one.
+- [shut-out-phone-is-never-forgotten](shut-out-phone-is-never-forgotten.md): A phone without a stream, whose ticket the agent no longer took, tried to leave for ever.
 - [shut-out-phone-streams-on](shut-out-phone-streams-on.md): A phone whose ticket was shut out streamed on.
 - [silent-screen-never-gives-way](silent-screen-never-gives-way.md): A silent screen was never lowered for its port.
 - [simulated-operator-undoes-its-own-change](simulated-operator-undoes-its-own-change.md): The restore mix says that the catalog is lost, after its own operator has replaced it.
@@ -507,6 +508,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [socket-misses-expiry](socket-misses-expiry.md): A socket was never told that its session had expired.
 - [sparse-reports-lose-room](sparse-reports-lose-room.md): A join took the room of a viewer whose reports were sparse.
 - [splice-misplaces-raw-blocks](splice-misplaces-raw-blocks.md): A move into an open group misplaced CAVLC's raw blocks.
+- [stale-leave-ends-a-playing-session](stale-leave-ends-a-playing-session.md): A relay's leave that no agent had answered ended a session that was playing again.
 - [stale-reading-after-partition](stale-reading-after-partition.md): A link reading that was 13 s old parked viewers.
 - [stale-standby-loses-link-reading](stale-standby-loses-link-reading.md): A standby's outdated link reading replaced the stored one.
 - [stale-standby-overspends](stale-standby-overspends.md): A standby put a table from before a cut on an empty forwarder.

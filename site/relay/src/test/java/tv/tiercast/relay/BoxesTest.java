@@ -177,6 +177,23 @@ class BoxesTest {
         assertThat(agent.channelOf(1)).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soDoesOneThatComesBackWhileNoAgentAnswers(boolean wasOff) {
+        agent.down = true;
+        rig.leave("one", BOX, 1);
+        if (!wasOff) {
+            rig.join("one", BOX, 2);
+        }
+        rig.run(5_000);
+        change(2, 1);
+        rig.run(15_000);
+        agent.down = false;
+
+        assertSeenThroughout(10_000, "one", 1);
+        assertThat(agent.requests).containsOnly("1:1");
+    }
+
     @Test
     void oneThatStaysOffLeavesOnceTheSiteIsBack() {
         agent.setCutOff(true);

@@ -396,6 +396,18 @@ class PhonesTest {
     }
 
     @Test
+    void aPhoneWhoseLeaveTheAgentNoLongerTakesIsForgotten() {
+        call(TS, 2, TICKET).open = false;
+        rig.agent.machine.pause();
+        rig.run(17_000);
+        rig.agent.keyRetired = true;
+        rig.agent.machine.resume();
+        rig.run(30_000);
+
+        assertThat(call(LIST_OF_TS, 0, TICKET).status).isEqualTo(403);
+    }
+
+    @Test
     void neitherAnExpiredTicketNorARefusedOneEndsAnotherPlayersSession() {
         Ticket expired = ScriptedAgent.KEY.issue(7, Priority.STANDARD, 1);
         rig.agent.lapsedClaims = expired.claimBytes();

@@ -42,6 +42,9 @@ final class ScriptedAgent {
     boolean refusesOnlyJoins;
     ByteString lapsedClaims;
     boolean keyRetired;
+    /** The requests that it misses meanwhile are another agent's afterwards. */
+    boolean down;
+
     private boolean cutOff;
     boolean shutsOut;
     Runnable onRequest = () -> {};
@@ -51,6 +54,7 @@ final class ScriptedAgent {
     private final Map<Long, Assignment> places = new HashMap<>();
     private final Map<Long, Long> requestKeys = new HashMap<>();
     private final Map<Long, Runnable> waitingLeaves = new HashMap<>();
+    private final List<Long> missed = new ArrayList<>();
     private InetSocketAddress relay;
     private long version;
 
@@ -95,7 +99,16 @@ final class ScriptedAgent {
         long viewer = Datagrams.viewer(data);
         FromViewer message = Datagrams.readFromViewer(data, length);
         relay = from;
-        if (keyRetired
+        if (down) {
+            missed.add(message.getRequest().getId());
+        } else if (message.hasRequest() && missed.contains(message.getRequest().getId())) {
+            Answer.Builder answer = Answer.newBuilder()
+                    .setMadeUnder(1)
+                    .setId(message.getRequest().getId())
+                    .setOutcome(Answer.Outcome.REFUSED)
+                    .setReason(Reason.AGENT_CHANGED);
+            send(viewer, ToViewer.newBuilder().setAnswer(answer));
+        } else if (keyRetired
                 || (message.hasHello()
                         && !Datagrams.verify(
                                 DatagramKey.of(KEY.secretFor(message.getHello().getClaims())), data, length))) {

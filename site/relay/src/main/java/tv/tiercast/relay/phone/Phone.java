@@ -250,6 +250,8 @@ final class Phone {
             } else if (isSilent()) {
                 stop();
             }
+        } else if (viewer.isShutOut()) {
+            viewer.close(); // or it would try to leave for ever
         }
         viewer.tend();
     }

@@ -3,6 +3,7 @@ package tv.tiercast.relay.play;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -237,6 +238,9 @@ public final class ProxyViewer implements ViewerListener {
         resuming = false;
         shutOut = false;
         unrecognisedAtMs = NEVER;
+        if (asking && asked == 0) {
+            fallSilent(); // repeated until an agent answers, that leave would end a session that is wanted again
+        }
         if (viewer != null && reportedNothing) {
             viewer.reportNow(); // or the request would be placed by a guess
         }
@@ -335,7 +339,10 @@ public final class ProxyViewer implements ViewerListener {
 
     @Override
     public void onRequest(long requestKey) {
-        if (beforeRequest != null && asked != 0) {
+        if (asked != 0 && asked != wanted) {
+            // It has waited for an agent, or is being made anew for another, and the device has moved on.
+            connected().holdRequestUntil(CompletableFuture.completedStage(false));
+        } else if (beforeRequest != null && asked != 0) {
             own.add(requestKey, asked);
             connected().holdRequestUntil(beforeRequest.get().thenApply(saved -> saved && isStillDue()));
         }
