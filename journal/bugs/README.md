@@ -595,6 +595,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [viewer-message-stops-agent](viewer-message-stops-agent.md): An exception over a viewer's message stopped the agent.
 - [viewers-cannot-reach-their-agent](viewers-cannot-reach-their-agent.md): Viewers that could not reach their agent expired, or heard of no move.
 - [vlan-tags-are-not-seen](vlan-tags-are-not-seen.md): A tagged join was charged, and served untagged.
+- [voided-request-gathers-again](voided-request-gathers-again.md): A request that a cut had voided waited for an extra sync.
 - [waiting-joins-pass-a-lines-limit](waiting-joins-pass-a-lines-limit.md): Joins that waited passed a line's limit of 64 screens.
 - [waiting-raise-overruns-a-shrunken-link](waiting-raise-overruns-a-shrunken-link.md): A raise that waited for a driver overruns a link that has shrunk.
 - [watching-phone-counts-as-dark](watching-phone-counts-as-dark.md): A watching phone whose ticket named a port was called dark.

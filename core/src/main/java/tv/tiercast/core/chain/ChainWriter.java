@@ -129,7 +129,9 @@ final class ChainWriter implements Tenure {
         long dueMs = requests > 0
                 ? 0
                 : Math.max(restsUntilMs, planner.dueAtMs(chain.end(), settings().catalog(), world.measurements()));
-        return interrupted ? dueMs : Math.max(dueMs, appender.gathersUntilMs());
+        // Requests that a void has undone have gathered already.
+        boolean replans = requests > 0 && plannedSeq > chain.end().throughSeq();
+        return interrupted || replans ? dueMs : Math.max(dueMs, appender.gathersUntilMs());
     }
 
     /** A void follows the installs that are under way, so that a cut can share the forwarder's next sync with them. */

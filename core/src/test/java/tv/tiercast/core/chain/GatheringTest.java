@@ -25,6 +25,22 @@ class GatheringTest extends ScriptedChain {
         assertThat(recordsForJoins()).isGreaterThanOrEqualTo(JOINS);
     }
 
+    @Test
+    void aRequestThatACutHasVoidedDoesNotGatherAgain() {
+        site.tripMs = 100;
+        recordsForJoins();
+        ModelViewer.Request join = site.ask(newcomer, 2);
+        await(() -> holds(planned(), join));
+        run(10);
+
+        site.readLink(5_000);
+        await(() -> forwarder.table.loadKbps() <= 5_000);
+        run(10);
+
+        assertThat(holds(forwarder.table, join)).isFalse();
+        assertThat(holds(planned(), join)).isTrue();
+    }
+
     private long recordsForJoins() {
         IntStream.of(2, 3, 1).forEach(channel -> watch(tv, channel)); // the owner learns how long receipts take
         long before = planned().version();
