@@ -50,7 +50,7 @@ The third, a cut from the tail, is caught by a new assertion that no request is 
 ## Tests that changed
 
 - `RequestsTest`, `ReopeningTest`, `LateRecordsTest`, `LongTailTest` and `SlowSyncTest` timed `ADMITTED`. Their limits now hold for the new channel or the delivery, and the answer gets one more commit. `SlowSyncTest` leaves out the time for which a viewer's previous request awaited that commit.
-- A second case of `LongTailTest` had passed with both commits in its old limit, by a few milliseconds, until CI played it on later code. It now has the same form.
+- A second case of `LongTailTest` had passed with both commits in its old limit, until CI played it on later code. It now has the same form.
 - `LoweringTest` allowed an opening to take back a raise that was heard. Its viewers now miss that raise, and the checker reports one that they have heard.
 - `AgentFailoverTest.aTakeoverMovesNobodyAtASettledSite` keeps its seed and its times. With slower joins its site makes two late raises even without a takeover, so it now allows just the moves of that run.
 - Both checkers accept that an opening undoes a request which a lost disk had delivered, if its viewer had heard neither the place nor a final answer. The lab's accepts the same for a lowering, and lets an opening drop a stored move that was never delivered. `JudgedOpeningsTest` shows the edges of that.
