@@ -12,4 +12,6 @@
 
 **Tests.** All six cases of `PhonesTest.aChoiceThatMayBeOlderThanTheLastMustBeMadeAgain` and `soMustOneThatMayBeOlderThanAnotherPlayers` failed without the check. `PhonePortTest` reads the redirect. The tester's script passes on real processes. No real player was seen to follow this redirect.
 
+**The rest of it.** The tester `lodger`, a model, found as lodger-4 that a paused relay still carried out such a call, and undid a TV's newer tune. The call had waited on a new connection, which counted as idle only since it was accepted. `PhoneExchange` now also asks the kernel when the call's bytes came. `PhonePortTest.aCallThatHasWaitedToBeAcceptedIsDatedByTheKernel` failed without that. The tester's script showed the bug only in some runs, and passed twice after the fix, once with `--ts`.
+
 **Cost.** A channel change on a connection that has been idle takes a new connection. A script must follow redirects if it keeps its connections.

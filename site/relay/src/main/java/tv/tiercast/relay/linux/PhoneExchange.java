@@ -49,6 +49,9 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
     private static final Logger LOG = LoggerFactory.getLogger(PhoneExchange.class);
     private static final int PIECE_BYTES = 256 << 10;
     private static final long IDLE_S = 30;
+    /** Far more than the error of the kernel's count. */
+    private static final long LONG_WAIT_NANOS = 100_000_000;
+
     private static final CharMatcher PRINTABLE = CharMatcher.inRange('!', '~');
 
     private final EpollSocketChannel channel;
@@ -86,6 +89,10 @@ final class PhoneExchange extends SimpleChannelInboundHandler<FullHttpRequest> i
         }
         answering = true;
         calledNanos = System.nanoTime();
+        long waitedNanos = counters.sinceReceivedNanos();
+        if (waitedNanos > LONG_WAIT_NANOS) {
+            idleSinceNanos = Math.min(idleSinceNanos, calledNanos - waitedNanos); // it has waited to be accepted
+        }
         target = request.uri();
         idleEnd.cancel(false);
         keepAlive = request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);

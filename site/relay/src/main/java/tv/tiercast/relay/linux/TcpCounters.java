@@ -19,6 +19,7 @@ final class TcpCounters {
 
     private static final int CONGESTION_STATE_AT = 1;
     private static final int UNACKED_AT = 24;
+    private static final int LAST_DATA_RECV_AT = 52;
     private static final int RTT_AT = 68;
     private static final int BYTES_ACKED_AT = 120;
     private static final int NOTSENT_BYTES_AT = 144;
@@ -51,6 +52,11 @@ final class TcpCounters {
         return advanced.getAndSet(false);
     }
 
+    /** How long ago the kernel last received any bytes, to within one of its ticks. */
+    long sinceReceivedNanos() {
+        return channel.isActive() ? MILLISECONDS.toNanos(Integer.toUnsignedLong(info().getInt(LAST_DATA_RECV_AT))) : 0;
+    }
+
     void beforeWriting() {
         if (idle) {
             readNanos = System.nanoTime();
@@ -66,7 +72,7 @@ final class TcpCounters {
         if (gauge == null || !channel.isActive()) {
             return;
         }
-        ByteBuffer info = channel.config().getOption(TCP_INFO).clear().order(ByteOrder.nativeOrder());
+        ByteBuffer info = info();
         long acked = info.getLong(BYTES_ACKED_AT);
         long busy = info.getLong(BUSY_TIME_AT) - info.getLong(RWND_LIMITED_AT);
         // After a pause of this thread, nobody can tell when those bytes were sent.
@@ -95,6 +101,10 @@ final class TcpCounters {
                 && info.getInt(NOTSENT_BYTES_AT) == 0
                 && info.get(CONGESTION_STATE_AT) == 0
                 && 2L * info.getInt(RTT_AT) < 3L * info.getInt(MIN_RTT_AT);
+    }
+
+    private ByteBuffer info() {
+        return channel.config().getOption(TCP_INFO).clear().order(ByteOrder.nativeOrder());
     }
 
     private void readSoon() {

@@ -15,6 +15,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,7 @@ class PhonePortTest {
     private final byte[] segment = new byte[20 << 20];
     private PhonePort door;
     private int port;
+    private volatile Consumer<PhoneCall> onCall = this::echo;
 
     @BeforeEach
     void open() throws Exception {
@@ -53,7 +56,7 @@ class PhonePortTest {
                     .hasMessageContaining("cannot serve HTTP");
         }
         door = new PhonePort(platform, Address.loopback(port), WebSettings.PLAIN);
-        door.open(this::echo);
+        door.open(call -> onCall.accept(call));
         connect().close();
     }
 
@@ -97,6 +100,28 @@ class PhonePortTest {
             }
             assertThat(stopped.getInputStream().readAllBytes().length).isGreaterThan(segment.length);
         }
+    }
+
+    @Test
+    void aCallThatHasWaitedToBeAcceptedIsDatedByTheKernel() throws Exception {
+        CompletableFuture<Void> pause = new CompletableFuture<>();
+        CompletableFuture<Void> paused = new CompletableFuture<>();
+        CompletableFuture<Long> idleNanos = new CompletableFuture<>();
+        onCall = call -> {
+            if (paused.complete(null)) {
+                pause.join();
+            } else {
+                idleNanos.complete(
+                        call.connection().calledNanos() - call.connection().idleSinceNanos());
+            }
+        };
+        ask("GET /channels/5.ts?ticket=$").close();
+        paused.get();
+        ask("GET /channels/6.ts?ticket=$").close();
+        Thread.sleep(600);
+        pause.complete(null);
+
+        assertThat(idleNanos.get()).isGreaterThan(200_000_000);
     }
 
     @Test
