@@ -106,7 +106,17 @@ abstract class WebPlayerRig {
         return send(path, body).join();
     }
 
+    /** The pool may hold a connection that was idle during the viewer's last request, but this rig opens few. */
     CompletableFuture<Reply> send(String path, String body, String... headers) {
+        CompletableFuture<Reply> reply = sendOnce(path, body, headers);
+        for (int again = 0; again < 3; again++) {
+            reply = reply.thenCompose(last ->
+                    last.location().equals(path) ? sendOnce(path, body, headers) : CompletableFuture.completedFuture(last));
+        }
+        return reply;
+    }
+
+    private CompletableFuture<Reply> sendOnce(String path, String body, String... headers) {
         HttpRequest.Builder request =
                 HttpRequest.newBuilder(URI.create(origin + path)).header("Authorization", "Bearer " + ticket);
         if (headers.length > 0) {
@@ -119,11 +129,7 @@ abstract class WebPlayerRig {
                 .thenApply(response -> new Reply(
                         response.statusCode(),
                         parse(response.body()),
-                        response.headers().firstValue("Location").orElse("")))
-                // The pool may hold a connection that was idle during the viewer's last request.
-                .thenCompose(reply -> reply.location().equals(path)
-                        ? send(path, body, headers)
-                        : CompletableFuture.completedFuture(reply));
+                        response.headers().firstValue("Location").orElse("")));
     }
 
     static String json(String singleQuoted) {

@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -78,6 +79,7 @@ class AcceptedChangesTest {
             }
             assertThat(made).containsExactlyInAnyOrderElementsOf(writingCalls());
             assertThat(accepted).hasSizeGreaterThan(9);
+            outlastTheTest();
             Map<String, JsonNode> before = state();
 
             cluster.start(folder, (id, data) -> {});
@@ -129,6 +131,16 @@ class AcceptedChangesTest {
                 "{'expires_in_s': " + number() + "}",
                 channel.get("number").asText(),
                 any(rates));
+    }
+
+    /** A tier that is disabled for a few seconds would end between two readings of the state. */
+    private void outlastTheTest() {
+        long soonMs = System.currentTimeMillis() + TimeUnit.HOURS.toMillis(1);
+        for (JsonNode tier : read("/v1/config").path("disabled_tiers")) {
+            if (tier.path("until_wall_ms").asLong() < soonMs) {
+                send(Endpoints.TIER_DISABLE, "{'expires_in_s': 3600}", tier.get("channel").asText(), tier.get("kbps").asText());
+            }
+        }
     }
 
     private void changeMembers(int port) {
