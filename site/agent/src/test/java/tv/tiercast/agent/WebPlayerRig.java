@@ -110,8 +110,9 @@ abstract class WebPlayerRig {
     CompletableFuture<Reply> send(String path, String body, String... headers) {
         CompletableFuture<Reply> reply = sendOnce(path, body, headers);
         for (int again = 0; again < 3; again++) {
-            reply = reply.thenCompose(last ->
-                    last.location().equals(path) ? sendOnce(path, body, headers) : CompletableFuture.completedFuture(last));
+            reply = reply.thenCompose(last -> last.location().equals(path)
+                    ? sendOnce(path, body, headers)
+                    : CompletableFuture.completedFuture(last));
         }
         return reply;
     }

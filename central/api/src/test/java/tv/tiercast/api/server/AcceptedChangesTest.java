@@ -138,7 +138,11 @@ class AcceptedChangesTest {
         long soonMs = System.currentTimeMillis() + TimeUnit.HOURS.toMillis(1);
         for (JsonNode tier : read("/v1/config").path("disabled_tiers")) {
             if (tier.path("until_wall_ms").asLong() < soonMs) {
-                send(Endpoints.TIER_DISABLE, "{'expires_in_s': 3600}", tier.get("channel").asText(), tier.get("kbps").asText());
+                send(
+                        Endpoints.TIER_DISABLE,
+                        "{'expires_in_s': 3600}",
+                        tier.get("channel").asText(),
+                        tier.get("kbps").asText());
             }
         }
     }

@@ -134,9 +134,8 @@ class RestoredTokensTest {
         twoSites.getConfigBuilder().addSitesBuilder().setId(1);
 
         assertThat(List.of(List.of(heard, awaited), List.of(givenUp), List.of(heard, givenUp)))
-                .map(origins -> RestoredTokens.haveReported(twoSites.clone()
-                        .addAllSiteOrigins(origins)
-                        .build()))
+                .map(origins -> RestoredTokens.haveReported(
+                        twoSites.clone().addAllSiteOrigins(origins).build()))
                 .containsExactly(false, false, true);
     }
 
