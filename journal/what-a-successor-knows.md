@@ -14,7 +14,7 @@ The rule that came of it is that **an inherited fact may be used to reach a view
 | The ticket's `port` | With the secret | The table, until a Hello | Its neighbours on the port are raised into its room. |
 | The address | Check-ins and briefs, both kept | None | The viewer is stranded, and does not expire. |
 | Where it is stranded | Briefs | The note | The ledger's former address. |
-| How long it has been silent | Briefs | The note | The count starts again, so expiry is late. |
+| How long it has been silent | None, [any more](bugs/heard-viewer-expires-after-restart.md) | None | The count starts again, so expiry is late. |
 | Hold-downs, and how much of its claim is used | Briefs | None | It may be raised early, on a fresh measurement. The manual states this limit. |
 | Measurements and its clock | None | None | It is unmeasured. |
 | Answers to its requests | The ledger has the last admission | The same | `AGENT_CHANGED`. |

@@ -156,6 +156,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [handoff-keeps-an-old-priority](handoff-keeps-an-old-priority.md): A handoff kept its viewer's old priority.
 - [handoffs-overfill-a-port](handoffs-overfill-a-port.md): Handoffs ignored a port's rate.
 - [heard-viewer-expires-after-restart](heard-viewer-expires-after-restart.md): A viewer loses its session 45 s after the agent heard it.
+- [heard-viewer-expires-beside-standby](heard-viewer-expires-beside-standby.md): A takeover ended a session 85 s after the owner had answered its player.
 - [history-keeps-a-full-disk](history-keeps-a-full-disk.md): On a full disk, the history never gave way to the log.
 - [history-misses-a-file-without-a-gap](history-misses-a-file-without-a-gap.md): The history misses a file, and shows no gap.
 - [hls-example-leaves-its-tier](hls-example-leaves-its-tier.md): The hls example left its tier after one failed segment.

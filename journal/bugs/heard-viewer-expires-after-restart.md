@@ -11,16 +11,21 @@
 **The cause is wider than the report.** Any inherited count can be too high, since the last owner may have heard the viewer after its last note or brief. The proposed fix, to ignore a reloaded note, would have left two cases: a forwarder that runs but is out of the agent's reach, and a standby, whose briefs pass through the same forwarder. Both showed in the simulator. The limits of 30 s on a note and 15 s on a brief only made the window smaller.
 Saving the end of a silence before answering does not help either, as a report has no answer to hold back.
 
-**The whole fix, which was built and taken back.** Every new owner starts every count again (the commit "Start every viewer's silence again under a new owner"). It ends the bug, deletes the most, and passed the tester's script. But the lab's mix `LONG` then fails: it wants sleepers to expire within 280 s, though their agents are killed every 60 to 150 s. A second try, in which only a standby carried counts, failed `LONG` too, whose second seed has a lone agent.
-A successor gets the same input from an owner that is killed as from one that loses the forwarder, hears a viewer, and is killed a moment later. So that goal and `never_dropped` cannot both hold in full. We did not loosen the checker.
+**Fix.** A new owner starts every member's count again. The note's counts, the brief's count, a column of the session's row and three time limits are deleted. A brief says only *that* a member is silent, in the same field.
 
-**The fix that stays** drops the counts whenever the successor can see that they may be out of date.
+**Why no count can be inherited.** Take a viewer that has been silent for 200 s, and two runs. In one, its owner is killed. In the other, the owner loses its links, answers the viewer, and is killed a moment later. The successor gets the same input in both. `never_dropped` needs it to wait 260 s in the second, so it must in the first.
 
-- A note's count is used only if it was made since the forwarder started. `Table.reloaded` lost, since a witness can clear it while the old note stays.
-- A standby goes on from its briefs only if the owner's last briefing came at most 3 s before the takeover, on the same link to the forwarder, and left no viewer undescribed.
+**The fix was taken back once.** The lab's mix `LONG` failed with it, since the checker's goal `overstayed` wanted sleepers to expire within 280 s though their agents were killed every 60 to 150 s. We first kept that goal, and tried narrower fixes.
 
-**What is still open.** The forwarder runs, but the owner cannot reach it. A viewer ends a long silence, and then neither speaks again nor answers a call. A standby takes over within 3 s, or the only agent is replaced within 30 s of its last count. `OwnerSuccessionTest.soHasOneThatWasHeardInTheMomentBeforeATakeover` and `LoneAgentTest.soDoesOneThatEndedWhileARunningForwarderWasOutOfReach` are expected to fail. An owner could narrow this further by telling the controllers that its counts are void. That was not built.
+| Attempt | Why it lost |
+|---|---|
+| Only a standby carries counts | `LONG` has lone agents too. |
+| Drop a count from before the forwarder's start, or from briefings that stopped 3 s before the takeover | It passed this script and `LONG`, and was committed. But [a prompt takeover](heard-viewer-expires-beside-standby.md) still lost a session. |
+| A replaced owner tells its successor whom it heard last | Written, never run. It cannot help if that owner dies. |
 
-**Cost.** A viewer that has gone keeps its room for 260 s after a slow takeover, or one that follows a forwarder's restart.
+The lead, a model, then ruled the goal wrong by the argument above. **It is now looser:** it counts from the site's last change of owner. Its 280 s, and the mix's workload and seeds, are the same. At the site whose owner keeps changing, `LONG` therefore no longer expects an expiry.
 
-**Tests.** These were seen to fail without the fix: `LoneAgentTest.soDoesOneThatEndedInAShortOutageOfTheForwarder`, and `OwnerSuccessionTest.aViewerThatWasHeardWhileTheForwarderWasDownHasItsWhole260Seconds` and `soHasOneThatWasHeardByAnOwnerThatTheStandbyCouldNotReplaceAtOnce`.
+**Cost.** A viewer that has gone keeps its room until one owner has missed it for 260 s, and so for as long as owners change more often than that. [That was once mended as a bug](../several-agent-failures.md), but it costs only room, while an expiry cannot be undone. A lone agent no longer writes a note every 5 s while somebody is silent.
+
+**Tests.** These were seen to fail without the fix: `LoneAgentTest.soDoesOneThatEndedInAShortOutageOfTheForwarder`, and `OwnerSuccessionTest.aViewerThatWasHeardWhileTheForwarderWasDownHasItsWhole260Seconds` with the three that follow it. So was `soDoesOneThatEndedWhileARunningForwarderWasOutOfReach`, until an unrelated change hid the bug from it.
+The two tests that wanted silences to add up asked for the bug itself. Their successors want the expiry 260 s after the last change of owner, and not before, and `CheckerTest.aSleeperIsDueToExpireFromTheLastChangeOfOwner` shows that the goal still fails a session that outlasts that.

@@ -6,7 +6,6 @@ import org.junit.jupiter.api.Test;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
-import tv.tiercast.testing.OpenBug;
 
 class LoneAgentTest {
     private final AgentRig rig = new AgentRig();
@@ -45,18 +44,16 @@ class LoneAgentTest {
     }
 
     @Test
-    void aViewersSilenceAddsUpOverRestarts() {
+    void aSilentViewerExpires260SecondsAfterARestart() {
         rig.keepSomeoneHeard();
         Player viewer = rig.watching(1, 5);
         viewer.reporting = false;
         viewer.deaf = true;
-        for (int restart = 0; restart < 4; restart++) {
-            rig.run(64_000);
-            rig.agent.restart();
-        }
-        rig.run(3_000);
+        rig.run(64_000);
+        rig.agent.restart();
+        rig.run(260_000);
         assertThat(rig.holdings).containsKey(1L);
-        rig.run(30_000);
+        rig.run(15_000);
         assertThat(rig.holdings).isEmpty();
     }
 
@@ -100,9 +97,7 @@ class LoneAgentTest {
         rig.world.network().healAll();
         rig.agent.restart();
         rig.run(255_000);
-        OpenBug.breaks(
-                "A restarted agent goes on from a silence that had ended.",
-                () -> assertThat(rig.holdings).containsKey(1L));
+        assertThat(rig.holdings).containsKey(1L);
     }
 
     private void speakOnceAfterALongSilence(Runnable justBefore) {

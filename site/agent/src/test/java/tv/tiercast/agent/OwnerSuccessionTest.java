@@ -15,7 +15,6 @@ import tv.tiercast.protocol.site.ControllerFrame;
 import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
-import tv.tiercast.testing.OpenBug;
 
 /** Several failures at one site, together or in turn. The viewer sits behind a NAT. */
 class OwnerSuccessionTest {
@@ -76,13 +75,14 @@ class OwnerSuccessionTest {
     }
 
     @Test
-    void aViewersSilenceAddsUpOverTakeovers() {
+    void aSilentViewerExpires260SecondsAfterTheLastTakeover() {
         rig.keepSomeoneHeard();
         viewer.reporting = false;
         viewer.deaf = true;
         takeTurns(4, 64_000);
+        rig.run(255_000);
         assertThat(rig.holdings).containsKey(1L);
-        rig.run(45_000);
+        rig.run(20_000);
         assertThat(rig.holdings).isEmpty();
     }
 
@@ -109,23 +109,36 @@ class OwnerSuccessionTest {
     void soHasOneThatWasHeardInTheMomentBeforeATakeover() {
         speakOnceBeforeTheOwnerDies(() -> rig.world.network().partition(rig.agent, rig.forwarder));
         rig.run(255_000);
-        OpenBug.breaks(
-                "A standby goes on from a silence that had ended.",
-                () -> assertThat(rig.holdings).containsKey(1L));
+        assertThat(rig.holdings).containsKey(1L);
+    }
+
+    @Test
+    void soHasOneWhoseLastOwnerOutlivesTheTakeover() {
+        speakOnceAfterALongSilence(200_000, () -> rig.world.network().partition(rig.agent, rig.forwarder));
+        rig.run(4_000);
+        rig.world.network().healAll();
+        rig.run(251_000);
+
+        assertThat(rig.controllers.ledger.owner().getViewerAddress()).isEqualTo(SECOND.toString());
+        assertThat(rig.holdings).containsKey(1L);
     }
 
     private void speakOnceBeforeTheOwnerDies(Runnable fault) {
+        speakOnceAfterALongSilence(240_000, fault);
+        rig.agent.kill();
+        rig.world.network().healAll();
+    }
+
+    private void speakOnceAfterALongSilence(long silentMs, Runnable fault) {
         rig.keepSomeoneHeard();
         viewer.checksIn = false;
         viewer.reporting = false;
-        rig.run(240_000);
+        rig.run(silentMs);
         fault.run();
         viewer.ask(Ledger.MAX_CHANNEL + 1); // the agent refuses this by itself
         viewer.outcome(100);
         viewer.deaf = true;
         viewer.mute = true;
-        rig.agent.kill();
-        rig.world.network().healAll();
     }
 
     @Test

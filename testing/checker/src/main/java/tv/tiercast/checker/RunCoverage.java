@@ -68,7 +68,7 @@ public final class RunCoverage {
         return answeredLate;
     }
 
-    /** Sleepers whose sessions were kept well past their expiry, not counting the time of faults. That is a goal too. */
+    /** Sleepers whose sessions were kept well past their expiry, not counting the time of faults or earlier owners. That is a goal too. */
     public long overstayed() {
         return overstayed;
     }
@@ -125,9 +125,11 @@ public final class RunCoverage {
                 .filter(place -> place.sinceUs() <= wokeUs)
                 .reduce((first, second) -> second)
                 .orElse(null);
+        long dueUs = site.outages().silentSinceUs(wokeUs, ReplayedSite.EXPIRY_US + EXPIRY_GRACE_US);
         return held != null
                 && held.isMember()
-                && sleep.fromUs() < site.outages().silentSinceUs(wokeUs, ReplayedSite.EXPIRY_US + EXPIRY_GRACE_US);
+                && sleep.fromUs() < dueUs
+                && site.outages().keptItsOwner(dueUs, wokeUs);
     }
 
     void add(Tally tally) {

@@ -314,6 +314,14 @@ class CheckerTest {
                 .containsExactly("never_dropped");
     }
 
+    @Test
+    void aSleeperIsDueToExpireFromTheLastChangeOfOwner() {
+        assertThat(asleep().at(100).reopens().at(370).verdict().traffic().overstayed())
+                .isZero();
+        assertThat(asleep().at(100).reopens().at(390).verdict().traffic().overstayed())
+                .isOne();
+    }
+
     private static Story asleep() {
         return twoViewers().site(SiteEvent.newBuilder().setViewer(4).setAsleep(true));
     }

@@ -228,7 +228,7 @@ final class Story {
 
     private Story commitsSnapshot(Holding.Builder... holdings) {
         SiteSnapshot.Builder snapshot = SiteSnapshot.newBuilder()
-                .setOwner(Owner.newBuilder().setEpoch(epoch))
+                .setOwner(Owner.newBuilder().setEpoch(epoch).setClockId(epoch))
                 .setVersion(++version)
                 .setConfigVersion(configVersion);
         for (Holding.Builder holding : holdings) {

@@ -167,7 +167,6 @@ public final class AgentSite implements Standing {
     public void onForwarderLink(boolean up) {
         ownerDetector.onRoster(null, lane.clock().nowMs());
         audience.passedReports().forget();
-        briefings.onForwarderLink();
         records.takeForwarderLink(up);
         wake();
     }
@@ -283,7 +282,7 @@ public final class AgentSite implements Standing {
     void catchUpIfWanted(Ledger ledger, long nowMs) {
         if (!caughtUp && (nowMs >= surveyAtMs || audience.hasUnsentRequests())) {
             caughtUp = true;
-            audience.onCaughtUp(ledger, lane.forwarder().timeUs(nowMs) / 1_000, nowMs);
+            audience.onCaughtUp(ledger, nowMs);
         }
     }
 
@@ -405,7 +404,7 @@ public final class AgentSite implements Standing {
         vitals.restart();
         // An agent that could not read the table may never have heard of the owner before it.
         String former = owner.getFormerAddress().isEmpty() ? before.getViewerAddress() : owner.getFormerAddress();
-        audience.onGained(former, briefings.areCurrent(nowMs), nowMs);
+        audience.onGained(former, nowMs);
         // An agent that restarts with a renewed certificate also counts as replacing its former self.
         boolean elsewhere = !before.getViewerAddress().equals(lane.viewerAddress());
         concerns.onGained(

@@ -17,9 +17,6 @@ final class Briefings {
     /** An owner that has not spoken of a round for this long will not finish one. */
     private static final long ROUND_PATIENCE_MS = 3_000;
 
-    /** A period, and the time that a prompt takeover needs. */
-    private static final long CURRENT_FOR_MS = 3_000;
-
     private final int site;
     private final Audience audience;
     private final ViewerBriefs viewers;
@@ -31,7 +28,6 @@ final class Briefings {
 
     private long roundEndedFor;
     private long roundHeardMs = Long.MAX_VALUE;
-    private long currentUntilMs = Long.MIN_VALUE;
 
     Briefings(int site, Audience audience, ForwarderLink forwarder) {
         this.site = site;
@@ -101,17 +97,6 @@ final class Briefings {
         }
         roundEndedFor = briefing.getMore() ? 0 : briefing.getListeners();
         roundHeardMs = briefing.getMore() ? nowMs : roundHeardMs;
-        currentUntilMs = briefing.getMore() ? Long.MIN_VALUE : nowMs + CURRENT_FOR_MS;
-    }
-
-    /** Briefs may have been lost. */
-    void onForwarderLink() {
-        currentUntilMs = Long.MIN_VALUE;
-    }
-
-    /** Whether the owner was passing on all that it heard until just now. */
-    boolean areCurrent(long nowMs) {
-        return nowMs < currentUntilMs;
     }
 
     /**

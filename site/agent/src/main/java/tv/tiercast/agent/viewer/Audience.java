@@ -140,14 +140,14 @@ public final class Audience {
     }
 
     /** Notes what earlier agents' requests came to, before any of ours can overwrite it. */
-    public void onCaughtUp(Ledger ledger, long forwarderAgeMs, long nowMs) {
+    public void onCaughtUp(Ledger ledger, long nowMs) {
         priorities.onCaughtUp(ledger);
         lines.clear();
         for (Session session : sessions.all()) {
             int slot = ledger.slotOf(session.viewer);
             session.requests.inheritedKey = slot == Ledger.NONE ? 0 : ledger.requestKey(slot);
             if (session.isMember()) {
-                silence.resume(session, forwarderAgeMs);
+                silence.resume(session);
                 lines.add(session, LinkState.NONE); // a request may come before the first survey
             }
         }
@@ -170,10 +170,10 @@ public final class Audience {
     }
 
     /** Calls the viewers over from the owner before us, which was at this address. Call it after {@link #onNewClock}. */
-    public void onGained(String lastAgent, boolean briefedToTheEnd, long nowMs) {
+    public void onGained(String lastAgent, long nowMs) {
         gainedAtVersion = reception.installedVersion();
         priorities.onGained();
-        silence.onGained(lastAgent, briefedToTheEnd);
+        silence.onGained(lastAgent);
         standbyAnnouncer.onGained(nowMs);
     }
 

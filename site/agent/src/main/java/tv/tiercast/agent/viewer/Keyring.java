@@ -55,7 +55,7 @@ public final class Keyring {
     public Keyring(int site, LongSupplier wallMs) {
         this.site = site;
         this.wallMs = wallMs;
-        this.members = new MemberFacts(wallMs);
+        this.members = new MemberFacts();
         this.retired = new RetiredKeys(site);
     }
 

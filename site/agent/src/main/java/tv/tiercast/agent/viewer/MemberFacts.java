@@ -8,37 +8,25 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.protocol.ledger.Priority;
-import tv.tiercast.protocol.standby.Silences;
 import tv.tiercast.protocol.standby.StrandedMembers;
 import tv.tiercast.protocol.standby.TicketPriorities;
 import tv.tiercast.protocol.ticket.PriorityOverrides;
 
-/** What a later agent could not learn from a silent member: what its ticket gives it, where it may be stranded, and how long it has been silent. */
+/** What a later agent could not learn from a silent member: what its ticket gives it, and where it may be stranded. */
 final class MemberFacts {
-    /** An older count may be from an old disk, or have been overtaken by a sign of life that was never saved. */
-    private static final long COUNT_LASTS_MS = 30_000;
-
     /** The tags and lengths around an address and its viewers. */
     private static final int GROUP_BYTES = 16;
 
-    /** The fields' tags and lengths, and the date. */
+    /** The fields' tags and lengths. */
     private static final int FRAMING_BYTES = 48;
 
-    private final LongSupplier wallMs;
     private final Map<Long, Priority> ticketPriorities = new TreeMap<>();
-    private Map<Long, Integer> silentS = new LinkedHashMap<>(0);
     private Map<Long, String> lastAgents = new LinkedHashMap<>(0);
     private String unlistedAt = "";
-    private long countedWallMs;
     private boolean changed;
-
-    MemberFacts(LongSupplier wallMs) {
-        this.wallMs = wallMs;
-    }
 
     /** What an overridden member's ticket gave it, by an earlier release's note. It is kept until the ledger has that. */
     @Nullable
@@ -50,19 +38,6 @@ final class MemberFacts {
     void noteTicketPriority(long viewer, @Nullable Priority priority) {
         changed |= priority
                 != (priority == null ? ticketPriorities.remove(viewer) : ticketPriorities.put(viewer, priority));
-    }
-
-    /** 0 unless it was silent at a recent count. One from before the forwarder's start could not be corrected while that was down. */
-    int silentMs(long viewer, long forwarderAgeMs) {
-        boolean recent = Math.abs(wallMs.getAsLong() - countedWallMs) <= Math.min(COUNT_LASTS_MS, forwarderAgeMs);
-        return recent ? 1_000 * silentS.getOrDefault(viewer, 0) : 0;
-    }
-
-    /** Replaces the last count. If the note has no room for all, the first are kept. */
-    void noteSilences(Map<Long, Integer> seconds) {
-        changed |= !seconds.isEmpty() || !silentS.isEmpty();
-        silentS = seconds;
-        countedWallMs = wallMs.getAsLong();
     }
 
     /** The earlier agent that this member may still be writing to, if any. */
@@ -78,10 +53,6 @@ final class MemberFacts {
         unlistedAt = "";
     }
 
-    void onHeard(long viewer) {
-        changed |= silentS.remove(viewer) != null;
-    }
-
     /** Whether there is news since the last {@link #write}. */
     boolean changed() {
         return changed;
@@ -90,7 +61,6 @@ final class MemberFacts {
     /** @param overrides those of the keys that it was written beside */
     void read(ByteString found, PriorityOverrides overrides) throws InvalidProtocolBufferException {
         TicketPriorities note = TicketPriorities.parseFrom(found);
-        Silences silences = Silences.parseFrom(found);
         StrandedMembers stranded = StrandedMembers.parseFrom(found);
         changed = true;
         lastAgents = new LinkedHashMap<>();
@@ -106,14 +76,9 @@ final class MemberFacts {
             Priority own = Priority.forNumber(note.getOverridden().byteAt(row));
             noteTicketPriority(overridden.get(row), own != null && Priorities.isValid(own) ? own : null);
         }
-        silentS = new LinkedHashMap<>();
-        for (int row = 0; row < Math.min(silences.getSilentCount(), silences.getSilentSCount()); row++) {
-            silentS.put(silences.getSilent(row), silences.getSilentS(row));
-        }
-        countedWallMs = silences.getCountedWallMs();
     }
 
-    /** An overridden member takes one byte, so there is room for them all. Silences come last, as they only delay an expiry. */
+    /** An overridden member takes one byte, so there is room for them all. */
     ByteString write(PriorityOverrides overrides, int mostBytes) {
         changed = false;
         TicketPriorities.Builder note = TicketPriorities.newBuilder();
@@ -146,19 +111,7 @@ final class MemberFacts {
                             agent -> stranded.addGroupsBuilder().setLastAgent(agent))
                     .addViewers(member.getKey());
         }
-        Silences.Builder silences = Silences.newBuilder();
-        for (Map.Entry<Long, Integer> silence : silentS.entrySet()) {
-            roomBytes -= bytesOf(silence.getKey(), silence.getValue());
-            if (roomBytes >= 0) {
-                silences.addSilent(silence.getKey())
-                        .addSilentS(silence.getValue())
-                        .setCountedWallMs(countedWallMs);
-            }
-        }
-        return note.build()
-                .toByteString()
-                .concat(stranded.build().toByteString())
-                .concat(silences.build().toByteString());
+        return note.build().toByteString().concat(stranded.build().toByteString());
     }
 
     private static int bytesOf(String agent) {

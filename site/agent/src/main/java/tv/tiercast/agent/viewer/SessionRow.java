@@ -30,7 +30,6 @@ class SessionRow extends PackedRow {
     private static final int NEWEST_REPORT_MS = LAYOUT.addCells(1);
     private static final int NEWEST_MESSAGE_MS = LAYOUT.addCells(1);
     private static final int HEARD_AT_RUNNING_MS = LAYOUT.addCells(1);
-    private static final Column BRIEFED_SILENCE_MS = LAYOUT.add(Integer.SIZE);
     private static final Column HEARD_AT_REACH_MS = LAYOUT.add(Integer.SIZE);
     private static final int CLOCK = LAYOUT.addCells(ClockSync.CELLS);
 
@@ -275,14 +274,5 @@ class SessionRow extends PackedRow {
 
     final void setHeardAtReachMs(int value) {
         set(HEARD_AT_REACH_MS, value);
-    }
-
-    /** On a standby: how long it had been silent at the owner, as of {@link #heardAtRunningMs}. */
-    final int briefedSilenceMs() {
-        return get(BRIEFED_SILENCE_MS);
-    }
-
-    final void setBriefedSilenceMs(int value) {
-        set(BRIEFED_SILENCE_MS, value);
     }
 }

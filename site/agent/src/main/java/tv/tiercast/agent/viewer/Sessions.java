@@ -29,12 +29,6 @@ final class Sessions {
     /** The promise's 260 s, and the coarseness of the running clock. */
     static final long SILENCE_MS = 261_500;
 
-    /** Three rounds of briefs. An older one may have been overtaken by a sign of life that we never heard of. */
-    private static final long BRIEF_LASTS_MS = 15_000;
-
-    /** It leaves a viewer that has just woken the time to find us. */
-    private static final long MAX_CARRIED_MS = SILENCE_MS - 10_000;
-
     final SessionTable table = new SessionTable();
     final ExpiredViewers expired = new ExpiredViewers();
 
@@ -48,7 +42,6 @@ final class Sessions {
     final Map<Session, Long> doubted = new LinkedHashMap<>();
 
     private Consumer<Session> onContactChange = session -> {};
-    private Consumer<Session> onHeardAgain = session -> {};
     private Consumer<Session> onHeardHereAlone = session -> {};
     private Runnable onExpiry = () -> {};
     private ObjLongConsumer<Session> onLeavingGroup = (session, nowMs) -> {};
@@ -70,11 +63,6 @@ final class Sessions {
     /** The listener hears of a viewer that has spoken from a new address, with a new ticket, or after a silence. */
     void onContactChange(Consumer<Session> listener) {
         onContactChange = listener;
-    }
-
-    /** The same, but the listener does not also hear that a silence goes on. */
-    void onHeardAgain(Consumer<Session> listener) {
-        onHeardAgain = listener;
     }
 
     /** As a standby: the listener hears of a member that has checked in, though the owner has called it silent. */
@@ -172,13 +160,12 @@ final class Sessions {
         if (session.contactChanged()) {
             session.setContactChanged(false);
             session.lastAgent = null;
-            onHeardAgain.accept(session);
             onContactChange.accept(session);
         }
     }
 
     void checkedIn(Session session) {
-        if (session.briefedSilenceMs() > 0) {
+        if (session.lostToOwner) {
             onHeardHereAlone.accept(session);
         }
         restartSilence(session);
@@ -186,7 +173,6 @@ final class Sessions {
 
     void restartSilence(SessionRow session) {
         session.setHeardAtRunningMs(runningMs);
-        session.setBriefedSilenceMs(0);
         setCountedMs(session, 0);
     }
 
@@ -207,15 +193,6 @@ final class Sessions {
     void passOnSilence(Session member) {
         member.setContactChanged(true);
         onContactChange.accept(member);
-    }
-
-    /** As the new owner: a member's silence goes on from where the last owner had just counted it to. */
-    void resumeSilence(Session member) {
-        long carriedMs = silentMs(member) > BRIEF_LASTS_MS ? 0 : Math.min(MAX_CARRIED_MS, member.briefedSilenceMs());
-        restartSilence(member);
-        member.setHeardAtRunningMs(member.heardAtRunningMs() - carriedMs);
-        setCountedMs(member, carriedMs);
-        sweepAtMs = Math.min(sweepAtMs, member.heardAtRunningMs() + SILENCE_MS);
     }
 
     /** The time that {@link #run} is next told of does not count. */

@@ -23,7 +23,6 @@ public final class SilenceWatch {
     private final RetiredKeys retiredKeys;
     private final List<Session> stranded = new ArrayList<>();
     private @Nullable String lastOwner;
-    private boolean briefedToTheEnd;
     private long lookedAtReachMs;
     private long countInMs;
     private int members;
@@ -36,7 +35,6 @@ public final class SilenceWatch {
         this.agents = agents;
         this.facts = keyring.members;
         this.retiredKeys = keyring.retired;
-        sessions.onHeardAgain(session -> facts.onHeard(session.viewer));
     }
 
     /** Admitted viewers, at the last count. */
@@ -54,26 +52,18 @@ public final class SilenceWatch {
     }
 
     /** @param lastAgent the address of the owner before us */
-    void onGained(String lastAgent, boolean briefedToTheEnd) {
-        this.briefedToTheEnd = briefedToTheEnd;
+    void onGained(String lastAgent) {
         lastOwner = lastAgent;
         countInMs = 0;
         silent = 0;
     }
 
-    /** As the new owner: goes on from the last owner's brief or, for a member that we know nothing of, from its note. */
-    void resume(Session member, long forwarderAgeMs) {
-        if (!briefedToTheEnd) {
-            sessions.restartSilence(member); // that owner may have heard more than it passed on
-        }
-        if (member.endpoint() == null && member.briefedSilenceMs() == 0) {
-            sessions.restartSilence(member);
-            member.setBriefedSilenceMs(facts.silentMs(member.viewer, forwarderAgeMs));
-        }
+    /** As the new owner: every silence starts again, since the last owner may have heard a viewer and told nobody. */
+    void resume(Session member) {
         if (member.endpoint() == null && member.lastAgent == null) {
             member.lastAgent = facts.lastAgentOf(member.viewer);
         }
-        sessions.resumeSilence(member);
+        sessions.restartSilence(member);
     }
 
     void onExpiry() {
@@ -126,22 +116,15 @@ public final class SilenceWatch {
     private void count() {
         members = 0;
         silent = 0;
-        boolean alone = agents.standby() == null;
-        Map<Long, Integer> toNote = new LinkedHashMap<>();
         for (Session session : sessions.all()) {
             if (session.isMember()) {
                 members++;
                 if (sessions.silentMs(session) >= SILENT_AFTER_MS) {
                     silent++;
                     sessions.passOnSilence(session);
-                    // A note costs a write, and briefs do not.
-                    if ((alone || session.endpoint() == null) && sessions.countedMs(session) >= SILENT_AFTER_MS) {
-                        toNote.put(session.viewer, sessions.countedMs(session) / 1_000);
-                    }
                 }
             }
         }
-        facts.noteSilences(toNote);
         noteStranded();
     }
 

@@ -172,8 +172,7 @@ public final class ViewerBriefs {
                 brief.getLastAgent().isEmpty() ? null : brief.getLastAgent().intern();
         if (session.isMember()) {
             sessions.restartSilence(session);
-            session.setBriefedSilenceMs(Math.max(0, brief.getSilentMs()));
-            session.lostToOwner = brief.getSilentMs() > 0;
+            session.lostToOwner = brief.getSilent();
         }
         session.filter().restoreSilence(brief.getUnmeasuredMs());
         if (brief.getUnmeasuredMs() >= SILENCE_BRIEFED_AFTER_MS) {
@@ -219,9 +218,7 @@ public final class ViewerBriefs {
                 .setNumber(session.number())
                 .setUnmeasuredMs(session.filter().silentMs())
                 .addAllHolds(Longs.asList(session.filter().saveHolds(nowMs)));
-        if (session.contactChanged() && sessions.silentMs(session) >= SilenceWatch.SILENT_AFTER_MS) {
-            brief.setSilentMs(Math.max(1, sessions.countedMs(session))); // 0 would say that it is heard
-        }
+        brief.setSilent(session.contactChanged() && sessions.silentMs(session) >= SilenceWatch.SILENT_AFTER_MS);
         if (session.lastAgent != null) {
             brief.setLastAgent(session.lastAgent);
         }

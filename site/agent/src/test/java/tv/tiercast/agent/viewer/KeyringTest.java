@@ -30,16 +30,12 @@ class KeyringTest {
     @Test
     void theNoteHasEveryOverriddenMembersTicketPriorityAlsoWhenAllAreClearedAtOnce() {
         SiteKeys.Builder keys = SiteKeys.newBuilder().setVersion(1);
-        Map<Long, Integer> silences = new LinkedHashMap<>();
         for (long viewer : VIEWERS) {
             keys.getOverridesBuilder().addViewer(viewer).addPriority(Priority.CRITICAL);
             owner.members.noteTicketPriority(viewer, Priority.PREMIUM);
-            silences.put(viewer, 200);
         }
-        owner.members.noteSilences(silences);
         owner.onKeys(keys.build(), true, 0);
         assertThat(VIEWERS).map(successor()::ticketPriorityOf).containsOnly(Priority.PREMIUM);
-        assertThat(successor().silentMs(VIEWERS.get(0), 60_000)).isEqualTo(200_000);
 
         owner.onKeys(keys.clearOverrides().build(), true, 0);
         assertThat(VIEWERS).map(successor()::ticketPriorityOf).containsOnly(Priority.PREMIUM);

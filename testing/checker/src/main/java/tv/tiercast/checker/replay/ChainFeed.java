@@ -56,6 +56,7 @@ final class ChainFeed {
         boolean opens = !site.isInGap() || Openings.isOneAfter(snapshot, commits.version());
         if (opens) {
             site.outages().onNewOwner(commits.acceptedUs());
+            site.outages().onOpenedBy(snapshot.getOwner().getClockId(), commits.acceptedUs());
         }
         if (!opens || log == null || (site.isInGap() && (log.isEmpty() || commits.isHidden()))) {
             takeFallback();

@@ -32,7 +32,9 @@ public final class Outages {
     private final List<FaultSpan> spans = new ArrayList<>();
     private final List<FaultSpan> agentFaults = new ArrayList<>();
     private final NavigableSet<Long> takeoversUs = new TreeSet<>();
+    private final NavigableSet<Long> ownerChangesUs = new TreeSet<>();
     private final long transitUs;
+    private long ownersClockId;
 
     /** @param outwardUs how long a record travels before it reaches the controllers */
     Outages(long outwardUs) {
@@ -87,6 +89,18 @@ public final class Outages {
         if (any(atUs - REFILL_US, atUs, span -> span.hits(Fault.Target.AGENT))) {
             takeoversUs.add(atUs);
         }
+    }
+
+    void onOpenedBy(long clockId, long atUs) {
+        if (clockId != ownersClockId) {
+            ownersClockId = clockId;
+            ownerChangesUs.add(atUs);
+        }
+    }
+
+    /** Whether the site has had the same owner between these times. */
+    public boolean keptItsOwner(long fromUs, long untilUs) {
+        return ownerChangesUs.subSet(fromUs, true, untilUs, true).isEmpty();
     }
 
     public List<FaultSpan> during(long fromUs, long untilUs) {

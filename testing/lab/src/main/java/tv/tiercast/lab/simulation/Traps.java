@@ -68,7 +68,7 @@ final class Traps {
         return new Twist(Twist.Kind.RESTORE, atS, forS, script.random.nextInt(1_000));
     }
 
-    /** After the other faults, some viewers sleep to the end. Each takeover must carry on counting their silence. */
+    /** After the other faults, some viewers sleep to the end. No takeover may end their sessions early. */
     static void addTakeoversOverSleepers(Script script, int durationS) {
         double sleepS = Script.DURATION_S + 15;
         script.add(sleepS, "sleep, share: 0.3, for_s: " + (durationS - sleepS - 10));
