@@ -14,6 +14,7 @@ import tv.tiercast.protocol.ts.TsPackets;
 import tv.tiercast.protocol.viewer.TicketClaims;
 import tv.tiercast.relay.box.IgmpRecord;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.OpenBug;
 
 /** The line "one" has the screen 1, and the line "two" has the screens 21 and 22. */
 class BoxesTest {
@@ -175,6 +176,22 @@ class BoxesTest {
 
         assertSeenThroughout(10_000, "one", 1);
         assertThat(agent.channelOf(1)).isOne();
+    }
+
+    @Test
+    void soDoesOneThatComesBackWhileItsAgentIsPaused() {
+        agent.machine.pause();
+        rig.leave("one", BOX, 1);
+        rig.run(5_000);
+        change(2, 1);
+        rig.run(5_000);
+        agent.machine.resume();
+        rig.run(5_000);
+
+        assertThat(agent.channelOf(1)).isEqualTo(1);
+        OpenBug.breaks(
+                "A leave that waits at a paused agent is carried out, though the box has come back.",
+                () -> assertThat(agent.requests).containsOnly("1:1"));
     }
 
     @ParameterizedTest
