@@ -62,6 +62,18 @@ def tell(folder: Path, low_size: str) -> None:
         await_that("the paused relay stands by", lambda: "Stands by" in site.log_of("relay-0"))
         time.sleep(3 if blow == signal.SIGSTOP else 0)  # until it has cached the tiers again
 
+    site.start_relay("relay-2")
+    time.sleep(3)
+    site.nodes["forwarder"].kill()
+    site.nodes["forwarder"].wait()
+    site.nodes["relay-0"].send_signal(signal.SIGSTOP)
+    scene("a relay's pause without a forwarder", time.monotonic(), HIGH, 100)
+    site.nodes["relay-0"].send_signal(signal.SIGCONT)
+    await_that("the paused relay gives way by itself", lambda: site.log_of("relay-0").count("Stands by") == 2)
+    site.start_forwarder()
+    await_that("the forwarder appoints the stand-in", lambda: "serves the boxes" in site.log_of("forwarder"))
+    scene("the forwarder's return", time.monotonic(), HIGH)
+
     for player in players:
         player.stop()
     await_that("the boxes have left", lambda: site.ask("site 0")["summary"]["committed_kbps"] == 0)

@@ -1,5 +1,6 @@
 package tv.tiercast.cli.node;
 
+import tv.tiercast.relay.linux.LoopbackSigns;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -121,7 +122,7 @@ public final class RelayCommand implements Runnable {
                     Runtime.getRuntime().maxMemory() / HEAP_PARTS_PER_CACHE);
             PhonePort door = http == null ? null : new PhonePort(platform, http, tls.settings());
             RelayNode relay = new RelayNode(
-                    platform, settings, new BridgeLines(bridge, uplink, platform.newLoop("survey")), door);
+                    platform, settings, new BridgeLines(bridge, uplink, platform.newLoop("survey")), new LoopbackSigns(bridge), door);
             relay.ready.thenRun(() -> ReadyFile.announce(spec, "on " + bridge));
             platform.awaitFailure();
         }

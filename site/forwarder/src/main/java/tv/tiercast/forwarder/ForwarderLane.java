@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import tv.tiercast.protocol.relay.RelayBeat;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -146,8 +147,7 @@ final class ForwarderLane {
                 case BRIEF -> answers.add(site.inTurn(() -> site.colleagues().brief(link, call.getBrief())));
                 case SET_CAPACITY -> read(link, site, call.getSetCapacity(), entries, answers);
                 case SET_LOSS -> site.plane().assumeLoss(call.getSetLoss());
-                case RELAY_BEAT ->
-                    order(link, site.id(), relaysOf(site).onBeat(link, call.getRelayBeat(), clockUs.getAsLong()));
+                case RELAY_BEAT -> onRelayBeat(link, site, call.getRelayBeat());
                 case SET_TIERS -> site.plane().assumeTiers(call.getSetTiers());
                 case BODY_NOT_SET -> throw new IllegalArgumentException("a call without a body was let through");
             }
@@ -219,6 +219,11 @@ final class ForwarderLane {
                         phones,
                         () -> folder.log().failure() != null,
                         clockUs.getAsLong()));
+    }
+
+    private void onRelayBeat(Link link, ForwardedSite site, RelayBeat beat) {
+        order(link, site.id(), relaysOf(site).onBeat(link, beat, clockUs.getAsLong()));
+        relaysOf(site).tellStandbys((standby, notes) -> outbox.add(standby, ForwarderEvent.newBuilder().setSite(site.id()).setLastingNotes(notes)));
     }
 
     private void order(Link relay, int site, RelayOrders orders) {

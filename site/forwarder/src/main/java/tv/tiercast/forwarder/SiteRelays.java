@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import java.util.function.BiConsumer;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
@@ -56,6 +57,9 @@ final class SiteRelays {
         BoxList told;
 
         ChannelGuide toldGuide = ChannelGuide.getDefaultInstance();
+
+        @Nullable
+        ByteString toldNotes;
 
         /** While it may have phones' connections. */
         @Nullable
@@ -119,6 +123,7 @@ final class SiteRelays {
         byRun.values().removeIf(other -> other.link.equals(link) && !other.equals(relay));
         relay.told = relay.link.equals(link) ? relay.told : null;
         relay.toldGuide = relay.link.equals(link) ? relay.toldGuide : ChannelGuide.getDefaultInstance();
+        relay.toldNotes = relay.link.equals(link) ? relay.toldNotes : null;
         relay.link = link;
         relay.steadySinceUs = nowUs - relay.heardUs > SILENT_US / 2 ? nowUs : relay.steadySinceUs;
         relay.heardUs = nowUs;
@@ -174,6 +179,17 @@ final class SiteRelays {
             orders.setGuide(relay.toldGuide);
         }
         return orders.build();
+    }
+
+    /** Call it after each beat, so that a standby has a phone's note before the serving relay hears that it is saved. */
+    void tellStandbys(BiConsumer<Link, ByteString> sendLastingNotes) {
+        ByteString lasting = saved.of(site).map(SavedRelayNotes::getNotes).orElse(ByteString.EMPTY);
+        for (KnownRelay relay : byRun.values()) {
+            if (!relay.equals(serving) && !lasting.equals(relay.toldNotes)) {
+                relay.toldNotes = lasting;
+                sendLastingNotes.accept(relay.link, lasting);
+            }
+        }
     }
 
     /** Returns the link of a relay that is to take over at once, with its orders. */
@@ -242,6 +258,6 @@ final class SiteRelays {
     private boolean mayTakeOver(KnownRelay relay, RelayBeat beat, long nowUs) {
         return serving == null
                 ? beat.getServing() || nowUs - openedUs >= RETURN_US
-                : silenceUs(serving, relay, nowUs) >= SILENT_US;
+                : beat.getStandsIn() || silenceUs(serving, relay, nowUs) >= SILENT_US;
     }
 }

@@ -44,8 +44,8 @@ import tv.tiercast.runtime.Redialer;
 import tv.tiercast.runtime.Release;
 
 /**
- * One of a site's relays. It always caches the uplink's tiers, and serves the boxes and phones while the forwarder says so. Without
- * a forwarder it goes on as it was.
+ * One of a site's relays. It always caches the uplink's tiers, and serves the boxes and phones while its {@link Succession}
+ * says so.
  */
 public final class RelayNode implements LinkHandler, PhoneNotes {
     private static final Logger LOG = LoggerFactory.getLogger(RelayNode.class);
@@ -68,6 +68,7 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
     private final StallGuard stalls;
     private final HeldRequests held = new HeldRequests();
     private final long run;
+    private final Succession succession;
     private @Nullable Link forwarder;
 
     /** Null while it stands by. */
@@ -78,6 +79,9 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
 
     private ChannelGuide guide = ChannelGuide.getDefaultInstance();
     private BoxList boxes = BoxList.getDefaultInstance();
+    /** What it would stand in with. */
+    private RelayNotes lastingNotes = RelayNotes.getDefaultInstance();
+
     private List<String> faults = List.of();
     private List<Long> darkViewers = List.of();
     private long beats;
@@ -87,13 +91,14 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
     private long skips;
     private long behindUntilMs = Long.MIN_VALUE;
 
-    public RelayNode(Platform platform, RelaySettings settings, LinePorts ports, @Nullable PhoneDoor door) {
+    public RelayNode(Platform platform, RelaySettings settings, LinePorts ports, RelaySigns signs, @Nullable PhoneDoor door) {
         this.door = door;
         this.platform = platform;
         this.settings = settings;
         this.ports = ports;
         loop = platform.newLoop("relay");
         run = platform.randomLong();
+        succession = new Succession(signs, run);
         tiers = new UplinkTiers(loop::nowMs, settings.cacheBytes());
         showings = new Showings(platform, loop, tiers, new ChannelSlates(settings.slate(), () -> guide, tiers));
         agent = new ViewerPort(platform, loop, settings.agent(), settings.standby());
@@ -122,6 +127,8 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
                     refuse("refuses this relay: " + event.getRejected().getDetail());
                 } else if (event.hasRelayOrders() && link.equals(forwarder)) {
                     obey(event.getRelayOrders());
+                } else if (event.hasLastingNotes() && link.equals(forwarder)) {
+                    lastingNotes = RelayNotes.parseFrom(event.getLastingNotes());
                 }
             }
         } catch (InvalidProtocolBufferException e) {
@@ -140,8 +147,23 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
         agent.learnOf(orders.getAgentsList().stream().map(Address::parse).toList());
         boxes = orders.hasBoxes() ? orders.getBoxes() : boxes;
         guide = orders.hasGuide() ? orders.getGuide() : guide;
-        if (orders.getServe() && lines == null) {
-            RelayNotes notes = RelayNotes.parseFrom(orders.getNotes());
+        if (lines != null && orders.hasBoxes()) {
+            lines.setRows(boxes);
+        }
+        succession.onOrders(orders);
+        takePart(RelayNotes.parseFrom(orders.getNotes()));
+        if (door != null && lines != null) {
+            orders.getHungList().forEach(door::evict);
+        }
+        ready.complete(null);
+    }
+
+    /** Begins to serve from these notes, or ends, if the succession has changed. */
+    private void takePart(RelayNotes notes) {
+        if (succession.serves() && lines == null) {
+            if (succession.standsIn()) {
+                LOG.warn("Stands in, since neither the forwarder nor the relay that served can be heard");
+            }
             skips = tiers.skips(); // no box was harmed by those
             lines = new BoxLines(loop, agent, stalls, ports, showings, settings.addresses());
             lines.setRows(boxes);
@@ -150,18 +172,12 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
             LOG.info(
                     "Serves the boxes and phones, and goes on with {} streams of the last relay",
                     notes.getStreamsCount() + notes.getPhonesCount());
-        } else if (!orders.getServe() && lines != null) {
+        } else if (!succession.serves() && lines != null) {
             lines.close();
             lines = null;
             closeDoor();
             LOG.info("Stands by, since another relay serves the site");
-        } else if (lines != null && orders.hasBoxes()) {
-            lines.setRows(boxes);
         }
-        if (door != null) {
-            orders.getHungList().forEach(door::evict);
-        }
-        ready.complete(null);
     }
 
     private void openDoor(BoxLines served, RelayNotes notes) {
@@ -188,7 +204,10 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
     }
 
     private void beat() {
-        RelayBeat.Builder beat = nextBeat();
+        long number = stalls.onBeat();
+        succession.onBeat(number);
+        takePart(lastingNotes);
+        RelayBeat.Builder beat = beatOf(number);
         held.tend(forwarder != null, loop.nowMs());
         if (phones != null) {
             phones.tend();
@@ -224,12 +243,13 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
     }
 
     private RelayBeat.Builder beatWith(PhoneNote note) {
-        return nextBeat()
+        return beatOf(stalls.onBeat())
                 .setMoreNotes(RelayNotes.newBuilder().addPhones(note).build().toByteString());
     }
 
     private RelayBeat.Builder addLastingNotes(RelayBeat.Builder beat) {
-        return beat.setLastingNotes(Phones.lastingPartOf(notesOfPhones()).toByteString())
+        lastingNotes = Phones.lastingPartOf(notesOfPhones());
+        return beat.setLastingNotes(lastingNotes.toByteString())
                 .setRequestsNoted(held.count());
     }
 
@@ -237,10 +257,11 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
         return phones == null ? List.of() : phones.notes();
     }
 
-    private RelayBeat.Builder nextBeat() {
+    private RelayBeat.Builder beatOf(long number) {
         RelayBeat.Builder beat = RelayBeat.newBuilder()
                 .setRun(run)
-                .setNumber(stalls.onBeat())
+                .setNumber(number)
+.setStandsIn(succession.standsIn())
                 .setVersion(Release.VERSION)
                 .setServing(lines != null)
                 .setTakesPhones(door != null);

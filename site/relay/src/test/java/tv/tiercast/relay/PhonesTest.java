@@ -582,6 +582,21 @@ class PhonesTest {
     }
 
     @Test
+    void aRelayThatStandsInKnowsThePhones() {
+        call(HLS_START, 2, TICKET);
+        rig.agent.lapsedClaims = TICKET.claimBytes();
+        rig.startRelay("second");
+        rig.answersBeats = false;
+        first.kill();
+        rig.run(8_000);
+        Reply playlist = call(HLS_PLAYLIST, 2, TICKET);
+        rig.run(10_000);
+
+        assertThat(playlist.status).isEqualTo(200);
+        assertThat(rig.agent.requests).containsExactly("7:2");
+    }
+
+    @Test
     void afterARestartOfTheMachineAnExpiredTicketWatchesOnAndAClosedPhoneLeaves() {
         call(HLS_START, 2, TICKET);
         call(TS, 3, ticket(8)).open = false;

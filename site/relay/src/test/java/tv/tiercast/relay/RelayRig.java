@@ -1,5 +1,6 @@
 package tv.tiercast.relay;
 
+import tv.tiercast.protocol.relay.RelaySign;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -107,6 +108,7 @@ final class RelayRig {
     private final Map<Integer, BoxAddress> addresses = new HashMap<>();
     private final List<BiConsumer<String, List<IgmpRecord>>> hearers = new ArrayList<>();
     private final List<MulticastSwitch.Tap> taps = new ArrayList<>();
+    private final List<List<RelaySign>> unreadSigns = new ArrayList<>();
     private final List<WatchedSink> sinks = new ArrayList<>();
 
     private final Map<Long, Long> requestsSaved = new HashMap<>();
@@ -135,7 +137,7 @@ final class RelayRig {
         Machine machine = machine(Identity.Role.RELAY, name);
         RelaySettings settings =
                 new RelaySettings(0, FORWARDER, agentFlag, null, () -> addresses, Slate::builtIn, 1 << 30);
-        machine.start(platform -> new RelayNode(platform, settings, new SimulatedPorts(), new SimulatedDoor()));
+        machine.start(platform -> new RelayNode(platform, settings, new SimulatedPorts(), new SimulatedSigns(), new SimulatedDoor()));
         run(1_500);
         return machine;
     }
@@ -302,6 +304,26 @@ final class RelayRig {
         }
     }
 
+    private final class SimulatedSigns implements RelaySigns {
+        private final List<RelaySign> unread = new ArrayList<>();
+
+        SimulatedSigns() {
+            unreadSigns.add(unread);
+        }
+
+        @Override
+        public void give(RelaySign sign) {
+            unreadSigns.forEach(each -> each.add(sign));
+        }
+
+        @Override
+        public List<RelaySign> take() {
+            List<RelaySign> taken = List.copyOf(unread);
+            unread.clear();
+            return taken;
+        }
+    }
+
     private final class SimulatedDoor implements PhoneDoor {
         @Override
         public void open(Consumer<PhoneCall> listener) {
@@ -332,6 +354,7 @@ final class RelayRig {
             RelayBeat beat = assertDoesNotThrow(() -> ToForwarder.parseFrom(frame))
                     .getCalls(0)
                     .getRelayBeat();
+            serving = beat.getStandsIn() ? link.peer().name() : serving;
             boolean serves = link.peer().name().equals(serving);
             if (serves && beat.hasNotes()) {
                 notes = beat.getNotes();
@@ -350,8 +373,9 @@ final class RelayRig {
                     .setRequestsSaved(requestsSaved.getOrDefault(beat.getRun(), 0L))
                     .setBoxes(rows)
                     .setGuide(guide)
-                    .setNotes(notes);
+.setNotes(notes);
             link.send(FromForwarder.newBuilder()
+                    .addEvents(ForwarderEvent.newBuilder().setLastingNotes(lastingNotes))
                     .addEvents(ForwarderEvent.newBuilder().setRelayOrders(orders))
                     .build()
                     .toByteArray());

@@ -169,11 +169,43 @@ class UnusualBoxesTest {
         rig.startRelay("second");
         rig.answersBeats = false;
         first.kill();
-        rig.run(15_000);
+        rig.run(4_000);
 
-        OpenBug.breaks(
-                "Only the forwarder can tell a relay to serve.",
-                () -> assertThat(rig.seenOn(LINE)).containsExactly(1));
+        assertThat(rig.seenOn(LINE)).containsExactly(1);
+    }
+
+    @Test
+    void butNotFromARelayThatLivesNorAfterItsOwnPause() {
+        rig.join(LINE, BOX, 1);
+        Machine second = rig.startRelay("second");
+        rig.answersBeats = false;
+        rig.run(5_000);
+        second.pause();
+        rig.run(5_000);
+        second.resume();
+        rig.run(5_000);
+
+        assertThat(rig.streamsOpened).isOne();
+    }
+
+    @Test
+    void eachRelayThatWakesGivesWayToTheOneThatStoodInLast() {
+        rig.join(LINE, BOX, 1);
+        Machine second = rig.startRelay("second");
+        rig.answersBeats = false;
+        for (Machine hung : List.of(first, second, first)) {
+            hung.pause();
+            rig.run(4_000);
+            assertThat(rig.seenOn(LINE)).containsExactly(1);
+            hung.resume();
+            rig.run(1_000);
+            assertThat(rig.seenOn(LINE)).containsExactly(1);
+        }
+        rig.answersBeats = true;
+        rig.run(3_000);
+
+        assertThat(rig.seenOn(LINE)).containsExactly(1);
+        assertThat(rig.streamsOpened).isEqualTo(4);
     }
 
     @Test

@@ -11,9 +11,9 @@ import java.time.temporal.ChronoUnit;
 /** Sees the IPv4 packets that arrive at an interface, before a bridge takes them, and sends multicast from it. */
 public final class PacketSocket implements AutoCloseable {
     static final int SOL_PACKET = 263;
+    static final int AF_PACKET = 17;
+    static final int SOCK_DGRAM = 2;
 
-    private static final int AF_PACKET = 17;
-    private static final int SOCK_DGRAM = 2;
     private static final int ETH_P_ALL = 3;
     private static final int ETH_P_IP = 0x800;
     private static final int SO_RCVBUF = 8;
