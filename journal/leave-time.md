@@ -90,3 +90,7 @@ A trial of the switch beforehand needs room that a full site lacks, and says not
 The expected failure is therefore replaced by `DrainingGroupsTest.oneDuringANewForwardersFirstLeaveOverfillsTheUplinkForTheRestOfThatLeaveAndNeverAgain`, which bounds the excess by A's rate and the rest of that one leave.
 
 **The second reader, a model, put it back among the known issues.** The argument shows that no wait is both short and safe. The long wait is safe, and was built as the first choice above. It costs a pause that viewers behind a slow switch have at every swap, and only our own test forbids it. Requiring the flag would do too.
+
+## The third choice: slow until measured
+
+The `wire` fixer, a model, followed that reader. [The first leave now waits 3 s](bugs/stall-in-the-first-leave-overfills.md).

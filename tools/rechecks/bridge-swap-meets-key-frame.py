@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Behind a switch with fast leave, a swap without room for both tiers loses few pictures.
+"""Behind a switch that is known to have fast leave, a swap without room for both tiers loses few pictures.
 
 By default the upper tier arrives 100 ms ahead of the lower, and the site's first swap may lose 6 pictures. With --scene-cuts the
 key frames come unevenly, and fewer than three of six swaps may lose over 10."""
@@ -29,7 +29,9 @@ def case() -> tuple[bool, str]:
     keys = "-g 999 -forced-idr 1 -force_key_frames " + ",".join(f"{number / 25:.2f}" for number in key_frames())
     low = encode("low.ts", group(1, 1), "320x180", 300, SECONDS, keys)
     high = encode("high.ts", group(1, 2), "640x360", 800, SECONDS, keys)
-    cluster = bridged().up()
+    cluster = bridged()
+    cluster.flags["f0"] += ["--leave-ms", "0"]
+    cluster.up()
     cluster.budget(1200 if SCENE_CUTS else 1000)
     receiver = watch(cluster, SECONDS - 2, "--bandwidth-kbps", 20000)
     play([(at + LAG_S, to, data) for at, to, data in low], high)

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """When the encoder of a viewer's tier dies, its port has another tier within 500 ms, and it returns when the encoder does.
 
-The site carries no other group. With --full its budget has room for only one tier, so the encoder dies just once. With --paced
-the receiver reports no capacity. With --still nothing dies: the picture freezes and the sound pauses, and nobody may move."""
+The site carries no other group. With --full its budget has room for only one tier, so the encoder dies just once, and the
+switch is known to have fast leave. With --paced the receiver reports no capacity. With --still nothing dies: the picture freezes and the sound pauses, and nobody may move."""
 import sys
 
 from rig.cluster import group
@@ -19,7 +19,9 @@ FREEZE = """ -vf "drawbox=t=fill:enable='between(t,8,18)'" -af "aselect='not(bet
 def case() -> tuple[bool, str]:
     low = encode("low.ts", group(1, 1), "320x180", 300, SECONDS, "-g 25" + FREEZE * STILL)
     high = encode("high.ts", group(1, 2), "640x360", 800, SECONDS, "-g 25" + FREEZE * STILL)
-    cluster = bridged().up()
+    cluster = bridged()
+    cluster.flags["f0"] += ["--leave-ms", "0"] * FULL
+    cluster.up()
     cluster.budget(1200 if FULL else 10000)
     recorder = Recorder()
     receiver = watch(cluster, SECONDS - 2, *([] if PACED else ["--bandwidth-kbps", 20000]))

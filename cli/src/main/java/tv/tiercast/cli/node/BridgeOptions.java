@@ -75,7 +75,7 @@ final class BridgeOptions {
             names = "--leave-ms",
             paramLabel = "MS",
             description = "How long the upstream switch may go on sending a group that the site has left."
-                    + " By default, the forwarder measures that.")
+                    + " By default, the forwarder assumes 3000 until it has measured that.")
     private @Nullable Integer leaveMs;
 
     @Option(

@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import java.time.Duration;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,14 +24,14 @@ import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.runtime.Identity.Role;
 import tv.tiercast.testing.OpenBug;
 
-/** Viewer 1 watches channel 7 at 4,500 kbit/s. With a budget of 4,500, the site has no room to spare. */
+/** Viewer 1 watches channel 7 at 4,500 kbit/s. With a budget of 4,500, the site has no room to spare. Its switch has fast leave. */
 class DeadTiersTest {
     private static final DeadTier HD = TierFacts.dead(7, 4_500);
 
     private final ForwarderRig rig = new ForwarderRig(
             1,
             (site, loop, clockUs) ->
-                    new MulticastPlane(device(), null, () -> Map.of(1L, "p1", 2L, "p2"), loop, clockUs));
+                    new MulticastPlane(device(), Duration.ZERO, () -> Map.of(1L, "p1", 2L, "p2"), loop, clockUs));
     private final FakeSwitch device = new FakeSwitch(rig.world);
     private ForwarderRig.Peer agent = rig.connect(Role.AGENT, "0");
     private long version;

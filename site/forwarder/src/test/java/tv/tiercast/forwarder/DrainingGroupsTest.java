@@ -180,9 +180,8 @@ class DrainingGroupsTest extends MulticastPlaneRig {
     }
 
     @Test
-    void behindFastLeaveACutDarkensNobodyByDefault() {
-        loseFastLeave(MEASURED);
-        device.leaveMs = 0;
+    void onceFastLeaveIsMeasuredACutDarkensNobody() {
+        tryTheSwitch(0, 0);
         List<Moment> moments = play(300, place(1, 7, 4_500, REQUESTED));
         commit(3_000, place(1, 7, 2_500, BUDGET));
         rig.world.runFor(ofSeconds(4));
@@ -244,22 +243,44 @@ class DrainingGroupsTest extends MulticastPlaneRig {
     }
 
     @Test
-    void oneDuringANewForwardersFirstLeaveOverfillsTheUplinkForTheRestOfThatLeaveAndNeverAgain() {
-        device.excessAboveKbps = 5_000;
+    void norDoesOneDuringANewForwardersFirstLeave() {
         stallDuringALeave();
-        assertThat(device.peakKbps).isLessThanOrEqualTo(4_500 + 2_500);
-        assertThat(device.excessMs).isBetween(1L, device.leaveMs - 900 + 5);
-        OpenBug.breaks(
-                "A stream that stalls during the first leave that a forwarder ever makes is taken to have ended.",
-                () -> assertThat(device.peakKbps).isLessThanOrEqualTo(5_000));
-
-        device.peakKbps = 0;
         device.mutedFromMs = rig.world.nowMs();
         device.mutedUntilMs = device.mutedFromMs + 900;
         commit(5_000, place(1, 7, 4_500, REQUESTED));
         rig.world.runFor(ofSeconds(4));
         assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
         assertThat(device.gets("p1")).containsExactly(4_500);
+    }
+
+    @Test
+    void norOneJustAfterTheSwitchHasLostFastLeave() {
+        tryTheSwitch(0, 0);
+        play(0, place(1, 7, 4_500, REQUESTED));
+        device.leaveMs = 2_000;
+        device.mutedFromMs = rig.world.nowMs();
+        device.mutedUntilMs = device.mutedFromMs + 900;
+        commit(5_000, place(1, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofSeconds(4));
+
+        OpenBug.breaks(
+                "A switch that has shown fast leave is trusted until a leave shows otherwise.",
+                () -> assertThat(device.peakKbps).isLessThanOrEqualTo(5_000));
+    }
+
+    @Test
+    void aFullSiteWithOneGroupWaitsAtItsFirstTwoLeavesOnly() {
+        loseFastLeave(MEASURED);
+        device.leaveMs = 0;
+        play(0, place(1, 5, 4_500, REQUESTED));
+        for (int channel = 6; channel <= 8; channel++) {
+            List<Moment> moments = device.record("p1");
+            commit(5_000, place(1, channel, 4_500, REQUESTED));
+            rig.world.runFor(ofSeconds(6));
+
+            assertThat(moments.stream().filter(moment -> moment.kbps().isEmpty()).count())
+                    .isLessThan(channel < 8 ? 3_020 : 20);
+        }
     }
 
     private void stallDuringALeave() {

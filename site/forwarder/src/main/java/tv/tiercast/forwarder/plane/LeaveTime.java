@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How long the upstream switch goes on sending a flow that the site has left. Unless the operator has stated that, every
- * leave is a trial of the switch. Until one has shown fast leave, a flow's silence counts only once it is a quarter longer
- * than the flow's own pauses. See journal/leave-time.md.
+ * leave is a trial of the switch. A stream that stalls looks like one that has ended, so the switch counts as a slow one until
+ * trials have shown better. See journal/leave-time.md.
  */
 final class LeaveTime {
     /** IGMP's timers keep a left group for 2 s, and a busy switch may take one more of their intervals. */
@@ -42,8 +42,10 @@ final class LeaveTime {
     private final Queue<Long> staysUs = EvictingQueue.create(3);
     private LongConsumer saver = stayUs -> {};
     private long savedStayUs;
-    private long usualStayUs;
-    private boolean isFast;
+    private long usualStayUs = STANDARD_US;
+
+    /** When a trial ended that looked fast while the uplink had nothing else to bring. A later one can bear it out. */
+    private long lookedFastUs = Long.MAX_VALUE;
 
     LeaveTime(@Nullable Duration stated, UplinkMeter meter) {
         this.stated = stated;
@@ -52,7 +54,7 @@ final class LeaveTime {
 
     /** Fast leave is never taken on trust from before a start, since the switch may have been changed meanwhile. */
     void keep(long earlierStayUs, LongConsumer save) {
-        usualStayUs = earlierStayUs;
+        usualStayUs = earlierStayUs > 0 ? earlierStayUs : STANDARD_US;
         savedStayUs = earlierStayUs;
         saver = save;
     }
@@ -69,7 +71,7 @@ final class LeaveTime {
 
     /** How long a silence of a flow with such pauses may be a mere pause. */
     long doubtUs(long pauseUs) {
-        return stated != null || isFast ? 0 : Math.min(pauseUs + pauseUs / 4, STANDARD_US - usualStayUs);
+        return stated != null || usualStayUs == 0 ? 0 : Math.min(pauseUs + pauseUs / 4, STANDARD_US - usualStayUs);
     }
 
     void onLeft(Flow flow, long pauseUs, long nowUs) {
@@ -88,21 +90,30 @@ final class LeaveTime {
             Trial trial = each.getValue();
             long sinceUs = nowUs - trial.leftUs;
             trial.uplinkLived |= sinceUs < PROMPT_US + TELLING_PAUSE_US && meter.movedUs() > trial.leftUs + PROMPT_US;
-            if (sinceUs > STANDARD_US && trial.uplinkLived) {
-                long lastUs = meter.movedUs(each.getKey()) - trial.leftUs;
-                learn(lastUs <= PROMPT_US ? 0 : lastUs);
+            if (sinceUs > STANDARD_US) {
+                judge(trial, meter.movedUs(each.getKey()) - trial.leftUs, nowUs);
             }
             return sinceUs > STANDARD_US;
         });
     }
 
-    /** The median of three passes over a leave that was lost on its way. */
+    private void judge(Trial trial, long lastUs, long nowUs) {
+        if (lastUs > PROMPT_US) {
+            lookedFastUs = Long.MAX_VALUE;
+            learn(lastUs);
+        } else if (trial.uplinkLived || trial.leftUs > lookedFastUs) {
+            learn(0);
+        } else {
+            lookedFastUs = Math.min(lookedFastUs, nowUs);
+        }
+    }
+
+    /** The median of three passes over a leave that was lost on its way. But one slow leave ends the trust in fast leave. */
     private void learn(long stayUs) {
         staysUs.add(stayUs);
-        usualStayUs =
-                staysUs.size() < 3 ? stayUs : staysUs.stream().sorted().toList().get(1);
-        isFast = stayUs == 0 && usualStayUs == 0;
-        if (Math.abs(usualStayUs - savedStayUs) > PROMPT_US) {
+        long medianUs = staysUs.size() < 3 ? stayUs : staysUs.stream().sorted().toList().get(1);
+        usualStayUs = Math.min(STANDARD_US, medianUs == 0 ? stayUs : medianUs);
+                if (Math.abs(usualStayUs - savedStayUs) > PROMPT_US) {
             savedStayUs = usualStayUs;
             saver.accept(usualStayUs);
         }

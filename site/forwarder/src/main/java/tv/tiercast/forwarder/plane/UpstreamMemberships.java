@@ -48,7 +48,7 @@ final class UpstreamMemberships {
         }
     }
 
-    private record Draining(int kbps, long pauseUs, boolean hadStopped, long leftUs) {}
+    private record Draining(int kbps, long pauseUs, long leftUs) {}
 
     private final MulticastSwitch device;
     private final UplinkMeter meter;
@@ -141,9 +141,7 @@ final class UpstreamMemberships {
                 if (demand.joined) {
                     left.add(demand.flow);
                     long pauseUs = demand.feed == null ? Pauses.UNKNOWN_US : pauses.applyAsLong(demand.feed);
-                    boolean hadStopped =
-                            Math.max(demand.joinedUs, meter.movedUs(demand.flow)) < nowUs - Pauses.OUTAGE_US;
-                    draining.put(demand.flow, new Draining(demand.kbps, hadStopped ? 0 : pauseUs, hadStopped, nowUs));
+                    draining.put(demand.flow, new Draining(demand.kbps, pauseUs, nowUs));
                     leaveTime.onLeft(demand.flow, pauseUs, nowUs);
                 }
             }
@@ -248,7 +246,7 @@ final class UpstreamMemberships {
     private boolean isStillArriving(Flow flow, Draining left, long nowUs) {
         long sinceUs = nowUs - left.leftUs;
         long silenceUs = silenceUs(left.kbps, sinceUs <= leaveUs() + JITTER_US ? left.pauseUs : 0);
-        return (!left.hadStopped && sinceUs < leaveTime.stayUs() + silenceUs)
+        return sinceUs < leaveTime.stayUs() + silenceUs
                 || (sinceUs <= leaveUs() + LONGEST_OVERSTAY_US && meter.hasMovedSince(flow, nowUs - silenceUs));
     }
 

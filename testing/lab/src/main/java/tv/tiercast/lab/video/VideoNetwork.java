@@ -69,6 +69,7 @@ public final class VideoNetwork {
         return List.of(
                 "--bridge=br{site}",
                 "--uplink=up{site}",
+                "--leave-ms=0", // the upstream switch has fast leave
                 "--ports=" + folderIn(runFolder).resolve("ports.csv"));
     }
 

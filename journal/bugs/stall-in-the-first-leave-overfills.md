@@ -1,0 +1,17 @@
+# A stream that stalls during the first leave overfills the uplink
+
+**Found by** the project's own tests (KB43). It is mended, **except at a switch that loses fast leave while the forwarder runs**.
+
+**How it shows.** Behind a switch without fast leave, a full site leaves a group that stalls just then. It joins the next one, the old one returns, and the uplink carries both for the rest of the switch's 2 s.
+
+**Cause.** Until it had measured a leave, the forwarder took silence for the end. [The earlier designs](../leave-time.md) tell why.
+
+**Fix.** `LeaveTime` starts at 3 s, and one slow leave ends its trust in fast leave. A group that was silent before it was left counts for the whole time too, since it may return. A site with one group has nothing else to show that its uplink lives, so it takes two leaves that look fast, one after the other.
+
+**Cost.** Without `--leave-ms`, a move that needs the room is dark for 3 s until the first leave after a start has been measured. Any leave serves, so a busy site is done within seconds, while a quiet one pays at its first cut.
+The lab's video runs, the multicast guide, `bridge-swap-meets-key-frame.py`, `dead-tier-is-left.py --full` and `DeadTiersTest` all have a switch with fast leave and measure just that first move. They now state `--leave-ms 0`, and keep their limits.
+
+**What is left.** A switch that has shown fast leave is trusted until a leave shows otherwise, and `DrainingGroupsTest.norOneJustAfterTheSwitchHasLostFastLeave` expects that failure. By reading, a stall that begins with the first leave and outlasts it also passes for fast leave, so a second stall could overfill.
+Never trusting a measurement closes both. That was the first design, which darkened every cut for 3 s.
+
+**Tests.** `DrainingGroupsTest.norDoesOneDuringANewForwardersFirstLeave` was the expected failure. `tools/rechecks/stalled-group-overfills-nothing.py` judges the packets behind a real bridge.
