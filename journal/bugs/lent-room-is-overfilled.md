@@ -1,6 +1,6 @@
 # A silent group that returns while its room is lent overfills the uplink
 
-**Found by** the model that listed the known bugs, in the manual (KB44). It is open.
+**Found by** the model that listed the known bugs, in the manual (KB44). It is [fixed](#the-fix), after the argument below had failed.
 
 **How it shows.** At a full site, a group stalls for 260 ms and comes back. The uplink then carries it and the probe that had its room, until the next reading 50 ms later and the switch's leave time.
 
@@ -18,3 +18,13 @@ So one promise must give, and the choice is only which. The excess is the smalle
 **Tests.** The expected failure is replaced by `DeadTiersTest.aSilentGroupThatReturnsWhileItsRoomIsLentOverfillsTheUplinkForOneReadingAtMost` and `soDoesOneThatWasSilentAlone`, which hold that bound.
 
 **The second reader, a model, put it back among the known issues.** The argument names two ways that keep the budget: holding a probe's room back, and lending none. The first only refuses more. Moving the viewers of a silent channel would do too. What those give up is the manual's own promise, while the budget is the brief's.
+
+## The fix
+
+The `wire` fixer, a model, built the going back and forth. After 1.5 s of silence the lender is left, and the borrower waits for its room like any join. If the borrower arrives, the lender is joined again, and is dead once it has stayed silent for another second. A site with spare room works as before.
+
+**A short cut that lost.** Behind a slow switch, the draft did not ask the lender again, which saved two leave times. But then an uplink or a channel that returned during a loan killed a live tier. It is deleted, and `DeadTiersTest.thereAnUplinkThatReturnsDuringALoanKillsNoTier` holds that.
+
+**Cost.** A full site finds a dead tier within 2.9 s where it took 0.42 s. Behind a switch that is slow or not yet measured it takes up to 9 s, and the move 3 s more. A group that returns during a loan is missed for up to 0.25 s, or up to 7 s behind such a switch. The limits of `DeadTiersTest` and of `dead-tier-is-left.py --full` have grown by just that.
+
+**Tests.** `DeadTiersTest` now forbids any excess, and `tools/rechecks/stalled-group-overfills-nothing.py --probe` judges the packets behind a real bridge.

@@ -28,7 +28,8 @@ UPGRADE_CORES = 6
 MODEL_CORES = 4
 COMPILER_CORES = 3
 
-RECHECK_VARIANTS = {"bridge-swap-meets-key-frame": ["--scene-cuts"], "dead-tier-is-left": ["--full", "--paced", "--still"]}
+RECHECK_VARIANTS = {"bridge-swap-meets-key-frame": ["--scene-cuts"], "dead-tier-is-left": ["--full", "--paced", "--still"],
+                    "stalled-group-overfills-nothing": ["--probe"]}
 
 TESTS_ON_DISK = re.compile(r"\.(RealDiskTest|ReleasedDataIT)\b")
 

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """When the encoder of a viewer's tier dies, its port has another tier within 500 ms, and it returns when the encoder does.
 
-The site carries no other group. With --full its budget has room for only one tier, so the encoder dies just once, and the
-switch is known to have fast leave. With --paced the receiver reports no capacity. With --still nothing dies: the picture freezes and the sound pauses, and nobody may move."""
+The site carries no other group. With --full its budget has room for only one tier, so the encoder dies just once, and the move
+may take 3.5 s behind a switch that is known to have fast leave. With --paced the receiver reports no capacity. With --still
+nothing dies: the picture freezes and the sound pauses, and nobody may move."""
 import sys
 
 from rig.cluster import group
@@ -35,7 +36,7 @@ def case() -> tuple[bool, str]:
     gaps = [round((after.at - before.at) * 1000) for before, after in zip(got, got[1:]) if after.at - before.at > 0.2]
     returns = log("watch").count("up to 1100")
     _, wrong, missing = damage("low.ts", "high.ts")
-    failed = len(gaps) != len(OUTAGES) or max(gaps) > 500 or returns != (0 if FULL else len(OUTAGES))
+    failed = len(gaps) != len(OUTAGES) or max(gaps) > (3500 if FULL else 500) or returns != (0 if FULL else len(OUTAGES))
     return failed, f"no packets for {gaps} ms; runs of missing pictures: {missing}; {wrong} wrong; {returns} returns"
 
 

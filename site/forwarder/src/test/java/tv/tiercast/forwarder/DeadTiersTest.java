@@ -1,6 +1,7 @@
 package tv.tiercast.forwarder;
 
 import java.time.Duration;
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,14 +25,15 @@ import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.runtime.Identity.Role;
 import tv.tiercast.testing.OpenBug;
 
-/** Viewer 1 watches channel 7 at 4,500 kbit/s. With a budget of 4,500, the site has no room to spare. Its switch has fast leave. */
+/** Viewer 1 watches channel 7 at 4,500 kbit/s. With a budget of 4,500, the site has no room to spare. */
 class DeadTiersTest {
     private static final DeadTier HD = TierFacts.dead(7, 4_500);
 
+    private Duration leaveTime = Duration.ZERO;
     private final ForwarderRig rig = new ForwarderRig(
             1,
             (site, loop, clockUs) ->
-                    new MulticastPlane(device(), Duration.ZERO, () -> Map.of(1L, "p1", 2L, "p2"), loop, clockUs));
+                    new MulticastPlane(device(), leaveTime, () -> Map.of(1L, "p1", 2L, "p2"), loop, clockUs));
     private final FakeSwitch device = new FakeSwitch(rig.world);
     private ForwarderRig.Peer agent = rig.connect(Role.AGENT, "0");
     private long version;
@@ -50,11 +52,11 @@ class DeadTiersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {4_500, 10_000})
-    void aSitesOnlyGroupIsFoundDeadWithinItsBudgetAndIsLeftAtOnce(long budgetKbps) {
+    @CsvSource({"4500, 2900", "10000, 420"})
+    void aSitesOnlyGroupIsFoundDeadWithinItsBudgetAndIsLeftAtOnce(long budgetKbps, long withinMs) {
         watch(budgetKbps);
         device.deadKbps = 4_500;
-        run(420);
+        run(withinMs);
         assertThat(dead()).containsExactly(HD);
 
         commit(budgetKbps, place(1, 7, 2_500));
@@ -121,7 +123,7 @@ class DeadTiersTest {
         commit(2_500, place(1, 7, 800));
         run(4_000);
         device.deadKbps = 800;
-        run(1_000);
+        run(3_000);
         assertThat(dead()).containsExactly(TierFacts.dead(7, 800));
         commit(2_500, place(1, 7, 2_500));
         device.deadKbps = 0;
@@ -133,38 +135,69 @@ class DeadTiersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {100, 160, 210, 260, 310, 690, 720, 1_100, 1_300, 30_200})
-    void aSilentGroupThatReturnsWhileItsRoomIsLentOverfillsTheUplinkForOneReadingAtMost(long stallMs) {
+    @ValueSource(longs = {100, 160, 210, 260, 310, 690, 720, 1_100, 1_300, 1_560, 1_700, 2_100, 2_400, 30_200})
+    void aSilentChannelThatReturnsOverfillsNothingAndMissesLittle(long stallMs) {
         watch(4_500);
-        device.excessAboveKbps = 4_500;
-        List<FakeSwitch.Moment> moments = device.record("p1");
         device.deadChannel = 7;
         run(stallMs);
         device.deadChannel = 0;
-        run(1_000);
+        List<FakeSwitch.Moment> moments = device.record("p1");
+        run(3_000);
 
         assertThat(findings()).isEmpty();
-        assertThat(moments).allMatch(moment -> moment.kbps().contains(4_500));
+        assertThat(moments.stream().filter(moment -> moment.kbps().isEmpty()).count())
+                .isLessThanOrEqualTo(stallMs < 1_500 ? 0 : 250);
         assertThat(device.loadKbps()).isEqualTo(4_500);
-        assertThat(device.peakArrivingKbps).isLessThanOrEqualTo(4_500 + 2_500);
-        assertThat(device.excessMs).isLessThanOrEqualTo(50 + device.leaveMs);
+        assertThat(device.peakKbps).isEqualTo(4_500);
     }
 
-    @Test
-    void soDoesOneThatWasSilentAlone() {
+    @ParameterizedTest
+    @ValueSource(longs = {260, 1_600, 2_500})
+    void norDoesAGroupThatWasSilentAlone(long stallMs) {
         watch(4_500);
-        device.excessAboveKbps = 4_500;
         device.deadKbps = 4_500;
-        run(260);
+        run(stallMs);
         device.deadKbps = 0;
-        run(1_000);
+        run(3_000);
 
-        assertThat(dead()).isEmpty();
-        assertThat(device.loadKbps()).isEqualTo(4_500);
-        assertThat(device.excessMs).isBetween(1L, 50 + device.leaveMs);
-        OpenBug.breaks(
-                "A silent group that returns while a probe has its room overfills the uplink for a moment.",
-                () -> assertThat(device.peakArrivingKbps).isLessThanOrEqualTo(4_500));
+        assertThat(findings()).isEmpty();
+        assertThat(device.gets("p1")).containsExactly(4_500);
+        assertThat(device.peakKbps).isEqualTo(4_500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4500, 2500", "800, 2500"})
+    void behindASwitchThatMayBeSlowTheLenderAndTheBorrowerNeverOverlap(int deadKbps, int nextKbps) {
+        int budgetKbps = Math.max(deadKbps, nextKbps);
+        leaveTime = null;
+        device.leaveMs = 2_000;
+        restart();
+        commit(budgetKbps, place(1, 7, deadKbps));
+        run(4_000);
+        device.deadKbps = deadKbps;
+        run(9_000);
+        assertThat(dead()).containsExactly(TierFacts.dead(7, deadKbps));
+
+        commit(budgetKbps, place(1, 7, nextKbps));
+        run(3_100);
+        assertThat(device.gets("p1")).containsExactly(nextKbps);
+        assertThat(device.peakKbps).isEqualTo(budgetKbps);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_600, 3_000, 4_600, 4_800, 5_200, 7_000, 8_300, 12_000})
+    void thereAnUplinkThatReturnsDuringALoanKillsNoTier(long cutMs) {
+        leaveTime = null;
+        device.leaveMs = 2_000;
+        restart();
+        watch(4_500);
+        device.mutedUntilMs = rig.world.nowMs() + cutMs;
+        run(cutMs + 7_000);
+
+        assertThat(device.gets("p1")).containsExactly(4_500);
+        run(10_000);
+        assertThat(findings()).isEmpty();
+        assertThat(device.peakKbps).isEqualTo(4_500);
     }
 
     @Test
@@ -211,9 +244,7 @@ class DeadTiersTest {
     @Test
     void aRestartedForwarderKnowsWhatIsDeadAndHearsItReturn() {
         killAndLeave(10_000);
-        rig.restart();
-        agent = rig.connect(Role.AGENT, "0");
-        agent.open(0);
+        restart();
         rig.witness();
         run(8_000);
         assertThat(dead()).containsExactly(HD);
@@ -278,10 +309,16 @@ class DeadTiersTest {
         assertThat(dead()).containsExactly(HD);
     }
 
+    private void restart() {
+        rig.restart();
+        agent = rig.connect(Role.AGENT, "0");
+        agent.open(0);
+    }
+
     private void killAndLeave(long budgetKbps) {
         watch(budgetKbps);
         device.deadKbps = 4_500;
-        run(500);
+        run(budgetKbps > 4_500 ? 500 : 3_000);
         assertThat(dead()).containsExactly(HD);
         commit(budgetKbps, place(1, 7, 2_500));
     }

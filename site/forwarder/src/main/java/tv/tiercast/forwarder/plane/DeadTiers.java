@@ -39,7 +39,15 @@ final class DeadTiers {
 
     /** Call it after each look. */
     void judge(SilentGroups silences) {
-        silences.all().stream().filter(Silence::isDeath).forEach(silence -> onDeath(silence.feed));
+        List<Silence> deaths = silences.all().stream().filter(Silence::isDeath).toList();
+        for (Silence death : deaths) {
+            // Room is lent only if the channel has nothing else that arrives.
+            Verdict ofBorrower = isDead(death.feed) || death.borrower == null ? null : verdicts.get(death.borrower);
+            if (ofBorrower != null) {
+                ofBorrower.dead = false;
+            }
+            onDeath(death.feed);
+        }
         verdicts.forEach((feed, verdict) -> {
             Silence silence = silences.of(feed);
             if (!verdict.dead) {

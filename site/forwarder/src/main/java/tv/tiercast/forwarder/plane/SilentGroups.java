@@ -1,5 +1,7 @@
 package tv.tiercast.forwarder.plane;
 
+import java.util.HashMap;
+import java.util.function.Predicate;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,7 +30,10 @@ final class SilentGroups {
     /** An uplink that has brought nothing for this long was cut, and its groups may return one by one. */
     private static final long CUT_US = 1_000_000;
 
-    /** One joined group, and what has happened since its last packet. */
+    /** For a group that is joined again after it has lent its room. */
+    private static final long AFTER_LOAN_US = 1_000_000;
+
+    /** One group that is joined or has lent its room, and what has happened since its last packet. */
     static final class Silence {
         final Feed feed;
         boolean wasHeard;
@@ -37,6 +42,12 @@ final class SilentGroups {
         long uplinkLivedUs;
         /** For how long its room has been lent to {@link TierProbes}. */
         long lentUs;
+        /** A tier that has arrived in that room. */
+        @Nullable
+        Feed borrower;
+
+        /** For how much longer it must be joined before it is judged. */
+        private long owedUs;
 
         private long patienceUs = FIRST_PATIENCE_US;
         private int looksOutlived;
@@ -55,8 +66,15 @@ final class SilentGroups {
             return lastedUs >= patienceUs;
         }
 
+        boolean isOutlived() {
+            return looksOutlived >= LOOKS_OUTLIVED;
+        }
+
         boolean isDeath() {
-            return isTooLong() && looksOutlived >= LOOKS_OUTLIVED && (!doubtful || uplinkLivedUs >= Pauses.OUTAGE_US);
+            return isTooLong()
+                    && isOutlived()
+                    && owedUs == 0
+                    && (!doubtful || borrower != null || uplinkLivedUs >= Pauses.OUTAGE_US);
         }
 
         private void end() {
@@ -64,6 +82,7 @@ final class SilentGroups {
             lastedUs = 0;
             uplinkLivedUs = 0;
             lentUs = 0;
+            borrower = null;
             looksOutlived = 0;
             doubtful = false;
         }
@@ -82,20 +101,29 @@ final class SilentGroups {
     /**
      * Call it just after each regular reading of the meter. It counts time by those, so the forwarder's own pause is none.
      *
+     * @param awaitsRoom whether a group is wanted and not joined
      * @param overfull the uplink drops so much that a group may lose every packet for a while
      */
-    void look(List<Membership> joined, boolean overfull, long nowUs) {
+    void look(List<Membership> joined, Predicate<Feed> awaitsRoom, boolean overfull, long nowUs) {
         Map<Feed, Silence> next = new LinkedHashMap<>();
-        Set<Integer> arriving = new HashSet<>();
         for (Membership membership : joined) {
-            Feed feed = membership.feed();
-            Silence known = byFeed.get(feed);
-            Silence silence = known == null ? new Silence(feed) : known;
-            next.put(feed, silence);
+            Silence known = byFeed.get(membership.feed());
+            Silence silence = known == null ? new Silence(membership.feed()) : known;
+            silence.owedUs = Math.max(0, silence.owedUs - UplinkMeter.EVERY_US);
+            next.put(silence.feed, silence);
+        }
+        for (Silence silence : byFeed.values()) {
+            if (awaitsRoom.test(silence.feed)) {
+                silence.owedUs = AFTER_LOAN_US;
+                next.put(silence.feed, silence);
+            }
+        }
+        Map<Integer, Feed> arriving = new HashMap<>();
+        for (Silence silence : next.values()) {
             silence.lastedUs += UplinkMeter.EVERY_US;
-            if (meter.hasMovedSince(feed.flow(), lookedUs)) {
+            if (meter.hasMovedSince(silence.feed.flow(), lookedUs)) {
                 silence.end();
-                arriving.add(feed.channel());
+                arriving.put(silence.feed.channel(), silence.feed);
             }
         }
         boolean cut = meter.movedUs() < nowUs - CUT_US;
@@ -103,7 +131,9 @@ final class SilentGroups {
             if (silence.lastedUs > 0) {
                 silence.patienceUs = patienceUs(pauses.applyAsLong(silence.feed));
                 silence.uplinkLivedUs = cut ? 0 : silence.uplinkLivedUs + UplinkMeter.EVERY_US;
-                silence.looksOutlived += arriving.contains(silence.feed.channel()) ? 1 : 0;
+                Feed other = arriving.get(silence.feed.channel());
+                silence.looksOutlived += other == null ? 0 : 1;
+                silence.borrower = other != null && silence.owedUs == AFTER_LOAN_US ? other : silence.borrower;
                 silence.doubtful |= (cut && silence.lastedUs > CUT_US) || overfull;
             }
         }
@@ -115,7 +145,7 @@ final class SilentGroups {
         return byFeed.values();
     }
 
-    /** Null unless the group was joined at the last look. */
+    /** Null unless the group was joined at the last look, or had lent its room. */
     @Nullable
     Silence of(Feed feed) {
         return byFeed.get(feed);

@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder.plane;
 
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -17,8 +18,11 @@ final class TierProbes {
     /** A cut uplink silences every channel, and should not be answered with thousands of joins. */
     private static final int MOST_CHANNELS = 64;
 
-    /** Without spare room, one silent group at a time lends its own, for this long to each other tier. */
+    /** Without spare room, one silent group at a time is left, and lends its own for this long to each other tier. */
     private static final long LOAN_US = 500_000;
+
+    /** Its viewers miss what it sends meanwhile, so a short stall must not do. */
+    private static final long LENDS_AFTER_US = 1_500_000;
 
     private static final long LOANS_AGAIN_US = 30_000_000;
 
@@ -57,11 +61,14 @@ final class TierProbes {
 
     /** Returns how much they have borrowed beyond that room. */
     long takeRoom(long roomKbps) {
+        Flow lender = null;
         if (loan != null && upstream.viewers(loan.lender.feed.flow()) > 0) {
             take(loan.borrower, roomKbps + loan.lender.feed.kbps());
+            lender = held.isEmpty() || upstream.wantedKbps() <= roomKbps ? null : loan.lender.feed.flow();
         }
+        upstream.withhold(lender);
         wished.forEach(feed -> take(feed, roomKbps));
-        return held.isEmpty() ? 0 : Math.max(0, upstream.wantedKbps() - roomKbps);
+        return lender == null ? 0 : upstream.wantedKbps() - roomKbps;
     }
 
     private void take(Feed feed, long roomKbps) {
@@ -89,19 +96,23 @@ final class TierProbes {
                 .toList();
     }
 
-    /** If the lender returns, both arrive until the switch has let the borrower go. So a slow switch means a longer wait. */
+    /** The next lower tier borrows first, since the lender's viewers are likeliest to go there. */
     private @Nullable Loan lend(Silence lender, List<Feed> others, SilentGroups silences) {
         if (lender.lastedUs % LOANS_AGAIN_US == 0) {
             lender.lentUs = 0;
         }
         int turn = (int) (lender.lentUs / LOAN_US);
-        if (turn >= others.size() || lender.lastedUs < upstream.usualStayUs()) {
+        if (turn >= others.size() || lender.lastedUs < LENDS_AFTER_US || !lender.isTooLong() || lender.isOutlived()) {
             return null;
         }
-        Silence borrower = silences.of(others.get(turn));
-        lender.lentUs =
-                borrower != null && borrower.lastedUs == 0 ? turn * LOAN_US : lender.lentUs + UplinkMeter.EVERY_US;
-        return new Loan(lender, others.get(turn));
+        int ownKbps = lender.feed.kbps();
+        others.sort(Comparator.comparingInt(feed -> feed.kbps() < ownKbps ? -feed.kbps() : feed.kbps()));
+        Feed borrower = others.get(turn);
+        Silence joined = silences.of(borrower);
+        boolean isSilent = joined != null && (!joined.wasHeard ? joined.lastedUs > 0 : joined.isTooLong());
+        boolean doesNotFit = joined == null && !held.contains(borrower);
+        lender.lentUs += isSilent || doesNotFit ? UplinkMeter.EVERY_US : 0;
+        return new Loan(lender, borrower);
     }
 
     private boolean isWatched(Feed feed) {

@@ -57,7 +57,7 @@ final class TierWatch {
     boolean look(long limitKbps, long nowUs) {
         List<Membership> joined = upstream.memberships();
         rates.review(joined, limitKbps, catalog, nowUs);
-        silences.look(joined, loss.isOverfull(), nowUs);
+        silences.look(joined, feed -> upstream.viewers(feed.flow()) > 0 && !upstream.isJoined(feed.flow()), loss.isOverfull(), nowUs);
         dead.judge(silences);
         dead.forget(feed -> feed.hasMovedIn(catalog.apply(feed.channel())));
         return probes.choose(silences, dead, catalog);
@@ -76,6 +76,7 @@ final class TierWatch {
         for (Silence silence : silences.all()) {
             if (silence.lastedUs >= Pauses.OUTAGE_US
                     && shown.contains(silence.feed)
+                    && silence.borrower == null
                     && !arrives(silence.feed.channel())) {
                 (silence.uplinkLivedUs >= Pauses.OUTAGE_US ? ofDeadChannels : ofSilentUplink).add(silence.feed);
             }

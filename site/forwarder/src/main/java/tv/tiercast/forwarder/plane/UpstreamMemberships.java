@@ -60,6 +60,7 @@ final class UpstreamMemberships {
 
     private final Map<Flow, Draining> draining = new LinkedHashMap<>();
     private long wantedKbps;
+    private @Nullable Flow withheld;
 
     UpstreamMemberships(MulticastSwitch device, UplinkMeter meter, LeaveTime leaveTime, ToLongFunction<Feed> pauses) {
         this.device = device;
@@ -132,6 +133,11 @@ final class UpstreamMemberships {
         return !unsettled.isEmpty();
     }
 
+    /** Has this flow left though it is wanted, so that another can have its room, until the next call. */
+    void withhold(@Nullable Flow flow) {
+        withheld = flow;
+    }
+
     void leaveUnwanted(long nowUs) {
         List<Flow> left = new ArrayList<>();
         for (Demand demand : List.copyOf(unsettled)) {
@@ -139,12 +145,14 @@ final class UpstreamMemberships {
                 unsettled.remove(demand);
                 demands.remove(demand.flow);
                 if (demand.joined) {
-                    left.add(demand.flow);
-                    long pauseUs = demand.feed == null ? Pauses.UNKNOWN_US : pauses.applyAsLong(demand.feed);
-                    draining.put(demand.flow, new Draining(demand.kbps, pauseUs, nowUs));
-                    leaveTime.onLeft(demand.flow, pauseUs, nowUs);
+                    left.add(markLeft(demand, nowUs));
                 }
             }
+        }
+        Demand lender = withheld == null ? null : demands.get(withheld);
+        if (lender != null && lender.joined) {
+            unsettled.add(lender);
+            left.add(markLeft(lender, nowUs));
         }
         leave(left);
     }
@@ -181,9 +189,10 @@ final class UpstreamMemberships {
         List<Demand> waiting = new ArrayList<>(unsettled);
         long freeKbps = roomKbps - wantedKbps;
         for (Demand demand : waiting) {
-            demand.wantedUs = Math.min(demand.wantedUs, nowUs);
             freeKbps += demand.kbps;
         }
+        waiting.removeIf(demand -> demand.flow.equals(withheld));
+        waiting.forEach(demand -> demand.wantedUs = Math.min(demand.wantedUs, nowUs));
         waiting.sort(Comparator.<Demand>comparingLong(demand -> demand.wantedUs)
                 .thenComparing(demand -> !arriving.containsKey(demand.flow))
                 .thenComparingInt(demand -> demand.rank));
@@ -240,6 +249,15 @@ final class UpstreamMemberships {
         unsettled.remove(demand);
         draining.remove(demand.flow);
         leaveTime.onJoined(demand.flow);
+        return demand.flow;
+    }
+
+    private Flow markLeft(Demand demand, long nowUs) {
+        demand.joined = false;
+        demand.wantedUs = Long.MAX_VALUE;
+        long pauseUs = demand.feed == null ? Pauses.UNKNOWN_US : pauses.applyAsLong(demand.feed);
+        draining.put(demand.flow, new Draining(demand.kbps, pauseUs, nowUs));
+        leaveTime.onLeft(demand.flow, pauseUs, nowUs);
         return demand.flow;
     }
 
