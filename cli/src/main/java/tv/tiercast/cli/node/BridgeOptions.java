@@ -223,7 +223,10 @@ final class BridgeOptions {
         return planes.apply(site -> file.get());
     }
 
-    void readUplinks(SiteSet sites, ForwarderNode forwarder) {
+    void tendUplinks(SiteSet sites, ForwarderNode forwarder) {
+        if (uplink != null && !observe) {
+            sites.stream().forEach(forwarder::host);
+        }
         if (UNREAD.equals(readUplink) || (readUplink == null && (uplink == null || observe))) {
             return;
         }

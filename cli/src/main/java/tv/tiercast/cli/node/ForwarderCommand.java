@@ -80,7 +80,7 @@ public final class ForwarderCommand implements Runnable {
         try (RealPlatform platform = RealPlatform.startNode(credentials)) {
             ForwarderNode forwarder =
                     new ForwarderNode(main.adapt(platform), settings, bridge.open(platform, hosted, data));
-            bridge.readUplinks(hosted, forwarder);
+            bridge.tendUplinks(hosted, forwarder);
             ReadyFile.announce(spec, "listening on " + forwarder.address());
             Rehearsals.begin(credentials);
             platform.awaitFailure();

@@ -106,6 +106,12 @@ final class ForwarderLane {
         return loop;
     }
 
+    /** A site that is not known yet begins with an empty table. */
+    ForwardedSite host(int id) {
+        ForwardedSite known = byId.get(id);
+        return known != null ? known : add(SavedTable.empty(id));
+    }
+
     private ForwardedSite add(SavedTable saved) {
         DataPlane plane = planes.open(saved.ledger().site(), loop, clockUs);
         ForwardedSite site = new ForwardedSite(saved, plane, outbox, pulses, this::saveTaken, clockUs.getAsLong());
@@ -129,8 +135,7 @@ final class ForwarderLane {
         List<TableEntry> entries = new ArrayList<>();
         List<Runnable> answers = new ArrayList<>();
         for (ForwarderCall call : calls) {
-            ForwardedSite known = byId.get(call.getSite());
-            ForwardedSite site = known != null ? known : add(SavedTable.empty(call.getSite()));
+            ForwardedSite site = host(call.getSite());
             switch (call.getBodyCase()) {
                 case INSTALL -> answers.add(install(link, site, call, entries));
                 case OPEN -> {
@@ -156,8 +161,7 @@ final class ForwarderLane {
     }
 
     void onOwnReading(int id, LinkCapacity reading) {
-        ForwardedSite known = byId.get(id);
-        ForwardedSite site = known != null ? known : add(SavedTable.empty(id));
+        ForwardedSite site = host(id);
         site.ownReading().set(reading);
         reviewOwnReading(site);
         outbox.flush();

@@ -107,10 +107,20 @@ public final class ForwarderNode {
                                 clockUs));
     }
 
+    /** Looks after the site's switch from now on, even if the disk has no table for it and nobody calls. */
+    public void host(int site) {
+        ForwarderLane lane = laneOf(site);
+        lane.loop().execute(() -> lane.host(site));
+    }
+
     /** Takes what this machine reads of a site's uplink, which stands until the next. Any thread may call it. */
     public void onOwnReading(int site, LinkCapacity reading) {
-        ForwarderLane lane = lanes.get(ForwarderLinkHandler.laneOf(site, lanes.size()));
+        ForwarderLane lane = laneOf(site);
         lane.loop().execute(() -> lane.onOwnReading(site, reading));
+    }
+
+    private ForwarderLane laneOf(int site) {
+        return lanes.get(ForwarderLinkHandler.laneOf(site, lanes.size()));
     }
 
     /** Where it listens. */

@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import static java.util.stream.Collectors.toSet;
 import static java.time.Duration.ofMillis;
 
 import java.util.ArrayList;
@@ -213,6 +214,11 @@ final class FakeSwitch implements MulticastSwitch {
     public void disarmAllHandoffs() {
         endsAtMs.clear();
         entering.clear();
+    }
+
+    @Override
+    public Set<Flow> notedJoins() {
+        return flowsUntilMs.keySet().stream().filter(flow -> flowsUntilMs.get(flow) == Long.MAX_VALUE).collect(toSet());
     }
 
     @Override

@@ -64,6 +64,17 @@ class SurvivingGroupsTest extends MulticastPlaneRig {
         assertThat(device.reported).containsExactly(entry(800).flow());
     }
 
+    @Test
+    void soItDoesOnAnEmptyDisk() {
+        rig.forwarder.disk().erase();
+        rig.restart();
+        rig.node.host(0);
+        device.reported.clear();
+        rig.world.runFor(ofSeconds(20));
+
+        assertThat(device.reported).containsExactly(entry(800).flow());
+    }
+
     private void assertStartsWith(int kbps) {
         rig.restart();
         Attendance.Builder cutOff = Attendance.newBuilder().setLaneId(1).setHandedBack(true);

@@ -202,6 +202,11 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
     }
 
     @Override
+    public Set<Flow> notedJoins() {
+        return sets.entries(EntrySets.JOINED).stream().map(Entry::flow).collect(toSet());
+    }
+
+    @Override
     public Map<Flow, Long> receivedBytes() {
         return keeper.rules.receivedBytes(sets);
     }

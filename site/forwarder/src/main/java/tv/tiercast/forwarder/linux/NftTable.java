@@ -177,7 +177,7 @@ final class NftTable {
             LOG.info(
                     "the kernel lacks nft_meta_bridge, so a new port of any bridge on this host has no IGMP until the forwarder has seen it");
         }
-        install(now, carriedOver(EntrySets.ENDING) + carriedOver(EntrySets.ENTERING));
+        install(now, carriedOver(EntrySets.ENDING) + carriedOver(EntrySets.ENTERING) + carriedOver(EntrySets.JOINED));
     }
 
     /**

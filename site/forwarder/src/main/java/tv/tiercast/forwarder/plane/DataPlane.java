@@ -55,7 +55,7 @@ public interface DataPlane {
     /** Gives each viewer's group by the table that was on the disk at the start, which may be an old one. */
     default void recall(Supplier<Map<Long, Feed>> reloaded) {}
 
-    /** Keeps what an earlier forwarder has left running from lapsing, and adds nothing. Call it often until the first delivery. */
+    /** Keeps what an earlier forwarder has left running from lapsing, until there is a table to deliver. Call it often. */
     default void keepAsFound() {}
 
     /** Whether the switch still carries other groups than this table has, and less in all. Ask only before the first delivery. */

@@ -127,7 +127,9 @@ public final class MulticastPlane implements DataPlane {
 
     @Override
     public void keepAsFound() {
-        surviving.keepJoined(clockUs.getAsLong());
+        if (!started) {
+            surviving.keepJoined(clockUs.getAsLong());
+        }
     }
 
     @Override

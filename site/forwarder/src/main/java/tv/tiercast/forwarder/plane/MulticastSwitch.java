@@ -47,6 +47,11 @@ public interface MulticastSwitch {
         return Set.of();
     }
 
+    /** What this or an earlier forwarder has joined and not left, if the switch keeps that. It may be out of date. */
+    default Set<Flow> notedJoins() {
+        return Set.of();
+    }
+
     /** Not atomic, but all additions come before any removal. What fails is missing from {@link #entries}. */
     void change(List<Entry> add, List<Entry> remove);
 

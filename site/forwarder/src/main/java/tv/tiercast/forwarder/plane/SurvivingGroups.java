@@ -37,15 +37,14 @@ final class SurvivingGroups {
         allTiers = tiers;
     }
 
-    /** It goes by what arrives, since a box's group has no entry, and a group that was left may still have one. */
+    /** It goes by what arrives, since a box's group has no entry, and a group that was left may still have one. An empty disk has no catalog. */
     void keepJoined(long nowUs) {
         if (nowUs - readUs < JOIN_EVERY_US) {
             return;
         }
         meter.read(nowUs);
         if (readUs > startUs) {
-            device.join(allTiers.get().stream()
-                    .map(Feed::flow)
+            device.join(Sets.union(flowsOf(allTiers.get()), device.notedJoins()).stream()
                     .filter(flow -> meter.hasMovedSince(flow, readUs))
                     .collect(toSet()));
         }
@@ -71,7 +70,7 @@ final class SurvivingGroups {
         return true;
     }
 
-    private static Set<Flow> flowsOf(Set<Feed> feeds) {
+    private static Set<Flow> flowsOf(Collection<Feed> feeds) {
         return feeds.stream().map(Feed::flow).collect(toSet());
     }
 

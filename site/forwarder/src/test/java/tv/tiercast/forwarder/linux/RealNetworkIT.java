@@ -446,6 +446,9 @@ class RealNetworkIT {
                 saved = sh("nft list ruleset");
                 bridge.leave(List.of(OTHER), Set.of());
             }
+            try (LinuxBridge next = new LinuxBridge("br0", "up0")) {
+                assertThat(next.notedJoins()).containsExactly(TIER);
+            }
             assertThat(LinuxBridge.rejoin("br0", "up0")).isEqualTo(1);
 
             await("the leave", () -> !gets("up0", OTHER));
