@@ -1,6 +1,5 @@
 package tv.tiercast.cli.node;
 
-import tv.tiercast.relay.linux.LoopbackSigns;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +19,7 @@ import tv.tiercast.config.network.BoxAddresses;
 import tv.tiercast.relay.RelayNode;
 import tv.tiercast.relay.RelaySettings;
 import tv.tiercast.relay.linux.BridgeLines;
+import tv.tiercast.relay.linux.LoopbackSigns;
 import tv.tiercast.relay.linux.PhonePort;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
@@ -122,7 +122,11 @@ public final class RelayCommand implements Runnable {
                     Runtime.getRuntime().maxMemory() / HEAP_PARTS_PER_CACHE);
             PhonePort door = http == null ? null : new PhonePort(platform, http, tls.settings());
             RelayNode relay = new RelayNode(
-                    platform, settings, new BridgeLines(bridge, uplink, platform.newLoop("survey")), new LoopbackSigns(bridge), door);
+                    platform,
+                    settings,
+                    new BridgeLines(bridge, uplink, platform.newLoop("survey")),
+                    new LoopbackSigns(bridge),
+                    door);
             relay.ready.thenRun(() -> ReadyFile.announce(spec, "on " + bridge));
             platform.awaitFailure();
         }

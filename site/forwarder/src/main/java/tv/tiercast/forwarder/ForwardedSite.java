@@ -207,7 +207,8 @@ final class ForwardedSite {
 
     /** Even a cut-off site waits while its switch shows what may be a later cut. */
     void releaseIfDue(long nowUs) {
-        if (!delivered.isReleased() && catchUp.givesUp(delivered.committed().version(), colleagues.areCutOff(), nowUs)
+        if (!delivered.isReleased()
+                && catchUp.givesUp(delivered.committed().version(), colleagues.areCutOff(), nowUs)
                 && !plane().carriesLessThan(() -> Fanout.feedsOf(delivered.ledger()))) {
             release(List.of(), nowUs);
         }

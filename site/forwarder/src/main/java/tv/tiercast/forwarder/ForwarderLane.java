@@ -1,6 +1,5 @@
 package tv.tiercast.forwarder;
 
-import tv.tiercast.protocol.relay.RelayBeat;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -20,6 +19,7 @@ import tv.tiercast.protocol.forwarder.Install;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.protocol.forwarder.Rejected;
 import tv.tiercast.protocol.relay.ChannelGuide;
+import tv.tiercast.protocol.relay.RelayBeat;
 import tv.tiercast.protocol.relay.RelayOrders;
 import tv.tiercast.protocol.relay.SavedRelayNotes;
 import tv.tiercast.protocol.vitals.NodeVitals;
@@ -227,7 +227,9 @@ final class ForwarderLane {
 
     private void onRelayBeat(Link link, ForwardedSite site, RelayBeat beat) {
         order(link, site.id(), relaysOf(site).onBeat(link, beat, clockUs.getAsLong()));
-        relaysOf(site).tellStandbys((standby, notes) -> outbox.add(standby, ForwarderEvent.newBuilder().setSite(site.id()).setLastingNotes(notes)));
+        relaysOf(site)
+                .tellStandbys((standby, notes) -> outbox.add(
+                        standby, ForwarderEvent.newBuilder().setSite(site.id()).setLastingNotes(notes)));
     }
 
     private void order(Link relay, int site, RelayOrders orders) {

@@ -1,6 +1,5 @@
 package tv.tiercast.forwarder;
 
-import java.util.function.BiConsumer;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,15 +1,15 @@
 package tv.tiercast.forwarder;
 
-import java.time.Duration;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.forwarder.plane.MulticastPlane;
@@ -23,7 +23,6 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.runtime.Identity.Role;
-import tv.tiercast.testing.OpenBug;
 
 /** Viewer 1 watches channel 7 at 4,500 kbit/s. With a budget of 4,500, the site has no room to spare. */
 class DeadTiersTest {

@@ -278,7 +278,9 @@ class DrainingGroupsTest extends MulticastPlaneRig {
             commit(5_000, place(1, channel, 4_500, REQUESTED));
             rig.world.runFor(ofSeconds(6));
 
-            assertThat(moments.stream().filter(moment -> moment.kbps().isEmpty()).count())
+            assertThat(moments.stream()
+                            .filter(moment -> moment.kbps().isEmpty())
+                            .count())
                     .isLessThan(channel < 8 ? 3_020 : 20);
         }
     }

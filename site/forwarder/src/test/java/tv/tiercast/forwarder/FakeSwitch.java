@@ -1,7 +1,7 @@
 package tv.tiercast.forwarder;
 
-import static java.util.stream.Collectors.toSet;
 import static java.time.Duration.ofMillis;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -218,7 +218,9 @@ final class FakeSwitch implements MulticastSwitch {
 
     @Override
     public Set<Flow> notedJoins() {
-        return flowsUntilMs.keySet().stream().filter(flow -> flowsUntilMs.get(flow) == Long.MAX_VALUE).collect(toSet());
+        return flowsUntilMs.keySet().stream()
+                .filter(flow -> flowsUntilMs.get(flow) == Long.MAX_VALUE)
+                .collect(toSet());
     }
 
     @Override

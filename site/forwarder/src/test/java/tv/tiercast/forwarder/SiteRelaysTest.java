@@ -161,9 +161,17 @@ class SiteRelaysTest {
         second.events.clear();
         noteRequests(5);
         noteRequests(5);
-        assertThat(second.events).map(event -> event.getLastingNotes().toStringUtf8()).containsExactly("5");
+        assertThat(second.events)
+                .map(event -> event.getLastingNotes().toStringUtf8())
+                .containsExactly("5");
 
-        second.call(0, ForwarderCall.newBuilder().setRelayBeat(RelayBeat.newBuilder().setRun(2).setServing(true).setStandsIn(true)));
+        second.call(
+                0,
+                ForwarderCall.newBuilder()
+                        .setRelayBeat(RelayBeat.newBuilder()
+                                .setRun(2)
+                                .setServing(true)
+                                .setStandsIn(true)));
         assertThat(ordersOf(second).getServe()).isTrue();
         assertThat(beat(first, true).getServe()).isFalse();
     }

@@ -91,7 +91,8 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
     private long skips;
     private long behindUntilMs = Long.MIN_VALUE;
 
-    public RelayNode(Platform platform, RelaySettings settings, LinePorts ports, RelaySigns signs, @Nullable PhoneDoor door) {
+    public RelayNode(
+            Platform platform, RelaySettings settings, LinePorts ports, RelaySigns signs, @Nullable PhoneDoor door) {
         this.door = door;
         this.platform = platform;
         this.settings = settings;
@@ -249,8 +250,7 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
 
     private RelayBeat.Builder addLastingNotes(RelayBeat.Builder beat) {
         lastingNotes = Phones.lastingPartOf(notesOfPhones());
-        return beat.setLastingNotes(lastingNotes.toByteString())
-                .setRequestsNoted(held.count());
+        return beat.setLastingNotes(lastingNotes.toByteString()).setRequestsNoted(held.count());
     }
 
     private List<PhoneNote> notesOfPhones() {
@@ -261,7 +261,7 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
         RelayBeat.Builder beat = RelayBeat.newBuilder()
                 .setRun(run)
                 .setNumber(number)
-.setStandsIn(succession.standsIn())
+                .setStandsIn(succession.standsIn())
                 .setVersion(Release.VERSION)
                 .setServing(lines != null)
                 .setTakesPhones(door != null);

@@ -1,6 +1,5 @@
 package tv.tiercast.relay;
 
-import tv.tiercast.protocol.relay.RelaySign;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -39,6 +38,7 @@ import tv.tiercast.protocol.relay.ChannelGuide;
 import tv.tiercast.protocol.relay.RelayBeat;
 import tv.tiercast.protocol.relay.RelayOrders;
 import tv.tiercast.protocol.relay.RelayProcess;
+import tv.tiercast.protocol.relay.RelaySign;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.ts.TsPackets;
 import tv.tiercast.relay.box.IgmpRecord;
@@ -137,7 +137,8 @@ final class RelayRig {
         Machine machine = machine(Identity.Role.RELAY, name);
         RelaySettings settings =
                 new RelaySettings(0, FORWARDER, agentFlag, null, () -> addresses, Slate::builtIn, 1 << 30);
-        machine.start(platform -> new RelayNode(platform, settings, new SimulatedPorts(), new SimulatedSigns(), new SimulatedDoor()));
+        machine.start(platform ->
+                new RelayNode(platform, settings, new SimulatedPorts(), new SimulatedSigns(), new SimulatedDoor()));
         run(1_500);
         return machine;
     }
@@ -373,7 +374,7 @@ final class RelayRig {
                     .setRequestsSaved(requestsSaved.getOrDefault(beat.getRun(), 0L))
                     .setBoxes(rows)
                     .setGuide(guide)
-.setNotes(notes);
+                    .setNotes(notes);
             link.send(FromForwarder.newBuilder()
                     .addEvents(ForwarderEvent.newBuilder().setLastingNotes(lastingNotes))
                     .addEvents(ForwarderEvent.newBuilder().setRelayOrders(orders))

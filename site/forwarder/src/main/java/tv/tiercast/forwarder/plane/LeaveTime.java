@@ -111,9 +111,10 @@ final class LeaveTime {
     /** The median of three passes over a leave that was lost on its way. But one slow leave ends the trust in fast leave. */
     private void learn(long stayUs) {
         staysUs.add(stayUs);
-        long medianUs = staysUs.size() < 3 ? stayUs : staysUs.stream().sorted().toList().get(1);
+        long medianUs =
+                staysUs.size() < 3 ? stayUs : staysUs.stream().sorted().toList().get(1);
         usualStayUs = Math.min(STANDARD_US, medianUs == 0 ? stayUs : medianUs);
-                if (Math.abs(usualStayUs - savedStayUs) > PROMPT_US) {
+        if (Math.abs(usualStayUs - savedStayUs) > PROMPT_US) {
             savedStayUs = usualStayUs;
             saver.accept(usualStayUs);
         }

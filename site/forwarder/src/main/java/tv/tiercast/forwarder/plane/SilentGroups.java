@@ -1,13 +1,11 @@
 package tv.tiercast.forwarder.plane;
 
-import java.util.HashMap;
-import java.util.function.Predicate;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.forwarder.plane.UplinkLossMeter.Membership;

@@ -1,7 +1,7 @@
 package tv.tiercast.forwarder.plane;
 
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -57,7 +57,11 @@ final class TierWatch {
     boolean look(long limitKbps, long nowUs) {
         List<Membership> joined = upstream.memberships();
         rates.review(joined, limitKbps, catalog, nowUs);
-        silences.look(joined, feed -> upstream.viewers(feed.flow()) > 0 && !upstream.isJoined(feed.flow()), loss.isOverfull(), nowUs);
+        silences.look(
+                joined,
+                feed -> upstream.viewers(feed.flow()) > 0 && !upstream.isJoined(feed.flow()),
+                loss.isOverfull(),
+                nowUs);
         dead.judge(silences);
         dead.forget(feed -> feed.hasMovedIn(catalog.apply(feed.channel())));
         return probes.choose(silences, dead, catalog);

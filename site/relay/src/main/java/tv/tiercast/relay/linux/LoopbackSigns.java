@@ -26,7 +26,8 @@ public final class LoopbackSigns implements RelaySigns {
     @Override
     public void give(RelaySign sign) {
         try {
-            socket.send(frame.clear().put(sign.toBuilder().setBridge(bridge).build().toByteArray()));
+            socket.send(
+                    frame.clear().put(sign.toBuilder().setBridge(bridge).build().toByteArray()));
         } catch (LastErrorException e) {
             LOG.debug("cannot give a sign of life, which is as if it were lost", e);
         }
