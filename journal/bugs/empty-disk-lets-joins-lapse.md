@@ -9,3 +9,4 @@
 **Fix.** The set is carried over. Until the plane has a table, it renews each join of that set or of the catalog whose packets still arrive. A bridge's site exists from the start, whether or not anybody calls.
 
 **Tests.** `SurvivingGroupsTest.soItDoesOnAnEmptyDisk`, and `aRelaysGroupIsRejoinedUnlessItWasLeft` in `RealNetworkIT`.
+Neither was run without the fix. The tester's script failed three times of three before it, and passed once with it.

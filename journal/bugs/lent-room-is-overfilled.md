@@ -23,8 +23,9 @@ So one promise must give, and the choice is only which. The excess is the smalle
 
 The `wire` fixer, a model, built the going back and forth. After 1.5 s of silence the lender is left, and the borrower waits for its room like any join. If the borrower arrives, the lender is joined again, and is dead once it has stayed silent for another second. A site with spare room works as before.
 
-**A short cut that lost.** Behind a slow switch, the draft did not ask the lender again, which saved two leave times. But then an uplink or a channel that returned during a loan killed a live tier. It is deleted, and `DeadTiersTest.thereAnUplinkThatReturnsDuringALoanKillsNoTier` holds that.
+**A short cut that lost.** Behind a slow switch, the draft did not ask the lender again, which saved two leave times. But by reading, an uplink or a channel that returned during a loan then killed a live tier. It is deleted, and `DeadTiersTest.thereAnUplinkThatReturnsDuringALoanKillsNoTier` holds that.
 
 **Cost.** A full site finds a dead tier within 2.9 s where it took 0.42 s. Behind a switch that is slow or not yet measured it takes up to 9 s, and the move 3 s more. A group that returns during a loan is missed for up to 0.25 s, or up to 7 s behind such a switch. The limits of `DeadTiersTest` and of `dead-tier-is-left.py --full` have grown by just that.
 
 **Tests.** `DeadTiersTest` now forbids any excess, and `tools/rechecks/stalled-group-overfills-nothing.py --probe` judges the packets behind a real bridge.
+Without the fix, it showed both groups for 2.1 s. With it, a real viewer of a dead tier at a full site was without packets for 2.94 s.

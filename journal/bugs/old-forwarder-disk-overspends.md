@@ -52,3 +52,4 @@ Two things had to follow. While it waits, the forwarder renews the joins of the 
 **Tests.** `OldForwarderDiskTest.itWaitsForAPausedAgentHoweverLong` and `andForANewAgentWhoseControllersAreSlow`, `SurvivingGroupsTest`, and on real processes `tools/limits/old-forwarder-disk-is-refilled.py`, which now forbids any excess.
 Tests that restarted a forwarder with no agent now have an owner witness the table. `SiteRelaysTest.aSilentRelayIsReplacedAndThenStandsBy` had a beat exactly at the limit of 600 ms, so the simulated network's jitter decided it. It now asks every 20 ms, and pins the limit between 590 and 610 ms.
 `PlantedBugTest.aForwarderThatForgetsWhatItSavedBreaksDurable` relied on the timer to get its planted table delivered, and failed in CI. It now plants it at a cut-off site with new agents, and demands the same finding.
+Without the fix, the script showed 18,000 kbit/s under a budget of 4,000. The new unit cases were not run without it.

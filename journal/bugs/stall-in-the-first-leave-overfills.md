@@ -15,3 +15,4 @@ The lab's video runs, the multicast guide, `bridge-swap-meets-key-frame.py`, `de
 Never trusting a measurement closes both. That was the first design, which darkened every cut for 3 s.
 
 **Tests.** `DrainingGroupsTest.norDoesOneDuringANewForwardersFirstLeave` was the expected failure. `tools/rechecks/stalled-group-overfills-nothing.py` judges the packets behind a real bridge.
+Without the fix, it showed both groups for 1.2 s.

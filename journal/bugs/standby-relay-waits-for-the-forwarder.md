@@ -8,9 +8,10 @@
 
 **A way that lost.** A standby that serves whenever the forwarder is gone would send every box a second stream at each restart of the forwarder.
 
-**Fix.** The relay that serves gives ten signs of life a second, as frames on the loopback interface, which need `CAP_NET_RAW` and no setting. A standby that has heard neither those nor the forwarder for ten of its own beats stands in, under a higher term (`Succession`). A relay that wakes gives way to a higher term, and a returning forwarder appoints the stand-in. Orders that answer a beat from before such a change are ignored.
+**Fix.** The relay that serves gives ten signs of life a second, as frames on the loopback interface, which need `CAP_NET_RAW` and no setting. A standby that has heard neither those nor the forwarder for ten of its own beats stands in, under a higher term (`RelaySuccession`). A relay that wakes gives way to a higher term, and a returning forwarder appoints the stand-in. Orders that answer a beat from before such a change are ignored.
 The stand-in needs the phones' tickets. The draft sent them with the answer to the standby's own beat, which could be 100 ms after a request had gone out. The forwarder now pushes them as soon as they change.
 
 **Cost and what is left.** The takeover needs 1 s, and boxes' streams start afresh, since their positions are only in the forwarder's memory. A relay that starts during the outage has no tickets and waits. Only the forwarder names a hung relay for ending, so that one keeps its phones' connections until then.
 
 **Tests.** Three cases of `UnusualBoxesTest`, of which `aStandbyTakesOverWhileTheForwarderIsSilent` was the expected failure, and `SiteRelaysTest`. `BoxesIT` plays it with real players.
+`PhonesTest.aRelayThatStandsInKnowsThePhones` covers phones, in simulation only. Only the expected failure was seen failing without the fix.

@@ -29,9 +29,7 @@ def case() -> tuple[bool, str]:
     keys = "-g 999 -forced-idr 1 -force_key_frames " + ",".join(f"{number / 25:.2f}" for number in key_frames())
     low = encode("low.ts", group(1, 1), "320x180", 300, SECONDS, keys)
     high = encode("high.ts", group(1, 2), "640x360", 800, SECONDS, keys)
-    cluster = bridged()
-    cluster.flags["f0"] += ["--leave-ms", "0"]
-    cluster.up()
+    cluster = bridged(leave_ms=0).up()
     cluster.budget(1200 if SCENE_CUTS else 1000)
     receiver = watch(cluster, SECONDS - 2, "--bandwidth-kbps", 20000)
     play([(at + LAG_S, to, data) for at, to, data in low], high)

@@ -20,9 +20,7 @@ FREEZE = """ -vf "drawbox=t=fill:enable='between(t,8,18)'" -af "aselect='not(bet
 def case() -> tuple[bool, str]:
     low = encode("low.ts", group(1, 1), "320x180", 300, SECONDS, "-g 25" + FREEZE * STILL)
     high = encode("high.ts", group(1, 2), "640x360", 800, SECONDS, "-g 25" + FREEZE * STILL)
-    cluster = bridged()
-    cluster.flags["f0"] += ["--leave-ms", "0"] * FULL
-    cluster.up()
+    cluster = bridged(leave_ms=0 if FULL else None).up()
     cluster.budget(1200 if FULL else 10000)
     recorder = Recorder()
     receiver = watch(cluster, SECONDS - 2, *([] if PACED else ["--bandwidth-kbps", 20000]))

@@ -44,7 +44,7 @@ import tv.tiercast.runtime.Redialer;
 import tv.tiercast.runtime.Release;
 
 /**
- * One of a site's relays. It always caches the uplink's tiers, and serves the boxes and phones while its {@link Succession}
+ * One of a site's relays. It always caches the uplink's tiers, and serves the boxes and phones while its {@link RelaySuccession}
  * says so.
  */
 public final class RelayNode implements LinkHandler, PhoneNotes {
@@ -68,7 +68,7 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
     private final StallGuard stalls;
     private final HeldRequests held = new HeldRequests();
     private final long run;
-    private final Succession succession;
+    private final RelaySuccession succession;
     private @Nullable Link forwarder;
 
     /** Null while it stands by. */
@@ -99,7 +99,7 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
         this.ports = ports;
         loop = platform.newLoop("relay");
         run = platform.randomLong();
-        succession = new Succession(signs, run);
+        succession = new RelaySuccession(signs, run);
         tiers = new UplinkTiers(loop::nowMs, settings.cacheBytes());
         showings = new Showings(platform, loop, tiers, new ChannelSlates(settings.slate(), () -> guide, tiers));
         agent = new ViewerPort(platform, loop, settings.agent(), settings.standby());

@@ -7,7 +7,7 @@ import tv.tiercast.protocol.relay.RelaySign;
  * Whether this relay serves. The forwarder appoints one. While it is silent too, a standby stands in for a relay whose signs
  * of life have stopped, and the relay that stood in last prevails. Time is counted in beats, so a relay's own pause is none.
  */
-final class Succession {
+final class RelaySuccession {
     /** Longer than a running forwarder takes to appoint another relay. */
     private static final int PATIENCE_BEATS = 10;
 
@@ -30,7 +30,7 @@ final class Succession {
     /** Orders that answer an earlier beat were given without knowing what the relays have settled since. */
     private long settledNumber;
 
-    Succession(RelaySigns signs, long run) {
+    RelaySuccession(RelaySigns signs, long run) {
         this.signs = signs;
         this.run = run;
     }
