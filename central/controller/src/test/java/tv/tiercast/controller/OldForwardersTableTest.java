@@ -90,6 +90,17 @@ class OldForwardersTableTest {
         assertThat(revived.owns()).isFalse();
     }
 
+    @Test
+    void epochsGoOnRisingThoughOnlyViewersKnowTheLast() throws IOException {
+        Settings backup = backUp();
+        for (int restores = 0; restores < 2; restores++) {
+            long lost = cluster.read(0, 0, SiteView::owner).getEpoch();
+            replaceBothAfterARestoreOf(backup).machine.kill();
+
+            assertThat(cluster.read(0, 0, SiteView::owner).getEpoch()).isGreaterThan(lost);
+        }
+    }
+
     private TestAgent replaceBothAfterARestoreOf(Settings backup) {
         old.machine.kill();
         owner.machine.kill();

@@ -17,7 +17,6 @@ public final class OutdatedTables {
         Attach attach = message.getAttach();
         boolean excused = message.hasAttach()
                 && (!attach.getStandby() || attach.getViewerAddress().equals(opener.getViewerAddress()));
-        // Epochs would not do, since those of an empty table begin again after a restore.
         return table.getOpener() != 0
                 && table.getOpener() != opener.getClockId()
                 && table.getVersion() < last.getVersion()

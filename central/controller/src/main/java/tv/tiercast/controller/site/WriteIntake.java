@@ -8,6 +8,7 @@ import tv.tiercast.controller.operator.LastOpener;
 import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.chain.StepLimits;
 import tv.tiercast.core.chain.Steps;
+import tv.tiercast.core.ledger.Epochs;
 import tv.tiercast.protocol.chain.BrokenRule;
 import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.chain.SiteAppend;
@@ -81,7 +82,7 @@ final class WriteIntake {
         long generation = log.awaitedIn(host.node().fleet());
         logged.setOwner(policy.successor(attach, clockId, present, log.base().budget()))
                 .setReplacesEpoch(present.getEpoch())
-                .setKnownEpoch(claim.getKnownEpoch())
+                .setKnownEpoch(Epochs.carriedInto(generation, rival.getEpoch()))
                 .setKnownVersion(Math.max(generation, claim.getKnownVersion()))
                 .setKnownRevision(Math.max(generation, claim.getKnownRevision()));
         return propose(SiteWrite.newBuilder().setClaim(logged).setGeneration(generation));

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import tv.tiercast.core.ledger.Epochs;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.history.row.PastEvent;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -53,7 +54,7 @@ final class SiteFollower {
     void onOpening(SiteSnapshot opening, boolean afterLoss, long loggedMs) {
         Ledger opened = Ledger.fromSnapshot(opening);
         lastRecordMs = loggedMs;
-        if (afterLoss && opened.owner().getEpoch() > 1) {
+        if (afterLoss && Epochs.count(opened.owner().getEpoch()) > 1) {
             LedgerEvents.found(ledger, opened, dated(loggedMs, loggedMs));
         } else {
             LedgerEvents.between(ledger, opened, dated(loggedMs, loggedMs));

@@ -132,7 +132,7 @@ final class AgentRequestQueue {
     /** The answer to a request made under another clock. If we are still catching up, the final one follows unasked. */
     Answer inherit(PendingRequest ask) {
         if (canJudgeInherited() || !ViewerClock.ofAnOwner(ask.madeUnder)) {
-            return verdictOnInherited(ask).build();
+            return verdictOnInherited(ask, ask.arrivedMs).build();
         }
         if (ask.session.requests.inherited == null) {
             inherited.add(ask);
@@ -395,20 +395,15 @@ final class AgentRequestQueue {
         PendingRequest ask = session.requests.inherited;
         session.requests.inherited = null;
         if (ask != null) {
-            Answer answer = verdictOnInherited(ask).build();
+            Answer answer = verdictOnInherited(ask, nowMs).build();
             reply(session, answer, nowMs);
             lateAnswers.add(session, answer, nowMs);
         }
     }
 
-    private Answer.Builder verdictOnInherited(PendingRequest ask) {
+    private Answer.Builder verdictOnInherited(PendingRequest ask, long nowMs) {
         if (!ViewerClock.ofAnOwner(ask.madeUnder)) {
             return ask.refused(Reason.AGENT_CHANGED);
-        }
-        // Another clock of our own epoch is an earlier owner's, whose grant was lost in a restore and with the
-        // forwarder's disk.
-        if (ViewerClock.isEarlier(site.clockId(), ask.madeUnder)) {
-            return ask.pending(); // we have been replaced, and do not know it yet
         }
         RequestHistory history = ask.session.requests;
         long lastKey = history.inheritedKey != 0 || ask.session.isMember()
@@ -419,6 +414,10 @@ final class AgentRequestQueue {
                     history.newestId == 0 && ask.session.isMember() && ask.session.channel() != ask.channel;
             boolean wasLeave = history.inheritedKey == 0;
             return placedElsewhere || wasLeave != ask.isLeave() ? ask.refused(Reason.ID_IN_USE) : ask.admitted();
+        }
+        if (ViewerClock.isEarlier(site.clockId(), ask.madeUnder)) {
+            // Either we have been replaced, which we would not long fail to hear, or it is from before a restore.
+            return site.obstacle(nowMs) == null ? ask.pending().setReason(Reason.AGENT_CHANGED) : ask.pending();
         }
         // A later request may have wiped out the trace of this one. Its viewer is then not waiting for it any more.
         boolean movedOn = history.newestId != 0 || ViewerClock.isLaterRequest(lastKey, ask.madeUnder, ask.id);

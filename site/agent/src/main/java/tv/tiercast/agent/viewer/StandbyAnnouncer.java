@@ -264,10 +264,15 @@ final class StandbyAnnouncer {
 
     /** For a viewer that is still with a replaced agent. The owner cannot call it if they have never met. */
     private @Nullable Redirect redirectFrom(long clockId) {
+        return clockId == 0 || isOwners(clockId) ? null : agents.toOwner();
+    }
+
+    /** Whether this is the clock of the other agent that we take for the owner. */
+    boolean isOwners(long clockId) {
         Redirect toOwner = agents.toOwner();
-        return toOwner != null && clockId != 0 && ViewerClock.predates(clockId, agents.ownersClockEpoch())
-                ? toOwner
-                : null;
+        return toOwner != null
+                && (ViewerClock.isOfEpoch(clockId, agents.ownersClockEpoch())
+                        || ViewerClock.isOfEpoch(clockId, toOwner.getEpoch()));
     }
 
     long nextDueMs() {

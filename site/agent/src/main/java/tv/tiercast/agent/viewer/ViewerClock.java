@@ -1,5 +1,7 @@
 package tv.tiercast.agent.viewer;
 
+import tv.tiercast.core.ledger.Epochs;
+
 /**
  * The clock ids that viewers see. The top 16 bits give the agent's epoch, so that whoever is asked about a request can
  * tell whether it was made under an earlier owner or a later one. They are 0 for an agent that does not own the site: it
@@ -8,7 +10,7 @@ package tv.tiercast.agent.viewer;
  */
 public final class ViewerClock {
     private static final int EPOCH_SHIFT = 48;
-    private static final int EPOCHS = 0xFFFF;
+    private static final int EPOCHS = Epochs.IN_A_CLOCK;
 
     private static final int READING_BITS = 0x7FE;
 
@@ -33,15 +35,14 @@ public final class ViewerClock {
         return id >>> EPOCH_SHIFT != 0;
     }
 
-    /** Compares two owners' clocks, or request keys made under them, whose epochs are less than half the range apart. */
+    /** Compares two owners' clocks, or request keys made under them, whose epochs are less than half the range apart. Across a restore they may not be. */
     static boolean isEarlier(long id, long other) {
         int distance = Math.floorMod((other >>> EPOCH_SHIFT) - (id >>> EPOCH_SHIFT), EPOCHS);
         return distance > 0 && distance <= EPOCHS / 2;
     }
 
-    /** Whether the clock is not that of the owner of this epoch, nor of a later one. */
-    static boolean predates(long id, long epoch) {
-        return !ofAnOwner(id) || isEarlier(id, id(epoch, 0));
+    static boolean isOfEpoch(long id, long epoch) {
+        return ofAnOwner(id) && !ofAnOwner(id ^ id(epoch, 0));
     }
 
     /** Whether the request with this key was made after the request {@code id} under {@code madeUnder}. */

@@ -211,11 +211,12 @@ public final class ViewerMessageHandler {
         sessions.checkedIn(session);
     }
 
-    private static boolean isNewestCheckIn(Session session, long clockId, long sentMs) {
+    private boolean isNewestCheckIn(Session session, long clockId, long sentMs) {
         if (!ViewerClock.ofAnOwner(session.checkInClockId) || !ViewerClock.ofAnOwner(clockId)) {
             return !ViewerClock.ofAnOwner(session.checkInClockId);
         }
         return ViewerClock.isEarlier(session.checkInClockId, clockId)
+                || (standbyAnnouncer.isOwners(clockId) && !standbyAnnouncer.isOwners(session.checkInClockId))
                 || (!ViewerClock.isEarlier(clockId, session.checkInClockId) && sentMs > session.checkInMs);
     }
 

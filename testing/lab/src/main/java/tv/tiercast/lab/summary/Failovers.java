@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import java.util.List;
 import tv.tiercast.checker.history.LeaderChange;
 import tv.tiercast.checker.history.RunEvent;
+import tv.tiercast.core.ledger.Epochs;
 
 /** The changes of each site's deciding controller, from the start of measuring, and of its agent. */
 final class Failovers {
@@ -17,7 +18,8 @@ final class Failovers {
 
     Failovers(List<RunEvent> events, long startUs, FaultWindows outages) {
         for (RunEvent event : events) {
-            agentTakeovers += Math.max(0, event.getLedger().getOwner().getEpoch() - 1);
+            agentTakeovers +=
+                    Math.max(0, Epochs.count(event.getLedger().getOwner().getEpoch()) - 1);
             if (!event.hasLeaderChange() || event.getAtUs() < startUs) {
                 continue;
             }
