@@ -26,11 +26,14 @@ import tv.tiercast.controller.query.SiteCopy;
 import tv.tiercast.controller.query.SiteState;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.fit.Shortage;
+import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.chain.BrokenRule;
+import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 import tv.tiercast.protocol.site.SiteHello;
 import tv.tiercast.protocol.site.ToSite;
 import tv.tiercast.simulator.Machine;
@@ -241,6 +244,23 @@ class SiteQueriesTest {
                 .containsExactly(400, Reason.BUDGET);
         assertThat(story(2)).singleElement().matches(event -> event.getVersion() < agent.version);
         assertThat(story(20)).last().matches(ViewerEvent::getGone);
+    }
+
+    @Test
+    void aCutThatEndedBeforeAnOpeningIsInTheStories() {
+        agent.claim();
+        ChainStep.Builder step = agent.opening(20).toBuilder();
+        SiteSnapshot.Builder opening = step.getOpeningBuilder().setKbps(0, 400).setReason(0, Reason.RECOVERY_VALUE);
+        step.getEndedCutBuilder()
+                .setBudget(Budgets.of(100))
+                .addPlaces(Change.newBuilder()
+                        .setViewer(1)
+                        .setChannel(opening.getChannel(0))
+                        .setReason(Reason.BUDGET));
+        agent.store(step.build());
+        agent.deliver();
+
+        assertThat(story(1)).extracting(ViewerEvent::getKbps).containsExactly(0, 400);
     }
 
     @Test

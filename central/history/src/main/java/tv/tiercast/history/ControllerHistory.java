@@ -33,6 +33,7 @@ import tv.tiercast.history.store.HistoryTable;
 import tv.tiercast.history.store.Housekeeper;
 import tv.tiercast.history.store.RowWriter;
 import tv.tiercast.history.store.TableFiles;
+import tv.tiercast.protocol.chain.EndedCut;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -229,8 +230,8 @@ public final class ControllerHistory implements AutoCloseable {
         }
 
         @Override
-        public void onOpening(SiteSnapshot opening, boolean afterLoss, long loggedWallMs) {
-            tap.onOpening(opening, afterLoss, loggedWallMs);
+        public void onOpening(SiteSnapshot opening, EndedCut endedCut, boolean afterLoss, long loggedWallMs) {
+            tap.onOpening(opening, endedCut, afterLoss, loggedWallMs);
         }
 
         @Override

@@ -31,6 +31,7 @@ import tv.tiercast.history.row.PastEvent;
 import tv.tiercast.history.row.PastEvent.Kind;
 import tv.tiercast.history.row.SiteMinute;
 import tv.tiercast.history.row.TimelineStep;
+import tv.tiercast.protocol.chain.EndedCut;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -247,6 +248,30 @@ class RecordedEventsTest {
     }
 
     @Test
+    void anOpeningTellsOfACutThatCameAndWentBeforeIt() {
+        SiteSnapshot opening = three.ledgers[0].snapshot().toBuilder()
+                .setVersion(2000)
+                .setKbps(0, 400)
+                .build();
+        EndedCut cut = EndedCut.newBuilder()
+                .setBudget(declared(1500))
+                .addPlaces(move(7, 1, 0, Reason.BUDGET))
+                .addPlaces(move(8, 2, 1500, Reason.REQUESTED))
+                .build();
+        three.ledgers[0] = Ledger.fromSnapshot(opening);
+        three.tell(chronicler -> chronicler.onOpening(opening, cut, false, three.wallMs));
+        three.pass(1);
+
+        assertThat(three.ask().stream(START_MS + 1, three.wallMs, 9))
+                .extracting(PastEvent::getKind, PastEvent::getFromKbps, PastEvent::getKbps)
+                .containsExactly(
+                        tuple(Kind.BUDGET, NORMAL_KBPS, 1500L),
+                        tuple(Kind.MOVED, 2500L, 0L),
+                        tuple(Kind.BUDGET, 1500L, NORMAL_KBPS),
+                        tuple(Kind.MOVED, 0L, 400L));
+    }
+
+    @Test
     void anOpeningTellsOnlyOfThoseWhomItMoves() {
         SiteSnapshot opening = three.ledgers[0].snapshot().toBuilder()
                 .setVersion(2000)
@@ -258,7 +283,7 @@ class RecordedEventsTest {
                         .setReplaced("a"))
                 .build();
         three.ledgers[0] = Ledger.fromSnapshot(opening);
-        three.tell(chronicler -> chronicler.onOpening(opening, false, three.wallMs));
+        three.tell(chronicler -> chronicler.onOpening(opening, EndedCut.getDefaultInstance(), false, three.wallMs));
         three.pass(1);
 
         assertThat(three.ask().stream(START_MS + 1, three.wallMs, 9))
@@ -296,7 +321,7 @@ class RecordedEventsTest {
                 .setOwner(three.ledgers[0].owner().toBuilder().setEpoch(2))
                 .build();
         three.ledgers[0] = Ledger.fromSnapshot(opening);
-        three.tell(chronicler -> chronicler.onOpening(opening, true, three.wallMs));
+        three.tell(chronicler -> chronicler.onOpening(opening, EndedCut.getDefaultInstance(), true, three.wallMs));
         three.pass(1);
         assertThat(three.ask().stream(START_MS + 1, three.wallMs, 9))
                 .extracting(PastEvent::getKind)
@@ -313,7 +338,7 @@ class RecordedEventsTest {
                 .setKbps(0, 800)
                 .build();
         three.ledgers[0] = Ledger.fromSnapshot(opening);
-        three.tell(chronicler -> chronicler.onOpening(opening, false, three.wallMs));
+        three.tell(chronicler -> chronicler.onOpening(opening, EndedCut.getDefaultInstance(), false, three.wallMs));
         SiteRecord zap = three.unheard(0, SiteRecord.newBuilder().addChanges(join(7, 3, 400))).toBuilder()
                 .setWallMs(three.wallMs - 30)
                 .build();

@@ -12,6 +12,7 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.core.plan.Work;
+import tv.tiercast.protocol.chain.ChainStep;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Owner;
 import tv.tiercast.protocol.ledger.Renewal;
@@ -25,6 +26,10 @@ final class Opening {
     /** Has the holds, the leaves and the refusals. */
     private final Ledger newest;
 
+    /** The newest that was surely delivered. */
+    private final Ledger sure;
+
+    private final long tableVersion;
     private final RecordsInDoubt doubted;
     private final UnheardCut standbysCut;
     private final @Nullable Ledger logged;
@@ -38,7 +43,7 @@ final class Opening {
         Ledger table = copy.table();
         Ledger delivered = copy.delivered();
         Ledger unconfirmed = copy.unconfirmed();
-        Ledger sure = delivered;
+        tableVersion = table.version();
         logged = stored == null ? null : stored.end();
         if (!alone && stored != null && isLater(stored.end(), table)) {
             Ledger known = knownDelivered(stored, delivered, world);
@@ -47,9 +52,11 @@ final class Opening {
             newest = known.version() == stored.end().version() ? known : stored.end();
             doubted = new RecordsInDoubt(sure, logIsSurer, newest, world::heldNumber);
         } else if (unconfirmed != null && world.surroundings().witnessMissing()) {
+            sure = delivered;
             newest = unconfirmed; // a standby may have told of it
             doubted = new RecordsInDoubt(sure, false, newest, world::heldNumber);
         } else {
+            sure = delivered;
             newest = delivered;
             doubted = RecordsInDoubt.untold(delivered, unconfirmed == null ? delivered : unconfirmed);
         }
@@ -131,6 +138,11 @@ final class Opening {
                 .clearNumber()
                 .addAllNumber(Collections.nCopies(opened.size(), version))
                 .build();
+    }
+
+    /** The step that stores what {@link #fit} has made. */
+    ChainStep stepOf(SiteSnapshot fitted, Ledger opened) {
+        return EndedCuts.addTo(Steps.of(fitted), opened, sure, tableVersion);
     }
 
     /** The terms of tickets that only the log has kept. */

@@ -144,7 +144,7 @@ final class SiteOpener implements Tenure {
         } else {
             appender.onDelivered(parts.copy().confirmedVersion());
         }
-        appender.add(Steps.of(snapshot));
+        appender.add(opening.stepOf(snapshot, proposal.ledger));
         appender.awaitAnswer();
     }
 

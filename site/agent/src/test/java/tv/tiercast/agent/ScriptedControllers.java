@@ -23,6 +23,7 @@ import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.protocol.SiteProtocol;
 import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.chain.EndedCut;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.chain.SiteGrant;
@@ -79,6 +80,7 @@ final class ScriptedControllers {
     private final List<SiteRecord> delivered = new ArrayList<>();
     private long questions;
     Ledger ledger = new Ledger(SITE);
+    EndedCut endedCut = EndedCut.getDefaultInstance();
     final Measurements measurements = new Measurements();
     final List<SiteRecord> log = new ArrayList<>();
     final List<SiteRequest> settled = new ArrayList<>();
@@ -313,6 +315,7 @@ final class ScriptedControllers {
         SiteReceipt receipt = keeper.append(append, (step, rows, before) -> {
             delivered.add(step.hasOpening() ? requestsKeptBy(step.getOpening()) : step.getRecord());
             datedWallMs = rows.getWallMs();
+            endedCut = step.hasEndedCut() ? step.getEndedCut() : endedCut;
         });
         send(link, ToSite.newBuilder().setReceipt(receipt));
         ledger = keeper.chain().end();

@@ -486,6 +486,24 @@ class StandbyTest {
         return rig.world.network().partition(List.of(rig.agent, standby), List.of(rig.cluster));
     }
 
+    @Test
+    void theControllersHearOfACutThatEndedBeforeTheTakeover() {
+        rig.setCapacity(100_000);
+        rig.run(10_000);
+        rig.controllers.grantsClaims = false;
+        rig.agent.kill();
+        rig.setCapacity(100);
+        rig.await("the standby's cut", 1_000, () -> viewer.assignment.getKbps() == 0);
+        rig.setCapacity(100_000);
+        rig.run(100);
+        rig.controllers.grantsClaims = true;
+        rig.run(3_000);
+
+        assertThat(rig.controllers.endedCut.getPlacesList())
+                .singleElement()
+                .matches(place -> place.getViewer() == viewer.id && place.getKbps() == 0);
+    }
+
     private long epoch() {
         return rig.controllers.owner().getEpoch();
     }

@@ -2,6 +2,7 @@ package tv.tiercast.controller.operator;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import tv.tiercast.protocol.chain.EndedCut;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -21,7 +22,7 @@ public interface Chronicler {
     default void onRecord(SiteRecord record, long loggedWallMs) {}
 
     /** The log has put this ledger in the place of the site's, as when an agent opens the site. After a loss of history, the difference may be old news. */
-    default void onOpening(SiteSnapshot opening, boolean afterLoss, long loggedWallMs) {}
+    default void onOpening(SiteSnapshot opening, EndedCut endedCut, boolean afterLoss, long loggedWallMs) {}
 
     /** Whether a leader is to log what the next three calls tell of. */
     default boolean wantsNews() {

@@ -15,12 +15,14 @@ import tv.tiercast.controller.wire.SiteStep;
 import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.chain.Declared;
+import tv.tiercast.core.chain.EndedCuts;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.CallClock;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.LedgerDifference;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.core.ledger.RejectedRecordException;
+import tv.tiercast.protocol.chain.EndedCut;
 import tv.tiercast.protocol.chain.SiteAppend;
 import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.chain.SiteGrant;
@@ -154,7 +156,7 @@ public final class SiteLog {
     SiteReceipt append(SiteAppend append, long wallMs, ChainKeeper.Delivery watcher) {
         return keeper().append(append, (step, inRows, before) -> {
             if (step.hasOpening()) {
-                onOpened(step.getOpening(), before, wallMs);
+                onOpened(step.getOpening(), step.getEndedCut(), before, wallMs);
             } else {
                 history.add(inRows, ViewerHistory.notesOn(inRows, before), before.size());
                 if (inRows.hasBudget()) {
@@ -271,12 +273,18 @@ public final class SiteLog {
     }
 
     /** A standby's cut, and requests that an earlier owner left stored, show in no record. */
-    private void onOpened(SiteSnapshot opening, Ledger before, long wallMs) {
+    private void onOpened(SiteSnapshot opening, EndedCut endedCut, Ledger before, long wallMs) {
         if (before.owner().getEpoch() != 0 && !followsLoss()) { // otherwise nobody knows when its viewers came
+            SiteRecord cut = EndedCuts.over(before, endedCut);
+            Ledger last = cut == null ? before : before.amendedBy(cut.getChangesList());
+            if (cut != null) {
+                history.add(
+                        cut.toBuilder().setWallMs(wallMs).build(), ViewerHistory.notesOn(cut, before), before.size());
+            }
             SiteRecord moves = SiteRecord.newBuilder()
                     .setVersion(opening.getVersion())
                     .setWallMs(wallMs)
-                    .addAllChanges(LedgerDifference.moves(before, base()))
+                    .addAllChanges(LedgerDifference.moves(last, base()))
                     .addAllRefusals(LedgerDifference.refusals(before, base()))
                     .build();
             history.add(moves, ViewerHistory.notesOn(moves, before), opening.getViewerCount());

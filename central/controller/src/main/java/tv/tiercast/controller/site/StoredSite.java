@@ -418,7 +418,7 @@ public final class StoredSite implements SiteView {
     private void onDelivered(ChainStep step, SiteRecord inRows, boolean afterLoss, long wallMs) {
         if (step.hasOpening()) {
             host.node().counters().count(Counter.SITES_OPENED);
-            host.node().chronicler().onOpening(step.getOpening(), afterLoss, wallMs);
+            host.node().chronicler().onOpening(step.getOpening(), step.getEndedCut(), afterLoss, wallMs);
         } else {
             host.node().counters().countApplied(inRows);
             host.node().chronicler().onRecord(inRows, wallMs);

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.chain.Chain;
 import tv.tiercast.core.chain.Steps;
 import tv.tiercast.core.ledger.Budgets;
@@ -43,11 +44,8 @@ final class LedgerEvents {
     /** Applies a record that has a change for each viewer that it moves, and returns the ledger after it. */
     static Ledger follow(SiteRecord record, Ledger before, Consumer<PastEvent.Builder> events) {
         Consumer<PastEvent.Builder> numbered = event -> events.accept(event.setVersion(record.getVersion()));
-        ofSite(
-                before,
-                record.hasOwner() ? record.getOwner() : before.owner(),
-                record.hasBudget() ? record.getBudget() : before.budget(),
-                numbered);
+        ofOwner(before, record.hasOwner() ? record.getOwner() : before.owner(), numbered);
+        ofBudget(before.budgetKbps(), record.hasBudget() ? record.getBudget() : before.budget(), numbered);
         List<PastEvent.Builder> moves = new ArrayList<>();
         record.getChangesList().forEach(change -> of(change, before, moves::add));
         Ledger after = Chain.follow(before, Steps.of(record));
@@ -74,9 +72,22 @@ final class LedgerEvents {
         return after;
     }
 
-    static void between(Ledger before, Ledger after, Consumer<PastEvent.Builder> events) {
+    /** @param cut one that came and went between the two */
+    static void between(Ledger before, @Nullable SiteRecord cut, Ledger after, Consumer<PastEvent.Builder> events) {
+        if (cut == null) {
+            between(before, before.budgetKbps(), after, events);
+            return;
+        }
+        Consumer<PastEvent.Builder> numbered = event -> events.accept(event.setVersion(cut.getVersion()));
+        ofBudget(before.budgetKbps(), cut.getBudget(), numbered);
+        cut.getChangesList().forEach(change -> of(change, before, numbered));
+        between(before.amendedBy(cut.getChangesList()), Budgets.effectiveKbps(cut.getBudget()), after, events);
+    }
+
+    private static void between(Ledger before, long budgetKbps, Ledger after, Consumer<PastEvent.Builder> events) {
         Consumer<PastEvent.Builder> numbered = event -> events.accept(event.setVersion(after.version()));
-        ofSite(before, after.owner(), after.budget(), numbered);
+        ofOwner(before, after.owner(), numbered);
+        ofBudget(budgetKbps, after.budget(), numbered);
         for (int slot = 0; slot < after.size(); slot++) {
             of(placeOf(after, slot), before, numbered);
         }
@@ -89,7 +100,7 @@ final class LedgerEvents {
 
     /** For a ledger that the site may have come to long ago. Only its owner is news, and its viewers are listed as they stand. */
     static void found(Ledger before, Ledger after, Consumer<PastEvent.Builder> events) {
-        ofSite(before, after.owner(), before.budget(), event -> events.accept(event.setVersion(after.version())));
+        ofOwner(before, after.owner(), event -> events.accept(event.setVersion(after.version())));
         stayedSince(after.version(), after, events);
     }
 
@@ -128,7 +139,7 @@ final class LedgerEvents {
         }
     }
 
-    private static void ofSite(Ledger before, Owner owner, Budget budget, Consumer<PastEvent.Builder> events) {
+    private static void ofOwner(Ledger before, Owner owner, Consumer<PastEvent.Builder> events) {
         if (owner.getEpoch() != before.owner().getEpoch()) {
             boolean other = !owner.getReplaced().isEmpty();
             events.accept(PastEvent.newBuilder()
@@ -136,11 +147,14 @@ final class LedgerEvents {
                     .setDetail(nameOn(owner.getCertificate())
                             + (other ? ", in place of " + nameOn(owner.getReplaced()) : "")));
         }
-        if (Budgets.effectiveKbps(budget) != before.budgetKbps()) {
+    }
+
+    private static void ofBudget(long fromKbps, Budget budget, Consumer<PastEvent.Builder> events) {
+        if (Budgets.effectiveKbps(budget) != fromKbps) {
             events.accept(PastEvent.newBuilder()
                     .setKind(PastEvent.Kind.BUDGET)
                     .setKbps(Budgets.effectiveKbps(budget))
-                    .setFromKbps(before.budgetKbps())
+                    .setFromKbps(fromKbps)
                     .setDetail(BudgetSource.of(budget).words()));
         }
     }

@@ -16,6 +16,7 @@ import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.controller.operator.ShardView;
 import tv.tiercast.controller.operator.SiteView;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.protocol.chain.EndedCut;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -61,12 +62,12 @@ final class ShardTap implements Chronicler {
     }
 
     @Override
-    public void onOpening(SiteSnapshot opening, boolean afterLoss, long loggedWallMs) {
+    public void onOpening(SiteSnapshot opening, EndedCut endedCut, boolean afterLoss, long loggedWallMs) {
         int site = opening.getSite();
         boolean followed = versions.get(site) != NOT_FOLLOWED
                 && offer(
-                        1 + opening.getViewerCount(),
-                        at(site, follower -> follower.onOpening(opening, afterLoss, loggedWallMs)));
+                        1 + opening.getViewerCount() + endedCut.getPlacesCount(),
+                        at(site, follower -> follower.onOpening(opening, endedCut, afterLoss, loggedWallMs)));
         versions.set(site, followed ? opening.getVersion() : NOT_FOLLOWED);
     }
 

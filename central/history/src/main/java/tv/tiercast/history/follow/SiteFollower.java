@@ -4,9 +4,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import tv.tiercast.core.chain.EndedCuts;
 import tv.tiercast.core.ledger.Epochs;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.history.row.PastEvent;
+import tv.tiercast.protocol.chain.EndedCut;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteSnapshot;
@@ -51,13 +53,13 @@ final class SiteFollower {
         rollCallVersion = Long.MAX_VALUE;
     }
 
-    void onOpening(SiteSnapshot opening, boolean afterLoss, long loggedMs) {
+    void onOpening(SiteSnapshot opening, EndedCut endedCut, boolean afterLoss, long loggedMs) {
         Ledger opened = Ledger.fromSnapshot(opening);
         lastRecordMs = loggedMs;
         if (afterLoss && Epochs.count(opened.owner().getEpoch()) > 1) {
             LedgerEvents.found(ledger, opened, dated(loggedMs, loggedMs));
         } else {
-            LedgerEvents.between(ledger, opened, dated(loggedMs, loggedMs));
+            LedgerEvents.between(ledger, EndedCuts.over(ledger, endedCut), opened, dated(loggedMs, loggedMs));
         }
         ledger = opened;
         rollCallVersion = Long.MAX_VALUE; // everyone has a new number, moved or not
