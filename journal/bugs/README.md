@@ -222,6 +222,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [lost-fallback-number-reused](lost-fallback-number-reused.md): A record reused the number of a lost fallback.
 - [lost-items-are-left-out-in-silence](lost-items-are-left-out-in-silence.md): Lost channels and devices are left out without a word.
 - [lost-refusals-show-no-gap](lost-refusals-show-no-gap.md): Refusals that a cut-off site could not keep showed no gap.
+- [lowered-beside-an-open-group-after-an-outage](lowered-beside-an-open-group-after-an-outage.md): One seed lowered a viewer that could have had a higher group.
 - [lowered-for-an-equal](lowered-for-an-equal.md): A viewer was lowered to raise its equal.
 - [lowered-share-commits-for-ever](lowered-share-commits-for-ever.md): A lowered share committed records for ever.
 - [m3u-entry-dropped-unnamed](m3u-entry-dropped-unnamed.md): An M3U entry without an address was dropped unnamed.
