@@ -390,6 +390,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [restart-gives-a-watching-boxs-row-away](restart-gives-a-watching-boxs-row-away.md): After a restart of the site's machine, a box that had changed channel took the row of one that still watched.
 - [restart-reseats-a-box](restart-reseats-a-box.md): A restart put a box in another row, and at a cut-off site on the slate.
 - [restarted-forwarder-ignores-its-uplink](restarted-forwarder-ignores-its-uplink.md): A restarted forwarder ignored its uplink for 10 s.
+- [restarted-owner-drops-hold-downs](restarted-owner-drops-hold-downs.md): Hold-downs were lost when the owner and the forwarder restarted together.
 - [restarted-switch-keeps-old-groups](restarted-switch-keeps-old-groups.md): A cut during a restart of the switch left the old groups on the uplink.
 - [restless-link-is-never-fitted](restless-link-is-never-fitted.md): Under a restless link a site was never fitted, or never opened.
 - [restless-reading-throttles-a-large-site](restless-reading-throttles-a-large-site.md): A restless reading held up the requests of a large site.

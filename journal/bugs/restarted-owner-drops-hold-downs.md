@@ -1,10 +1,18 @@
-# When the owner and the forwarder restart together, all hold-downs are lost, though the standby never stopped
+# Hold-downs were lost when the owner and the forwarder restarted together
 
-**Found by** the tester `witness`, a model, as witness-8. This is its report. **The bug is open, and CI has no test of it.** Its script is in `journal/unlanded/witness`.
+**Found by** the tester `witness`, a model, as witness-8.
 
-- **Harm:** other (minor): viewers are raised into a tier that has just failed.
-- **Promise:** standby.md, "The new owner inherits the table, hold-downs and viewers' addresses", lost only "if all of a site's agents are down at once"; damping.md, 200 s after loss.
-- **Takes:** one machine's two processes are killed, and are back within about 3 s.
-- **Seen:** 12 of 12 viewers were raised 9 s into a hold-down of 200 s.
-- **Cause (by reading):** with the forwarder down, the standby needs 3 to 5 s. The restarted agent claims as soon as the forwarder is back, and can win (`OwnershipClaimer.everyMs`). Only owners brief (`Briefings.advance`), so the standby's copy is never handed on.
-- **Script:** `restarted-owner-drops-hold-downs.py` (control: the owner starts after the takeover).
+**How it showed.** Both were killed and were back within 3 s, while the standby ran on. All 12 viewers were raised 9 s into a hold-down of 200 s.
+
+**Causes.** There were two.
+
+1. The restarted agent can win its site back ahead of the standby. Only owners briefed, so the standby's copy was never handed on.
+2. A standby dropped a brief's hold-downs unless it had the same number for the viewer, taking any other for a later move. But an opening renumbers every viewer, and a new owner briefs while it opens. An agent that started then never got them, and lost them at its next takeover. The tester's script showed this once the first cause was mended.
+
+**Fix.** Whichever side knows of a move down gives it to the side that knows of none. A standby answers such a brief with `lost_holds`, and takes such a brief whatever its number. Making the restarted agent wait for the standby would have slowed every such recovery by seconds.
+
+**Tests.** `StandbyTest.aHoldDownOutlastsARestartOfTheOwnerThatWinsItsSiteBack` and `ViewerBriefsTest`, each seen failing without its half. On real processes, the tester's script failed twice with the first half alone, and passed twice with both. The restarted owner won the race only in one of the former runs, and the hold-downs held in that round.
+
+**Cost.** About 30 bytes for each viewer that has been lowered, once after such a restart.
+
+**What is left,** by reading. The owner does not wait for the standby, so one that cannot reach the forwarder hands nothing back in time. A new standby that is briefed before it has any table, as at an empty disk, keeps only the short hold-down.

@@ -275,6 +275,11 @@ public final class LinkFilter extends LossWindow {
         };
     }
 
+    /** Whether what {@link #saveHolds} gave has a move down in it. */
+    public static boolean holdsDown(long[] saved) {
+        return saved.length == SAVED_LENGTH && saved[0] >= 0;
+    }
+
     /** Ignores an array that this version's {@link #saveHolds} did not fill. */
     public void restoreHolds(long[] saved, long nowMs) {
         if (saved.length != SAVED_LENGTH) {

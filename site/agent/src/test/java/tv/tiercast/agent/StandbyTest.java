@@ -403,6 +403,23 @@ class StandbyTest {
     }
 
     @Test
+    void aHoldDownOutlastsARestartOfTheOwnerThatWinsItsSiteBack() {
+        rig.run(2_500);
+        rig.narrowLine(viewer, 800);
+        rig.run(300);
+        rig.agent.kill();
+        rig.forwarder.kill();
+        rig.forwarder.restart();
+        rig.agent.restart();
+        rig.run(7_000);
+        assertThat(rig.controllers.ledger.owner().getViewerAddress()).isEqualTo(AgentRig.AGENT.toString());
+        assertThat(LinkState.ceilingKbps(rig.controllers.measurements.link(1))).isEqualTo(800);
+
+        rig.run(30_000);
+        assertThat(LinkState.ceilingKbps(rig.controllers.measurements.link(1))).isGreaterThan(800);
+    }
+
+    @Test
     void aPlaceThatAStartingAgentFindsIsNoTryThatCouldFail() {
         rig.controllers.declare(1_500);
         rig.run(1_000);

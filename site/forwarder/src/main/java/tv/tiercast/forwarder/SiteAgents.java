@@ -137,7 +137,7 @@ final class SiteAgents {
     }
 
     void brief(Link from, Briefing briefing) {
-        tellOthers(from, event().setBriefing(briefing), false);
+        tellOthers(from, event().setBriefing(briefing), briefing.getLostHoldsCount() > 0);
     }
 
     /** Unless it is urgent, they have no use for it until the roster changes, which sends it first. */

@@ -83,6 +83,7 @@ final class Briefings {
         if (owned) {
             briefing.getHeardList().forEach(viewers::onHeardByStandby);
             briefing.getUnmetList().forEach(viewer -> audience.onUnmetByStandby(viewer, nowMs));
+            briefing.getLostHoldsList().forEach(brief -> viewers.onHoldsHandedBack(brief, nowMs));
         } else if (briefing.getListeners() != 0) {
             takeOwners(briefing, nowMs);
         }
@@ -91,6 +92,10 @@ final class Briefings {
     private void takeOwners(Briefing briefing, long nowMs) {
         viewers.followCount(briefing.getCountedMs());
         briefing.getViewersList().forEach(brief -> viewers.take(brief, nowMs));
+        List<ViewerBrief> lostHolds = viewers.takeLostHolds();
+        if (!lostHolds.isEmpty()) {
+            send(Briefing.newBuilder().addAllLostHolds(lostHolds));
+        }
         List<Long> unmet = viewers.takeUnmet(nowMs);
         if (!unmet.isEmpty()) {
             send(Briefing.newBuilder().addAllUnmet(unmet));

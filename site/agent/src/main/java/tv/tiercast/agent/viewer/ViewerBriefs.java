@@ -41,6 +41,7 @@ public final class ViewerBriefs {
 
     private int countedMs;
     private List<Long> heard = new ArrayList<>(0);
+    private List<ViewerBrief> lostHolds = new ArrayList<>(0);
     private boolean listenedTo;
     private int leftOfRound;
     private long seekUnmetMs = Long.MAX_VALUE;
@@ -162,6 +163,24 @@ public final class ViewerBriefs {
         }
     }
 
+    /** For a standby: the hold-downs that the briefs since the last call lacked, as those of a restarted owner do. */
+    public List<ViewerBrief> takeLostHolds() {
+        if (lostHolds.isEmpty()) {
+            return List.of();
+        }
+        List<ViewerBrief> taken = lostHolds;
+        lostHolds = new ArrayList<>(0);
+        return taken;
+    }
+
+    /** For the owner. A move down that it has seen itself is the later one. */
+    public void onHoldsHandedBack(ViewerBrief brief, long nowMs) {
+        Session session = sessions.find(brief.getViewer());
+        if (session != null && !LinkFilter.holdsDown(session.filter().saveHolds(nowMs))) {
+            session.filter().restoreHolds(Longs.toArray(brief.getHoldsList()), nowMs);
+        }
+    }
+
     /** For a standby. */
     public void take(ViewerBrief brief, long nowMs) {
         if (sessions.isFullFor(brief.getViewer())) {
@@ -180,9 +199,17 @@ public final class ViewerBriefs {
         } else {
             lapsing.remove(session);
         }
-        // Otherwise a move has overtaken the brief, and the filter has already seen that.
-        if (session.number() == brief.getNumber()) {
-            session.filter().restoreHolds(Longs.toArray(brief.getHoldsList()), nowMs);
+        long[] owners = Longs.toArray(brief.getHoldsList());
+        long[] own = session.filter().saveHolds(nowMs);
+        if (LinkFilter.holdsDown(own) && !LinkFilter.holdsDown(owners)) {
+            lostHolds.add(ViewerBrief.newBuilder()
+                    .setViewer(session.viewer)
+                    .addAllHolds(Longs.asList(own))
+                    .build());
+        } else if (session.number() == brief.getNumber()
+                || (LinkFilter.holdsDown(owners) && !LinkFilter.holdsDown(own))) {
+            // Another number may be a later move's, which the filter has seen, or only an opening's.
+            session.filter().restoreHolds(owners, nowMs);
         }
         if (brief.hasContact()
                 && (session.checkInClockId == 0 || !brief.getContact().getSecondHand())) {
