@@ -73,8 +73,14 @@ Reports are dated earlier by that sum. Past half a second the viewer is asked fo
 
 A raise that a slow disk delivers late was in the same list, but is no wrong answer. It was accepted in time, and once it is on the disk a restart would deliver it too. Its test now shows that the viewer hears of it only with its delivery.
 
-## Ticks: built, and taken out for lack of testing
+## Ticks
 
-The commit "Date each report by a round trip" has it. A report bears `not_before_ms`: a time that the agent told its viewer, plus 12/13 of what the viewer has counted since. The agent answers with a Tick when that is 300 ms behind, which on a quick path is every fourth report. An older client is dated from its reading in the same way, and takes a new one every 10 s. The guesses from lateness are deleted.
+They end the second and third of the bugs that are listed as open above. A report bears `not_before_ms`: a time that the agent told its viewer, plus 12/13 of what the viewer has counted since. The agent answers with a Tick when that is 300 ms behind, which on a quick path is every fourth report. An older client is dated from its reading in the same way, and takes a new one every 10 s. The guesses from lateness are deleted.
 
-Both expected failures then ceased to show: the clock that gains as its path slows, and the viewer whose reports take 3 s. Two tests in `ClocksTest` still expected Hellos that are no longer needed, and one in `ViewerSessionTest` failed on a report's fields. No simulation and no load was run with it, and it adds a datagram for every four reports, so it was reverted. Nothing has shown it wrong.
+An earlier try was reverted for lack of testing. Three tests were red with it. One compared a report's fields. The other two demanded a Hello that only an older client still needs, and now demand it of one, and demand of a client with Ticks that it is measured without.
+
+**Tests.** `ClocksTest.aClockThatGainsAsItsPathSlowsHidesNoAge` and `aViewerWhoseReportsTakeThreeSecondsStaysMeasured` were seen to fail without Ticks, and `ClockSyncTest.soTheyAreIfTheDelayGrowsWithTheLead` was an expected failure. The test rig's players count Ticks apart from other datagrams. Its scripted controllers now ignore link states that an old connection delivers after newer ones, which the new random draws had brought out.
+
+**Cost.** The agent sends a datagram for about every fourth report, and for every report that takes over 300 ms. A lane that is behind sends one for every thirteenth. A report is a few bytes longer, and is dated up to 0.4 s early. An older client says Hello every 10 s, and a request that crosses that Hello takes another round trip. If its reports take over 2 s, it is still measured only at times. That is the price of the bound, since it offers no other round trip.
+
+**Not covered.** A web player's `measured_ms` is its own statement, as before.

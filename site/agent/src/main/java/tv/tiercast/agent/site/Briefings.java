@@ -55,6 +55,7 @@ final class Briefings {
                     .addAllViewers(briefs)
                     .setCountedMs(viewers.takeCountedMs())
                     .setListeners(listeners)
+                    .setSavedUs(forwarder.timeUs(nowMs))
                     .setMore(viewers.isInRound()));
         }
     }
