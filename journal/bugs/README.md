@@ -143,7 +143,6 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [founders-old-disk-splits-cluster](founders-old-disk-splits-cluster.md): A founder's old disk made a second cluster.
 - [founding-file-is-refused-by-the-last-release](founding-file-is-refused-by-the-last-release.md): The last release refused a new key folder.
 - [full-line-overfills-at-takeover](full-line-overfills-at-takeover.md): Joins that reached a new owner before its opening passed a line's limit.
-- [full-line-overfills-at-a-takeover](full-line-overfills-at-a-takeover.md): Joins that reach a new owner before its opening pass a full line.
 - [full-site-calls-new-joins-too-old](full-site-calls-new-joins-too-old.md): A full site called new joins `TOO_OLD`.
 - [full-site-keeps-reading](full-site-keeps-reading.md): At a full site, a link reading could not be withdrawn.
 - [full-site-stays-on-a-dead-tier](full-site-stays-on-a-dead-tier.md): A full site left its viewers on a dead tier for a minute.

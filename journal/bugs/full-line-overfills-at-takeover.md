@@ -9,3 +9,5 @@
 **Fix.** Once it has entered the members in their lines, the new owner judges the waiting requests again, in their order. Judging each as it starts would not do, since a survey in between enters all that wait. The fix costs nothing.
 
 **Test.** `CrowdedLineTest.soIsOneThatAsksANewAgentBeforeThatHasOpenedTheSite`, which was seen to fail without the fix.
+
+**A second fix** was made at the same time, and taken out again. It counted a line's members and the requests under way just before each join was planned. Its test stays, as `joinsThatReachANewOwnerBeforeItsOpeningFindTheLineFull`.

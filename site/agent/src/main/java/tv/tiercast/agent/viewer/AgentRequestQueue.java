@@ -40,7 +40,6 @@ final class AgentRequestQueue {
     private final AddressGuard addresses;
     private final PortGuard ports;
     private final PackageGuard packages;
-    private final PortLines lines;
     private final LongSupplier sleptUntilMs;
     private final WaitingRequests waiting = new WaitingRequests();
     private final Long2ObjectLinkedOpenHashMap<PendingRequest> underWay = new Long2ObjectLinkedOpenHashMap<>(0);
@@ -62,11 +61,9 @@ final class AgentRequestQueue {
             AddressGuard addresses,
             PortGuard ports,
             PackageGuard packages,
-            PortLines lines,
             LongSupplier sleptUntilMs) {
         this.sleptUntilMs = sleptUntilMs;
         this.packages = packages;
-        this.lines = lines;
         this.announcer = announcer;
         this.site = site;
         this.addresses = addresses;
@@ -337,8 +334,6 @@ final class AgentRequestQueue {
             settle(ask, ask.refused(Reason.NO_PORT), nowMs);
         } else if (open && !ask.isOurs() && packages.refuses(ask)) {
             settle(ask, ask.refused(Reason.NOT_ENTITLED), nowMs);
-        } else if (ready && !ask.isOurs() && !ask.isLeave() && !lines.hasPlaceFor(ask.session)) {
-            settle(ask, ask.refused(Reason.LINE_FULL), nowMs);
         } else if (ready && ask.wouldEndAnothersSession()) {
             settle(ask, ask.refused(Reason.SUPERSEDED), nowMs);
         } else if (ready && lastSeq < site.lastSeqAllowed() && !hasLostItsReportToASleep(ask, nowMs)) {

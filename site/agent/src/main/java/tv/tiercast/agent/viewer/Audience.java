@@ -46,7 +46,7 @@ public final class Audience {
         ports = new PortGuard(sessions);
         lines = new PortLines(ladders);
         queue = new AgentRequestQueue(
-                announcer, site, addresses, ports, new PackageGuard(ladders, ports), lines, lane.sleptUntilMs());
+                announcer, site, addresses, ports, new PackageGuard(ladders, ports), lane.sleptUntilMs());
         standbyAnnouncer = new StandbyAnnouncer(sessions, announcer, keyring, site, lane);
         briefs = new ViewerBriefs(id, sessions, lane);
         silence = new SilenceWatch(sessions, site.whereabouts(), keyring);

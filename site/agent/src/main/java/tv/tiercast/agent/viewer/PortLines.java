@@ -44,20 +44,6 @@ final class PortLines {
             this(port, ratedKbps, new ArrayList<>(2));
         }
 
-        int mostScreens() {
-            return ratedKbps == 0 ? MAX_SCREENS : MAX_SCREENS_WITH_RATE;
-        }
-
-        /** Whether those that are admitted, or are being planned, leave no place. */
-        boolean isTaken() {
-            return members.size() >= mostScreens()
-                    && members.stream()
-                                    .filter(member ->
-                                            member.session.isMember() || member.session.requests.underWay != null)
-                                    .count()
-                            >= mostScreens();
-        }
-
         boolean isLimited() {
             return members.size() > 1 || ratedKbps > 0;
         }
@@ -121,19 +107,10 @@ final class PortLines {
         List<Line> lines = linesOf(session);
         for (Line line : lines) {
             line.members.removeIf(member -> !takesRoom(member.session));
-            if (line.members.size() >= line.mostScreens() && !session.isMember() && !line.has(session)) {
+            boolean full = line.members.size() >= (line.ratedKbps == 0 ? MAX_SCREENS : MAX_SCREENS_WITH_RATE);
+            if (full && !session.isMember() && !line.has(session)) {
                 return false;
             }
-        }
-        lines.forEach(line -> line.enter(session));
-        return true;
-    }
-
-    /** The same just before its request is planned. An agent that had not opened the site when it came knew no line's screens. */
-    boolean hasPlaceFor(Session session) {
-        List<Line> lines = session.isMember() ? List.of() : linesOf(session);
-        if (lines.stream().anyMatch(Line::isTaken)) {
-            return false;
         }
         lines.forEach(line -> line.enter(session));
         return true;

@@ -13,7 +13,7 @@ import tv.tiercast.runtime.Allowance;
 /** The site is being opened, so no request can go. */
 class AgentRequestQueueTest implements Standing {
     private final AgentRequestQueue queue = new AgentRequestQueue(
-            new AssignmentAnnouncer(() -> {}, new Allowance(1, 0)), this, null, null, null, null, () -> 0);
+            new AssignmentAnnouncer(() -> {}, new Allowance(1, 0)), this, null, null, null, () -> 0);
     private Reason obstacle;
 
     @Test
