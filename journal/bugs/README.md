@@ -381,6 +381,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [report-blames-a-sound-link](report-blames-a-sound-link.md): The report blamed a cut of a link that had never changed.
 - [report-pass-reads-the-channel](report-pass-reads-the-channel.md): A pass from a log reads the channel and lowers the picture.
 - [report-takes-unreported-site-for-empty](report-takes-unreported-site-for-empty.md): After a restore, the report took an unreported site for empty and well.
+- [request-erases-hold-down](request-erases-hold-down.md): A request that is installed with a move down erases its hold-down.
 - [request-hears-nothing-in-a-burst](request-hears-nothing-in-a-burst.md): In a burst, requests heard nothing for seconds.
 - [request-shields-a-basic-screen](request-shields-a-basic-screen.md): A basic screen that waited for an answer had its critical mate lowered.
 - [request-that-fits-expires-an-audience](request-that-fits-expires-an-audience.md): A request that fitted ended an absent audience's sessions.

@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -31,6 +32,9 @@ final class Sessions {
 
     final SessionTable table = new SessionTable();
     final ExpiredViewers expired = new ExpiredViewers();
+
+    /** While an install is followed: the tiers to which viewers were lowered by moves that it hides. */
+    private final Long2IntOpenHashMap hiddenKbps = new Long2IntOpenHashMap(0);
 
     private final Long2ObjectLinkedOpenHashMap<Session> turnedAway = new Long2ObjectLinkedOpenHashMap<>(0);
     private final LongSet ended = new LongOpenHashSet(0);
@@ -239,6 +243,9 @@ final class Sessions {
 
     /** Brings sessions up to the ledger, which these records have changed. Only their net effect is announced. */
     void follow(Ledger ledger, List<SiteRecord> records, boolean whole, boolean fromDisk, long nowMs) {
+        if (records.size() > 1 && !fromDisk) {
+            records.forEach(record -> startHoldDowns(ledger, record, nowMs));
+        }
         for (SiteRecord record : records) {
             for (int slot = 0; record.hasCohorts() && slot < ledger.size(); slot++) {
                 if (ledger.number(slot) == record.getVersion()) {
@@ -269,6 +276,28 @@ final class Sessions {
                     PendingRequest asked = session.requests.underWay;
                     end(session, ledger.version(), asked == null ? Reason.LEFT : asked.end(), nowMs);
                 }
+            }
+        }
+        hiddenKbps.clear();
+    }
+
+    /** A move down for a viewer's link or line counts even if a later record of the same install hides it. */
+    private void startHoldDowns(Ledger ledger, SiteRecord record, long nowMs) {
+        for (Change change : record.getChangesList()) {
+            Reason reason = change.getReason();
+            if (reason != Reason.OWN_LINK && reason != Reason.LOSS && reason != Reason.SHARED_PORT) {
+                continue;
+            }
+            int slot = ledger.slotOf(change.getViewer());
+            Session session = find(change.getViewer());
+            if (slot != Ledger.NONE
+                    && ledger.number(slot) > record.getVersion()
+                    && session != null
+                    && session.number() < record.getVersion()
+                    && session.channel() == change.getChannel()
+                    && change.getKbps() < session.kbps()) {
+                session.filter().moved(session.kbps(), change.getKbps(), reason, nowMs);
+                hiddenKbps.put(session.viewer, change.getKbps());
             }
         }
     }
@@ -303,7 +332,8 @@ final class Sessions {
         onLeavingGroup.accept(session, nowMs);
         // Only a move from a tier of this channel that the viewer really had can be a try, or start a hold-down.
         boolean arrives = session.channel() != ledger.channel(slot);
-        int fromKbps = arrives || fromDisk ? ledger.kbps(slot) : session.kbps();
+        int heldKbps = hiddenKbps.getOrDefault(session.viewer, session.kbps());
+        int fromKbps = arrives || fromDisk ? ledger.kbps(slot) : heldKbps;
         if (arrives) {
             session.filter().changedChannel();
         }
