@@ -5,6 +5,7 @@ import static tv.tiercast.checker.Story.chainOfTwo;
 import static tv.tiercast.checker.Story.holds;
 import static tv.tiercast.protocol.ledger.Reason.BUDGET;
 import static tv.tiercast.protocol.ledger.Reason.OWN_LINK;
+import static tv.tiercast.protocol.ledger.Reason.PRIORITY;
 import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
 
 import java.util.List;
@@ -15,6 +16,17 @@ import tv.tiercast.checker.history.Fault;
 
 /** The snapshot with which an owner starts is a decision like any other. In each test the first story is allowed. */
 class JudgedOpeningsTest {
+    @Test
+    void oneMayLeaveAnUnmeasuredViewerWhereItIsThoughALoweringWasStored() {
+        for (int openedKbps : new int[] {1_500, 4_500}) {
+            Story story = Story.ofChain().at(1).joins(4, 2, 1_500).fallsSilent(4).waitsUntil(10);
+            story.commits(holds(4, 2, 400, PRIORITY)).stores().restartsForwarder("empty");
+
+            assertThat(story.reopensEmptyDisk(holds(4, 2, openedKbps, REQUESTED)).broken().contains("fresh"))
+                    .isEqualTo(openedKbps > 1_500);
+        }
+    }
+
     @Test
     void itNumbersEveryoneAnew() {
         assertThat(opens(chainOfTwo(), 4_500, 4_500).findings()).isEmpty();

@@ -61,6 +61,7 @@ final class FreshRule implements PromiseRule {
                 && to.kbps() <= move.settledKbps();
         boolean up = to.kbps() > move.from().kbps()
                 && !takenBack
+                && !staysAsDelivered(commit, move)
                 && !site.mayBeLowestTier(to, move.viewer().device());
         if (!up
                 && !(to.kbps() < commit.presentKbps(move)
@@ -81,6 +82,13 @@ final class FreshRule implements PromiseRule {
                         link.mostKbps(),
                         Math.min(move.heldKbps(), move.viewer().place().kbps()));
         return up && !carried ? "no report of the last 5 s shows more than " + link.mostKbps() + " kbit/s" : null;
+    }
+
+    /** An opening that starts from the place which the viewer still has raises nobody. */
+    private static boolean staysAsDelivered(Commit commit, Placement move) {
+        return commit.kind() == Commit.Kind.FALLBACK
+                && !move.from().isForLink()
+                && move.to().equals(move.viewer().place());
     }
 
     private boolean mayHaveLostCut(Commit commit) {
