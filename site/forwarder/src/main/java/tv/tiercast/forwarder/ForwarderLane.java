@@ -257,16 +257,7 @@ final class ForwarderLane {
             entries.add(entry(site, install));
             Runnable durability = durability(site);
             TableLog writtenTo = log;
-            boolean[] written = {false};
-            if (install.hasDeadlineUs()) {
-                loop.schedule((install.getDeadlineUs() - acceptedUs) / 1_000, MILLISECONDS, () -> {
-                    if (!written[0]) {
-                        writtenTo.onFailure(new java.io.IOException("a move has waited for the disk until its deadline"));
-                    }
-                });
-            }
             return () -> {
-                written[0] = true;
                 boolean saved = writtenTo.failure() == null;
                 site.inTurn(install, saved ? accepted : null, () -> {
                     if (site.refusesAfterAll(link, install, saved)) {
