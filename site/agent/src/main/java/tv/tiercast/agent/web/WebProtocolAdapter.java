@@ -326,10 +326,6 @@ final class WebProtocolAdapter {
         if (pace.isSeldom()) {
             visit.channel.eventLoop().execute(visit.visitor::onSeldomReports);
         }
-        if (call.hasUndatedReading() && call.wish() == null) {
-            tellUnmeasured(visit, "the report may be of any age;" + HOW_TO_DATE);
-            return Call.PING;
-        }
         // A tune's report must outlast its way to the planner.
         long mostMs = call.wish() == null ? LinkFilter.WINDOW_MS : LinkFilter.WINDOW_MS / 2;
         if (reading == null || !call.hasUndatedReading() || reading.ageNowMs() <= mostMs) {
