@@ -34,3 +34,10 @@ We later [did ignore them](bugs/late-report-at-a-proxy-lowers-its-player.md), si
 **Tests.** In `WebReportsTest`, `anUndatedReportThatMayHaveWaitedAtAProxyLowersButDoesNotRaise` replaces an expected failure whose proxy added no header, and `aTuneThatWasHeldUpIsPlacedWithinItsBandwidth` one that demanded the guess. `tools/rechecks/report-that-waited-at-a-proxy.py` uses the real proxy.
 
 The wait that no agent can see was for a while stated as a limit. Its script sent the same bytes at the same times as a prompt player, so only refusing every undated raise could have passed it. It breaks promise 5 all the same, so [a second reading](reading-the-switch-over.md) put the script and the known issue back.
+
+## Counting none: built and reverted
+
+The commit "Count no undated web report" answers every undated report with `unmeasured`. The expected failure, `WebReportsTest.norDoesOneFromAProxyThatAddsNoHeader`, then ceased to show. Six other cases of that class failed, all of prompt players with no fault, among them every CMCD player that sends no `clock`. Such a player is then never lowered on a failing link, and never raised after a cut.
+
+**Why nothing lies between.** Take a player that follows the manual of 0.5.0 or 0.6.0, and sends `{"bandwidth_kbps": 900}` as soon as it has measured. Take another that sends the same bytes at the same moments, but measured each 10 s earlier, and does not say so in `age_ms`. Both answer every ping and redirect alike, since the wait is over before the call begins. The agent's input is the same, so it moves both or neither. Moving both breaks the 5 s rule for the second, and moving neither stops the first from working as its manual says.
+So the bug can be ended only by breaking released players. It stays a known issue, since a later release may choose to do that.

@@ -84,3 +84,5 @@ An earlier try was reverted for lack of testing. Three tests were red with it. O
 **Cost.** The agent sends a datagram for about every fourth report, and for every report that takes over 300 ms. A lane that is behind sends one for every thirteenth. A report is a few bytes longer, and is dated up to 0.4 s early. An older client says Hello every 10 s, and a request that crosses that Hello takes another round trip. If its reports take over 2 s, it is still measured only at times. That is the price of the bound, since it offers no other round trip.
 
 **Not covered.** A web player's `measured_ms` is its own statement, as before.
+
+**The checker's error that the new random draws found.** In seed 9 of the mix `FALLBACK`, a lowering was stored but never delivered, and the forwarder lost its disk. The opening rightly left the viewer on the tier that it held. The checker takes such a lowering back in a commit of its own, and judged that as a raise without a report. It now judges no raise where the viewer stays on its delivered place, unless the lowering was for its link. `JudgedOpeningsTest.oneMayLeaveAnUnmeasuredViewerWhereItIsThoughALoweringWasStored` fails with the old checker, and shows that a higher tier is still found. This loosens a check, so it needs a second reader.

@@ -15,3 +15,5 @@
 | 702620 | [A ride outlasts its mate.](ride-outlasts-its-mate.md) |
 
 **703274**, on the mended build, blamed a `SHARED_PORT` move among three paced screens that lost nothing. Only a report of capacity can cause that, and these screens probed their line. The history recorded them as paced and left out what their probes had stated. It now has `probed_kbps`, and the checker holds such a line to a third of the least probe, which is the most headroom that the product may ask. `LineMatesTest.pacedScreensGiveWayOnlyIfAProbeHasFoundTheirLineNarrow` fails with the old checker, and shows that giving way is still found with no probe or an ample one. This too needs a second reader.
+
+**Fresh seeds.** That was the only failure in seeds 703100 to 704299, on a build with the fixes for the narrow home and for overfilled ports. The 5,000 that were wanted have not been played on the last build.

@@ -6,6 +6,6 @@
 
 **Fix.** The filter first hears of each hidden move down for the link or the line, and then of the rest of the way. The viewer is still told only the net effect.
 
-**Test.** `SessionsTest.aMoveDownForTheLinkStartsItsHoldDownThoughALaterRecordComesWithIt` fails without the fix, for a request and for a cut. The tester's script passes.
+**Test.** `SessionsTest.aMoveDownForTheLinkStartsItsHoldDownThoughALaterRecordComesWithIt` fails without the fix, for a request and for a cut. The tester's script could not get both records into one install on my crowded cores, so the fix was not seen on real processes.
 
 **Cost.** An install of several records is read once more. A move that only a snapshot holds still shows just its last reason.
