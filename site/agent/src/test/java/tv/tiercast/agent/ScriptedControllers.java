@@ -79,7 +79,6 @@ final class ScriptedControllers {
 
     private final List<SiteRecord> delivered = new ArrayList<>();
     private long questions;
-    private long answeredQuestion;
     Ledger ledger = new Ledger(SITE);
     EndedCut endedCut = EndedCut.getDefaultInstance();
     final Measurements measurements = new Measurements();
@@ -374,10 +373,8 @@ final class ScriptedControllers {
                     || summary.getEntryVersion() < network.getVersion();
             send(link, (behind ? standing() : ToSite.newBuilder()).setWantLinkStates(++questions));
         }
-        // An answer can come long after newer ones, on a connection that a partition had stalled.
-        if (message.getLinkStates().getId() > answeredQuestion) {
+        if (message.hasLinkStates()) {
             LinkStates states = message.getLinkStates();
-            answeredQuestion = states.getId();
             measurements.accept(
                     message.getClockId(),
                     Survey.newBuilder()

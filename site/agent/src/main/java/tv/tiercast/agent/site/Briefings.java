@@ -55,7 +55,6 @@ final class Briefings {
                     .addAllViewers(briefs)
                     .setCountedMs(viewers.takeCountedMs())
                     .setListeners(listeners)
-                    .setSavedUs(forwarder.timeUs(nowMs))
                     .setMore(viewers.isInRound()));
         }
     }
