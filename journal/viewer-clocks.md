@@ -76,7 +76,7 @@ A raise that a slow disk delivers late was in the same list, but is no wrong ans
 ## Ticks: built twice, and not in the product
 
 The later of the two commits "Date each report by a round trip" is whole, with its tests and its pages. It ends the second and third of the bugs that are listed as open above, and nothing has shown it wrong. It was reverted only because it could not be checked in time.
-The agent's tests passed with it, and so did `SimulationTest` on one base and about a dozen other classes of the lab. But its datagrams change the random draws of every simulated run, and that had brought out three unrelated faults: in a test rig, in the checker, and in a standby's trust in a late briefing. The last run of `SimulationTest` lost its log, the outside check did not finish on two cores, and no test with real processes or under load was completed. The rest of this section describes that commit.
+The agent's tests passed with it, and so did `SimulationTest` on one base and about a dozen other classes of the lab. But its datagrams change the random draws of every simulated run, and that had brought out three unrelated faults: in a test rig, in the checker, and in a standby's trust in a late briefing, which has since been deleted. The last run of `SimulationTest` lost its log, the outside check did not finish on two cores, and no test with real processes or under load was completed. The rest of this section describes that commit.
 
 A report bears `not_before_ms`: a time that the agent told its viewer, plus 12/13 of what the viewer has counted since. The agent answers with a Tick when that is 300 ms behind, which on a quick path is every fourth report. An older client is dated from its reading in the same way, and takes a new one every 10 s. The guesses from lateness are deleted.
 

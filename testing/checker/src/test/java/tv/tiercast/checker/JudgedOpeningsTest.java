@@ -19,10 +19,13 @@ class JudgedOpeningsTest {
     @Test
     void oneMayLeaveAnUnmeasuredViewerWhereItIsThoughALoweringWasStored() {
         for (int openedKbps : new int[] {1_500, 4_500}) {
-            Story story = Story.ofChain().at(1).joins(4, 2, 1_500).fallsSilent(4).waitsUntil(10);
+            Story story =
+                    Story.ofChain().at(1).joins(4, 2, 1_500).fallsSilent(4).waitsUntil(10);
             story.commits(holds(4, 2, 400, PRIORITY)).stores().restartsForwarder("empty");
 
-            assertThat(story.reopensEmptyDisk(holds(4, 2, openedKbps, REQUESTED)).broken().contains("fresh"))
+            assertThat(story.reopensEmptyDisk(holds(4, 2, openedKbps, REQUESTED))
+                            .broken()
+                            .contains("fresh"))
                     .isEqualTo(openedKbps > 1_500);
         }
     }

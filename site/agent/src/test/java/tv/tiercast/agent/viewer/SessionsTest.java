@@ -56,8 +56,12 @@ class SessionsTest {
     }
 
     private static SiteRecord placing(long version, int kbps, Reason reason) {
-        Change.Builder change =
-                Change.newBuilder().setViewer(1).setChannel(1).setKbps(kbps).setAddress(kbps).setReason(reason);
+        Change.Builder change = Change.newBuilder()
+                .setViewer(1)
+                .setChannel(1)
+                .setKbps(kbps)
+                .setAddress(kbps)
+                .setReason(reason);
         if (reason == Reason.REQUESTED) {
             change.setRequestKey(version).setPriority(Priority.BASIC).setDevice("tv");
         }
