@@ -269,3 +269,4 @@ Read these first. They shaped the product most.
 - [paced-links](paced-links.md): Paced links.
 - [cost-of-the-first-corrections](cost-of-the-first-corrections.md): What they cost a cut and a join.
 - [planting-restore-bugs](planting-restore-bugs.md): Planting bugs in the restore and the history.
+- [testers](testers/README.md): The last testers' own reports, with their leads.

@@ -4,6 +4,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 
 - [a-request-ends-the-doubt-about-loss](a-request-ends-the-doubt-about-loss.md): A request blames a viewer for loss that is in doubt.
 - [a-request-unshares-a-loss](a-request-unshares-a-loss.md): A neighbour's slow request made a shared loss count as the others' own.
+- [accepted-changes-test-races-an-expiry](accepted-changes-test-races-an-expiry.md): `AcceptedChangesTest` races a tier's expiry.
 - [add-takes-anothers-port](add-takes-anothers-port.md): `cluster add` took a port of another controller.
 - [address-text-ignored](address-text-ignored.md): A changed `address_text` was ignored with 200.
 - [admission-takes-a-waiting-viewers-room](admission-takes-a-waiting-viewers-room.md): An admission took a waiting viewer's room.
@@ -24,6 +25,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [basic-join-takes-a-critical-group](basic-join-takes-a-critical-group.md): A basic join cost a critical viewer its group.
 - [basic-viewers-marks-go-stale](basic-viewers-marks-go-stale.md): The report misjudged `basic` viewers.
 - [blind-second-monitor](blind-second-monitor.md): A blind monitor raised no alarm beside a healthy one.
+- [blind-standby-refuses](blind-standby-refuses.md): A standby that alone lacked the forwarder refused requests at a healthy site.
 - [box-keeps-its-old-row](box-keeps-its-old-row.md): A box kept its old priority if its row changed while the relay restarted.
 - [bridge-forgets-a-draining-groups-bursts](bridge-forgets-a-draining-groups-bursts.md): A bursty group's gap is forgotten while it drains.
 - [bridge-handoff-takes-the-new-tier-back](bridge-handoff-takes-the-new-tier-back.md): A handoff took the new tier back.
@@ -76,6 +78,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [console-misleads](console-misleads.md): The console called a pending budget "In force", and an alarm's link listed every site.
 - [console-pages-choke-a-large-site](console-pages-choke-a-large-site.md): Six open console pages choked a large site's control link.
 - [controller-unhealthy-after-two-lost-disks](controller-unhealthy-after-two-lost-disks.md): A controller once did not answer after two disks were lost.
+- [controllers-key-regains-access-by-luck](controllers-key-regains-access-by-luck.md): `access grant` with a controller's key fails at random.
 - [copied-key-folder-is-taken-for-a-node](copied-key-folder-is-taken-for-a-node.md): A copy of a node's keys was taken for a node.
 - [corrected-rate-enables-a-disabled-tier](corrected-rate-enables-a-disabled-tier.md): Correcting a tier's rate put it back in service, and ended its reserve.
 - [counters-come-before-the-table](counters-come-before-the-table.md): A restarted forwarder sent counters before its table.
@@ -106,7 +109,11 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [dual-stack-standby-loses-viewer](dual-stack-standby-loses-viewer.md): A standby wrote to an IPv4 viewer from its IPv6 socket.
 - [earlier-mend-disarms-number-skip](earlier-mend-disarms-number-skip.md): An earlier mend kept an owner from skipping a lost fallback's numbers.
 - [early-report-hides-an-outage](early-report-hides-an-outage.md): One report early in an outage let the audience expire.
+- [empty-disk-lets-joins-lapse](empty-disk-lets-joins-lapse.md): A forwarder on an empty disk lets the site's joins lapse.
+- [ended-dip-binds-beside-a-stopped-monitor](ended-dip-binds-beside-a-stopped-monitor.md): A dip that had ended went on binding beside a stopped monitor.
+- [ended-dip-is-carried-out-beside-a-stopped-monitor](ended-dip-is-carried-out-beside-a-stopped-monitor.md): A dip that had ended in a cut-off was carried out beside a stopped monitor.
 - [ended-sessions-ticket-sets-next-priority](ended-sessions-ticket-sets-next-priority.md): A ticket from an ended session sets the priority of the next.
+- [epochs-go-back-after-a-restore](epochs-go-back-after-a-restore.md): After a restore, running clients never found their site again.
 - [error-prints-terminal-escapes](error-prints-terminal-escapes.md): Errors printed a file's terminal escapes.
 - [errors-swallowed-on-threads](errors-swallowed-on-threads.md): A node that ran out of memory went on without a word.
 - [expired-certificate-clears-its-alarm](expired-certificate-clears-its-alarm.md): The `certificate` alarm went away when the certificate expired.
@@ -116,6 +123,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [export-to-full-disk-succeeds](export-to-full-disk-succeeds.md): Commands exited with 0 when their output could not be written.
 - [failed-sync-read-as-saved](failed-sync-read-as-saved.md): Bytes whose sync had failed were read back as saved.
 - [failed-trials-never-back-off](failed-trials-never-back-off.md): A seldom reporter's failed trials never back off.
+- [failing-disk-stops-the-forwarder](failing-disk-stops-the-forwarder.md): A forwarder did not start on a failing or read-only disk.
 - [fallback-lost](fallback-lost.md): A fallback that viewers have heard can be lost.
 - [fallback-reuses-a-lost-number](fallback-reuses-a-lost-number.md): A fallback reused the number of a lost one.
 - [fast-clock-dates-a-ticket](fast-clock-dates-a-ticket.md): A ticket dated by a fast clock outranked later ones.
@@ -125,6 +133,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [fenced-standbys-ledger-adopted](fenced-standbys-ledger-adopted.md): After a restore, an older ledger could be adopted for good.
 - [findings-of-fresh-seeds](findings-of-fresh-seeds.md): Rare findings of the simulation that were traced and left.
 - [findings-of-the-lines-mix](findings-of-the-lines-mix.md): What fresh seeds of the lines mix found.
+- [finished-removal-cannot-be-repeated](finished-removal-cannot-be-repeated.md): A finished `cluster remove` or `cluster replace` fails when it is repeated.
 - [firewall-reload-parks-viewers](firewall-reload-parks-viewers.md): Reloading a saved firewall parked viewers.
 - [first-move-after-a-restart-is-abrupt](first-move-after-a-restart-is-abrupt.md): The first move after a forwarder's restart does not wait for a key frame.
 - [first-slate-has-other-codecs](first-slate-has-other-codecs.md): A refused box stayed on the slate after its admission.
@@ -157,6 +166,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [heard-viewer-expires-after-restart](heard-viewer-expires-after-restart.md): A viewer loses its session 45 s after the agent heard it.
 - [heard-viewer-expires-beside-standby](heard-viewer-expires-beside-standby.md): A takeover ended a session 85 s after the owner had answered its player.
 - [history-keeps-a-full-disk](history-keeps-a-full-disk.md): On a full disk, the history never gave way to the log.
+- [history-lacks-a-standbys-cut](history-lacks-a-standbys-cut.md): A standby's cut that ended before the takeover was in no history.
 - [history-misses-a-file-without-a-gap](history-misses-a-file-without-a-gap.md): The history misses a file, and shows no gap.
 - [hls-example-leaves-its-tier](hls-example-leaves-its-tier.md): The hls example left its tier after one failed segment.
 - [hls-example-measures-the-pace](hls-example-measures-the-pace.md): The hls example took a low-latency stream's pace for its link.
@@ -169,6 +179,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [hung-disk-stops-moving-shard](hung-disk-stops-moving-shard.md): A leader with a hung disk stops its shards.
 - [hung-forwarder-disk-looks-healthy](hung-forwarder-disk-looks-healthy.md): A forwarder with a hung disk freezes its sites unseen.
 - [hung-relay-survives-a-forwarders-restart](hung-relay-survives-a-forwarders-restart.md): A hung relay was not ended if the forwarder restarted just then.
+- [inherited-reports-lower-a-mate](inherited-reports-lower-a-mate.md): A takeover just after a screen gave way lowered its mate.
 - [init-awaits-no-site](init-awaits-no-site.md): `init` in place of a restore awaits no site.
 - [init-drops-standing-orders](init-drops-standing-orders.md): `init` in place of a restore dropped disabled tiers and channels' rules.
 - [interrupted-add-cannot-be-repeated](interrupted-add-cannot-be-repeated.md): A repeated `cluster add` handed out half a key folder.
@@ -181,23 +192,25 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [join-commits-an-invalid-network](join-commits-an-invalid-network.md): A join commits a network that no operator could apply.
 - [join-rides-a-raise-that-is-not-made](join-rides-a-raise-that-is-not-made.md): A join rode a mate's raise that was never made.
 - [labs-box-begins-on-another-codec](labs-box-begins-on-another-codec.md): The lab's box showed nothing after a slow start.
+- [lagging-controller-doubts-a-site-for-good](lagging-controller-doubts-a-site-for-good.md): A controller that lagged over a change of keys refuses healthy sites for good.
 - [lapsed-socket-hears-later-sessions](lapsed-socket-hears-later-sessions.md): A socket whose ticket has ended is told all that its viewer watches.
+- [large-agent-meets-its-own-port](large-agent-meets-its-own-port.md): A large agent cannot start if its JVM's options open a port.
 - [large-agent-on-the-default-heap](large-agent-on-the-default-heap.md): An agent with many sites and the default heap stalls.
-- [new-number-is-never-told](new-number-is-never-told.md): A viewer is not told its new number after a takeover.
-- [late-call-takes-a-phones-stream](late-call-takes-a-phones-stream.md): A call that a phone had given up came late, and replaced its newer stream.
-- [nine-controllers-trial-starved-its-sites](nine-controllers-trial-starved-its-sites.md): The trial of nine controllers starved its own sites.
 - [large-backup-cannot-be-restored](large-backup-cannot-be-restored.md): A large backup could not be restored.
 - [large-lane-unmeasured-after-takeover](large-lane-unmeasured-after-takeover.md): A large lane's viewers go unmeasured after a takeover.
 - [large-ports-table-hangs-the-forwarder](large-ports-table-hangs-the-forwarder.md): An operator's whole export hung the forwarder while relays ran.
 - [large-site-on-a-thin-link-never-opens](large-site-on-a-thin-link-never-opens.md): A large site on a thin link never opened.
+- [late-call-takes-a-phones-stream](late-call-takes-a-phones-stream.md): A call that a phone had given up came late, and replaced its newer stream.
 - [late-controller-blinds-the-plan](late-controller-blinds-the-plan.md): A controller that got later blinded the plan.
 - [late-copy-through-a-restore](late-copy-through-a-restore.md): After a restore, a late copy of a numbered call undid a newer one.
 - [late-disk-loses-history](late-disk-loses-history.md): A history disk that was mounted late lost files.
+- [late-head-end-damages-pictures](late-head-end-damages-pictures.md): The lab's head-end damages pictures after a stall.
 - [late-override-undoes-a-newer-one](late-override-undoes-a-newer-one.md): A late copy of the command's override undid a newer one.
 - [late-refusals-shut-nobody-out](late-refusals-shut-nobody-out.md): The report left out viewers that a cut-off had shut out.
 - [late-report-at-a-proxy-lowers-its-player](late-report-at-a-proxy-lowers-its-player.md): A report that had waited at a proxy lowered its player.
 - [late-reporter-never-lowered](late-reporter-never-lowered.md): A viewer whose reports were 1.2 s late stopped being measured.
 - [late-site-removes-a-watched-channel](late-site-removes-a-watched-channel.md): A late site's hand-back removes a confirmed, watched channel.
+- [late-web-call-undoes-a-newer-one](late-web-call-undoes-a-newer-one.md): A web call that TCP delivers late undoes a newer request.
 - [late-web-report-raises](late-web-report-raises.md): An undated web report raised a viewer, however late it came.
 - [later-restore-revokes-kept-token](later-restore-revokes-kept-token.md): A token that one restore kept was revoked by the next.
 - [leader-dies-during-move](leader-dies-during-move.md): A shard that loses its leader while it is moved.
@@ -250,13 +263,16 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [new-agent-prolongs-a-claim](new-agent-prolongs-a-claim.md): A change of agent prolongs a silent viewer's claim.
 - [new-key-ticket-is-not-genuine](new-key-ticket-is-not-genuine.md): A cut-off agent called a ticket under a new key not genuine.
 - [new-keys-ticket-is-called-forged](new-keys-ticket-is-called-forged.md): The relay called a ticket forged whose key its site had not heard of.
+- [new-number-is-never-told](new-number-is-never-told.md): A viewer is not told its new number after a takeover.
 - [new-port-is-unguarded](new-port-is-unguarded.md): A new port is unguarded until the next survey.
+- [nine-controllers-trial-starved-its-sites](nine-controllers-trial-starved-its-sites.md): The trial of nine controllers starved its own sites.
 - [no-cut-after-a-forwarders-restart](no-cut-after-a-forwarders-restart.md): A site with two running agents could not cut after its forwarder's restart.
 - [nobody-stands-in](nobody-stands-in.md): Nobody stood in when the forwarder died just before the owner.
 - [null-passes-for-a-port](null-passes-for-a-port.md): An export's `NULL` passed for a port.
 - [odd-address-kills-every-controller](odd-address-kills-every-controller.md): An odd address stopped the controllers for good.
 - [offloaded-bridge-goes-unnoticed](offloaded-bridge-goes-unnoticed.md): An offloaded bridge was not detected.
 - [old-agent-counts-as-the-report](old-agent-counts-as-the-report.md): A moved site's old agent counted as the site's report.
+- [old-agent-keeps-a-restored-site-shut](old-agent-keeps-a-restored-site-shut.md): A moved site's old agent kept the new one from opening it after a restore.
 - [old-disk-drops-stopped-monitors-reading](old-disk-drops-stopped-monitors-reading.md): An old forwarder disk ended a stopped monitor's reading.
 - [old-disk-ended-reading](old-disk-ended-reading.md): An old forwarder disk brought back an ended link reading.
 - [old-disk-forgets-retired-key](old-disk-forgets-retired-key.md): An old forwarder's disk shuts out a viewer under a retired key, which then misses its move; an empty disk does not.
@@ -266,7 +282,6 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [old-disk-revokes-new-token](old-disk-revokes-new-token.md): A token that was granted on an old disk was revoked when a site returned.
 - [old-forwarder-disk-overspends](old-forwarder-disk-overspends.md): A forwarder with an old disk delivers above a budget that is in force.
 - [old-reports-raise-a-lossy-viewer](old-reports-raise-a-lossy-viewer.md): Neighbours' old reports raise a lossy viewer.
-- [old-agent-keeps-a-restored-site-shut](old-agent-keeps-a-restored-site-shut.md): A moved site's old agent kept the new one from opening it after a restore.
 - [old-rotation-voids-hand-back](old-rotation-voids-hand-back.md): Sites were not believed if 0.4.0 had retired the backup's ticket key.
 - [old-rules-darken-a-moved-line](old-rules-darken-a-moved-line.md): A stopped forwarder's rules darkened a line that had moved to another bridge.
 - [old-tune-decides-the-tier](old-tune-decides-the-tier.md): A tune that was 12 s old decided the tier.
@@ -286,6 +301,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [outdated-copy-delivers-a-refused-join](outdated-copy-delivers-a-refused-join.md): An old copy of the table brought a refused join back.
 - [overload-refuses-critical-for-basic](overload-refuses-critical-for-basic.md): Under overload, critical joins were refused while basic viewers were served.
 - [override-asked-for-ever](override-asked-for-ever.md): An override on a removed channel was asked for every 2 s.
+- [overtaken-request-is-repeated-for-ever](overtaken-request-is-repeated-for-ever.md): A client waits for ever for a request that another player has overtaken.
 - [overtaken-rtp-counts-as-lost](overtaken-rtp-counts-as-lost.md): An RTP datagram that was overtaken counted as lost.
 - [own-loss-under-the-peak-strands-viewers](own-loss-under-the-peak-strands-viewers.md): Own loss just above a shared one strands viewers on the lowest tier.
 - [own-overflow-under-the-peak-is-never-lowered](own-overflow-under-the-peak-is-never-lowered.md): An overflow that a quarter of the viewers have is never lowered.
@@ -319,6 +335,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [proxy-keeps-aborted-waits](proxy-keeps-aborted-waits.md): The proxy kept a wait open that its player had given up.
 - [python-example-dies-offline](python-example-dies-offline.md): The Python example died when its box had no address.
 - [python-example-looks-up-too-late](python-example-looks-up-too-late.md): The Python example looked a silent agent up only every 20 s.
+- [python-example-misses-takeover-on-ipv6](python-example-misses-takeover-on-ipv6.md): Over IPv6, the Python example does not follow a takeover.
 - [python-example-stalls-without-name-server](python-example-stalls-without-name-server.md): The Python example stood still while the name server was silent.
 - [raced-copy](raced-copy.md): A raced copy of a datagram drew a viewer's assignments away.
 - [radio-with-a-still-is-silenced](radio-with-a-still-is-silenced.md): Radio with a still picture was silent half of the time.
@@ -345,6 +362,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [refused-withdrawal-takes-effect](refused-withdrawal-takes-effect.md): A refused withdrawal took effect.
 - [refused-zap-at-cut-off-site-ends-session](refused-zap-at-cut-off-site-ends-session.md): A relay's leave waited out a cut-off, and then ended a session that was playing again.
 - [region-cut-misses-sites](region-cut-misses-sites.md): A region's cut missed sites whose region differed in punctuation.
+- [rejoin-skips-relayed-groups](rejoin-skips-relayed-groups.md): Boxes and phones go dark in a forwarder's long outage.
 - [relay-before-agent-leaves-a-ghost](relay-before-agent-leaves-a-ghost.md): A relay that started long before its agent left a session that nobody used.
 - [relay-blames-the-line-for-its-own-faults](relay-blames-the-line-for-its-own-faults.md): The relay took its machine's faults for the line's loss, and missed the real loss.
 - [relay-does-not-follow-its-site](relay-does-not-follow-its-site.md): A relay lost its site after a takeover or a move.
@@ -361,6 +379,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [remove-leaves-two-controllers](remove-leaves-two-controllers.md): `cluster remove` could leave two controllers.
 - [removed-controllers-number-given-again](removed-controllers-number-given-again.md): A removed controller's number was given again.
 - [removed-device-wedges-fallen-site](removed-device-wedges-fallen-site.md): Removing a device wedged a site that had fallen back.
+- [removed-site-is-awaited-for-good](removed-site-is-awaited-for-good.md): A site that was removed while unreported is awaited after every later restore.
 - [removed-sites-overrides-take-room](removed-sites-overrides-take-room.md): The overrides of a removed site took room for good.
 - [renamed-region-ends-its-rules](renamed-region-ends-its-rules.md): Renaming a region ended its rules.
 - [renewal-by-pass-is-ignored](renewal-by-pass-is-ignored.md): A renewal that only its pass showed left the old ticket in charge.
@@ -458,6 +477,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [run-passes-though-nobody-is-raised](run-passes-though-nobody-is-raised.md): The checker passed a run in which half of the viewers were never raised.
 - [safe-to-restart-on-old-news](safe-to-restart-on-old-news.md): The API called a restart safe on news that was 3 s old.
 - [sampled-preview-parks-viewer](sampled-preview-parks-viewer.md): `config apply` parked viewers at sites that its preview had not looked at.
+- [saved-reading-is-replaced-by-an-older](saved-reading-is-replaced-by-an-older.md): Orderly restarts replaced a saved reading by an older one.
 - [saved-rules-darken-newer-ports](saved-rules-darken-newer-ports.md): Loading a saved ruleset darkened every port that was added since.
 - [screens-past-32-escape-their-line](screens-past-32-escape-their-line.md): Screens past the 32nd escaped their line.
 - [seal-doubles-a-commit](seal-doubles-a-commit.md): A commit took an extra sync wherever a log file ended.
@@ -516,6 +536,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [stale-standby-loses-link-reading](stale-standby-loses-link-reading.md): A standby's outdated link reading replaced the stored one.
 - [stale-standby-overspends](stale-standby-overspends.md): A standby put a table from before a cut on an empty forwarder.
 - [stale-standby-revives-withdrawn-reading](stale-standby-revives-withdrawn-reading.md): A stale standby handed back a withdrawn reading.
+- [stall-in-the-first-leave-overfills](stall-in-the-first-leave-overfills.md): A stream that stalls during the first leave overfills the uplink.
 - [stalled-lane-complains-too-soon](stalled-lane-complains-too-soon.md): A lane that had stalled could blame its controllers before it had read its sockets.
 - [stalling-standby-leaves-an-unheard-owner](stalling-standby-leaves-an-unheard-owner.md): A standby whose links kept stalling never replaced an unheard owner.
 - [stand-in-names-no-standby](stand-in-names-no-standby.md): A stand-in named no standby.
@@ -579,6 +600,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [unplanned-requests-are-never-refused](unplanned-requests-are-never-refused.md): A request that waited seconds to be planned was not refused.
 - [unplayable-for-max-groups](unplayable-for-max-groups.md): A playable channel was refused as `UNPLAYABLE`.
 - [unreported-join-takes-a-mates-room](unreported-join-takes-a-mates-room.md): A join without a report took a critical mate's room.
+- [unreported-site-is-answered-as-empty](unreported-site-is-answered-as-empty.md): `why` and `whatif` answer for an unreported site as if it were empty.
 - [unsaved-cut-is-delivered](unsaved-cut-is-delivered.md): An early cut that could not be saved was delivered, and nobody was told.
 - [unsaved-forwarder-called-safe](unsaved-forwarder-called-safe.md): A forwarder that could not save was called safe to restart.
 - [unsettled-join-is-never-called-off](unsettled-join-is-never-called-off.md): The example viewers left an unsettled join behind.
@@ -605,6 +627,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [way-back-breaks-the-overrides](way-back-breaks-the-overrides.md): After the way back, a stopped viewer broke the list of overrides.
 - [way-back-hides-the-history](way-back-hides-the-history.md): Going back to 0.6.0 hid the history.
 - [weak-phone-pins-a-paced-tv](weak-phone-pins-a-paced-tv.md): A phone's weak Wi-Fi pinned a paced critical TV to its lowest tier.
+- [web-answer-from-an-old-copy](web-answer-from-an-old-copy.md): An agent tells an admitted web player that it has no session.
 - [web-players-use-up-the-descriptors](web-players-use-up-the-descriptors.md): Two lanes of web players took all the files.
 - [weeks-peak-below-the-hours](weeks-peak-below-the-hours.md): A channel's peak over a week was below its peak over an hour.
 - [what-players-still-suffer](what-players-still-suffer.md): Faults of players and their clocks that stay.
