@@ -20,6 +20,7 @@ import tv.tiercast.api.service.MembershipCalls;
 import tv.tiercast.api.setup.ClusterKeys;
 import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.MemberAddresses;
+import tv.tiercast.api.wire.Staleness;
 import tv.tiercast.replication.Member;
 import tv.tiercast.replication.Replica;
 import tv.tiercast.runtime.BadInputException;
@@ -138,7 +139,7 @@ abstract class MembershipCommand extends ClientCommand {
 
     void remove(OperatorClient client, int id) {
         Status before = client.call(Endpoints.STATUS);
-        if (!isListed(before, id)) {
+        if (isSurelyAbsent(before, id)) {
             progress("The cluster has no controller " + id + ", so there is nothing to remove.");
             return;
         }
@@ -178,13 +179,14 @@ abstract class MembershipCommand extends ClientCommand {
         }
     }
 
-    static boolean isListed(Status status, int id) {
-        return status.getControllersList().stream().anyMatch(controller -> controller.getId() == id);
+    static boolean isSurelyAbsent(Status status, int id) {
+        return !Staleness.isMarked(status)
+                && status.getControllersList().stream().noneMatch(controller -> controller.getId() == id);
     }
 
     /** Whether a replacement has been carried through: the one is listed, and the other is not. */
     static boolean hasReplaced(Status status, Newcomer newcomer, int id) {
-        return !isListed(status, id)
+        return isSurelyAbsent(status, id)
                 && members(status).stream()
                         .anyMatch(listed -> listed.equals(MemberAddresses.parse(listed.id(), newcomer.addresses)));
     }
