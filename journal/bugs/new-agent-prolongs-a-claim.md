@@ -24,4 +24,4 @@ Any carried count has this fault for a viewer that is slow enough. A sound fix m
 That takes two briefs for a silence, where steps of 5 s took four and steps of 1 s would take sixteen. While briefs are waiting the time is dropped, since one of them may end a silence.
 
 **The restart of an only agent has no fix.** Take two viewers that have been silent for 14 s. One then reports, just as its agent dies, and falls silent again. The report is lost with the agent, so the new one has the same inputs for both, whatever was saved.
-The first has reported, and must keep its claim for 15 s more, or a lower priority takes its room. So both must. The fault costs the others time and no right answer, the manual says so, and `aRestartedAgentCountsAnotherFifteenSecondsAndNoMore` tests the bound.
+The first has reported, and must keep its claim for 15 s more, or a lower priority takes its room. So both must. The fault costs the others time and no right answer, the manual says so, and `aLoneAgentsRestartBeginsTheCountAnewAndAddsNothingToIt` tests the bound.

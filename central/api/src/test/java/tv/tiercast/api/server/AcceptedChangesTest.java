@@ -137,7 +137,8 @@ class AcceptedChangesTest {
     private void outlastTheTest() {
         long soonMs = System.currentTimeMillis() + TimeUnit.HOURS.toMillis(1);
         for (JsonNode tier : read("/v1/config").path("disabled_tiers")) {
-            if (tier.path("until_wall_ms").asLong() < soonMs) {
+            long untilMs = tier.path("until_wall_ms").asLong();
+            if (untilMs != 0 && untilMs < soonMs) {
                 send(
                         Endpoints.TIER_DISABLE,
                         "{'expires_in_s': 3600}",

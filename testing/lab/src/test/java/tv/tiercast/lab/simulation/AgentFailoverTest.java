@@ -91,8 +91,9 @@ class AgentFailoverTest {
 
         assertThat(run.figure("/failovers/agent_takeovers")).isEqualTo(1);
         // The planner may have a last raise to make in any case, for one of two equal viewers.
-        assertThat(movedAfterSecond12(run.history()))
-                .isSubsetOf(movedAfterSecond12(SimulatedRun.of(1, settled).history()));
+        List<String> forTheTakeover = movedAfterSecond12(run.history());
+        movedAfterSecond12(SimulatedRun.of(1, settled).history()).forEach(forTheTakeover::remove);
+        assertThat(forTheTakeover).isEmpty();
     }
 
     private static List<String> movedAfterSecond12(History history) {
