@@ -299,6 +299,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [opening-carries-out-what-nobody-was-told](opening-carries-out-what-nobody-was-told.md): An opening carried out what nobody had been told.
 - [operators-cut-is-slow](operators-cut-is-slow.md): An operator's cut takes over a second while a controller fails.
 - [outdated-copy-delivers-a-refused-join](outdated-copy-delivers-a-refused-join.md): An old copy of the table brought a refused join back.
+- [overdue-handoff-is-armed-again](overdue-handoff-is-armed-again.md): A line got its old group 5 s into a handoff.
 - [overload-refuses-critical-for-basic](overload-refuses-critical-for-basic.md): Under overload, critical joins were refused while basic viewers were served.
 - [override-asked-for-ever](override-asked-for-ever.md): An override on a removed channel was asked for every 2 s.
 - [overtaken-request-is-repeated-for-ever](overtaken-request-is-repeated-for-ever.md): A client waits for ever for a request that another player has overtaken.

@@ -28,9 +28,12 @@ UPGRADE_CORES = 6
 MODEL_CORES = 4
 COMPILER_CORES = 3
 
+<<<<<<< HEAD
 RECHECK_VARIANTS = {"bridge-swap-meets-key-frame": ["--scene-cuts"], "dead-tier-is-left": ["--full", "--paced", "--still"],
                     "stalled-group-overfills-nothing": ["--probe"]}
 
+=======
+>>>>>>> parent of 75765bd8 (Run the rechecks in CI)
 TESTS_ON_DISK = re.compile(r"\.(RealDiskTest|ReleasedDataIT)\b")
 
 # The names that Surefire and Failsafe run. Rigs begin with Test too, so a prefix counts only where there are tests.
@@ -61,7 +64,7 @@ SPOILED = 3
 
 def everything(apart: Collection[str]) -> list[Job]:
     """`apart` may name test methods, as CLASS#METHOD, that get a lane of their own."""
-    return [*test_classes(ROOT, apart), *known_bugs(), *limits(), *rechecks(), *upgrades(), *installations(), *tools()]
+    return [*test_classes(ROOT, apart), *known_bugs(), *limits(), *upgrades(), *installations(), *tools()]
 
 
 def tools() -> Iterator[Job]:
@@ -89,13 +92,6 @@ def limits() -> Iterator[Job]:
     """Scripts that must pass. Each is about what a disk keeps."""
     for script in sorted((ROOT / "tools/limits").glob("*.py")):
         yield Job(f"limits/{script.stem}", on_the_rig(script), ROOT, SCRIPT_CORES, judge_exit_code, limit_s=300, on_disk=True)
-
-
-def rechecks() -> Iterator[Job]:
-    for script in sorted((ROOT / "tools/rechecks").glob("*.py")):
-        for variant in "", *RECHECK_VARIANTS.get(script.stem, ()):
-            yield Job(f"rechecks/{script.stem}{variant}", [*on_the_rig(script), *variant.split()],
-                      ROOT, SCRIPT_CORES, judge_exit_code, limit_s=600)
 
 
 def on_the_rig(script: Path) -> list[str]:

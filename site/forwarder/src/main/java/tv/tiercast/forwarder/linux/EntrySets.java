@@ -48,7 +48,9 @@ final class EntrySets implements AutoCloseable {
     void arm(Map<Entry, Long> ending, Collection<Entry> entering) {
         ending.forEach((entry, leftUs) -> {
             remove(OVERLAPPING, entry); // older kernels keep an element's first timeout
-            write(ADD, OVERLAPPING, entry, Math.max(SHORTEST_MS, leftUs / 1_000));
+            if (leftUs > 0) {
+                write(ADD, OVERLAPPING, entry, Math.max(SHORTEST_MS, leftUs / 1_000));
+            }
             write(ADD, ENDING, entry, 0);
             commitIfFull();
         });
