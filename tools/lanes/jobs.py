@@ -28,12 +28,6 @@ UPGRADE_CORES = 6
 MODEL_CORES = 4
 COMPILER_CORES = 3
 
-<<<<<<< HEAD
-RECHECK_VARIANTS = {"bridge-swap-meets-key-frame": ["--scene-cuts"], "dead-tier-is-left": ["--full", "--paced", "--still"],
-                    "stalled-group-overfills-nothing": ["--probe"]}
-
-=======
->>>>>>> parent of 75765bd8 (Run the rechecks in CI)
 TESTS_ON_DISK = re.compile(r"\.(RealDiskTest|ReleasedDataIT)\b")
 
 # The names that Surefire and Failsafe run. Rigs begin with Test too, so a prefix counts only where there are tests.

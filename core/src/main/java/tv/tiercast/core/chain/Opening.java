@@ -142,7 +142,7 @@ final class Opening {
 
     /** The step that stores what {@link #fit} has made. */
     ChainStep stepOf(SiteSnapshot fitted, Ledger opened) {
-        return EndedCuts.addTo(Steps.of(fitted), opened, sure, tableVersion);
+        return HiddenCuts.addTo(Steps.of(fitted), opened, sure, tableVersion);
     }
 
     /** The terms of tickets that only the log has kept. */

@@ -15,7 +15,7 @@ import tv.tiercast.controller.wire.SiteStep;
 import tv.tiercast.controller.wire.SiteWrite;
 import tv.tiercast.core.chain.ChainKeeper;
 import tv.tiercast.core.chain.Declared;
-import tv.tiercast.core.chain.EndedCuts;
+import tv.tiercast.core.chain.HiddenCuts;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.CallClock;
 import tv.tiercast.core.ledger.Ledger;
@@ -275,7 +275,7 @@ public final class SiteLog {
     /** A standby's cut, and requests that an earlier owner left stored, show in no record. */
     private void onOpened(SiteSnapshot opening, EndedCut endedCut, Ledger before, long wallMs) {
         if (before.owner().getEpoch() != 0 && !followsLoss()) { // otherwise nobody knows when its viewers came
-            SiteRecord cut = EndedCuts.over(before, endedCut);
+            SiteRecord cut = HiddenCuts.over(before, endedCut);
             Ledger last = cut == null ? before : before.amendedBy(cut.getChangesList());
             if (cut != null) {
                 history.add(

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import tv.tiercast.core.chain.EndedCuts;
+import tv.tiercast.core.chain.HiddenCuts;
 import tv.tiercast.core.ledger.Epochs;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.history.row.PastEvent;
@@ -59,7 +59,7 @@ final class SiteFollower {
         if (afterLoss && Epochs.count(opened.owner().getEpoch()) > 1) {
             LedgerEvents.found(ledger, opened, dated(loggedMs, loggedMs));
         } else {
-            LedgerEvents.between(ledger, EndedCuts.over(ledger, endedCut), opened, dated(loggedMs, loggedMs));
+            LedgerEvents.between(ledger, HiddenCuts.over(ledger, endedCut), opened, dated(loggedMs, loggedMs));
         }
         ledger = opened;
         rollCallVersion = Long.MAX_VALUE; // everyone has a new number, moved or not

@@ -9,8 +9,8 @@ import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.SiteRecord;
 
 /** An opening that is fitted to a recovered budget would hide a cut that no record shows. So its step tells of that cut. */
-public final class EndedCuts {
-    private EndedCuts() {}
+public final class HiddenCuts {
+    private HiddenCuts() {}
 
     /**
      * Adds the cut to an opening's step, if there is one and the step has room for it.
