@@ -562,6 +562,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [switched-off-audience-keeps-its-room](switched-off-audience-keeps-its-room.md): An audience that was switched off keeps its room, and the next join is refused.
 - [takeover-calls-old-address](takeover-calls-old-address.md): A new owner called a viewer at its old address.
 - [takeover-crowns-the-old-ticket](takeover-crowns-the-old-ticket.md): A takeover or a lull made a viewer's old ticket win for good.
+- [takeover-raises-one-more-viewer](takeover-raises-one-more-viewer.md): A takeover at a settled site raises one more viewer.
 - [takeover-undoes-renewal](takeover-undoes-renewal.md): A takeover undid a ticket's renewal.
 - [takeover-wastes-the-wave](takeover-wastes-the-wave.md): A takeover wasted the wave of recovery.
 - [third-waiting-box-gets-no-slate](third-waiting-box-gets-no-slate.md): The third box that waited for a row got no slate.
