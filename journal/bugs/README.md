@@ -214,6 +214,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [late-web-report-raises](late-web-report-raises.md): An undated web report raised a viewer, however late it came.
 - [later-restore-revokes-kept-token](later-restore-revokes-kept-token.md): A token that one restore kept was revoked by the next.
 - [leader-dies-during-move](leader-dies-during-move.md): A shard that loses its leader while it is moved.
+- [leave-waits-at-a-paused-agent](leave-waits-at-a-paused-agent.md): a relay's leave was carried out long after its box had come back.
 - [leaver-rejoins-a-full-site](leaver-rejoins-a-full-site.md): A viewer that had just left could join a full site again.
 - [left-above-its-link](left-above-its-link.md): A viewer stayed above its link though a lower tier had room.
 - [lent-room-is-overfilled](lent-room-is-overfilled.md): A silent group that returns while its room is lent overfills the uplink.

@@ -159,7 +159,7 @@ public final class Viewer {
         return ask(0, requestKey, false);
     }
 
-    /** The same, for a viewer that may yet watch on: a site that is cut off refuses it, and does not keep it for its return. */
+    /** The same, for a viewer that may yet watch on: a site that cannot begin on it at once refuses it. */
     public CompletableFuture<Answer> tryToLeave(long requestKey) {
         return ask(0, requestKey, true);
     }

@@ -404,6 +404,9 @@ public final class ViewerSession {
         }
         requestMade = false;
         requestAtUs = NEVER;
+        if (tentative && answer.getReason() == Reason.TOO_OLD) {
+            greet(nowUs); // our estimate of site time may lag, and then the next would look old too
+        }
         if (answer.getReason() != Reason.AGENT_CHANGED) {
             wantedChannel = NO_REQUEST;
             host.onSettled(answer);

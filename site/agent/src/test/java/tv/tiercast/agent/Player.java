@@ -125,9 +125,13 @@ final class Player implements SessionHost {
     }
 
     Answer tryToLeave() {
+        beginTentativeLeave();
+        return outcome(2_000);
+    }
+
+    void beginTentativeLeave() {
         settled = null;
         loop.execute(() -> session.request(0, 0, true, nowUs()));
-        return outcome(2_000);
     }
 
     Answer outcome(long limitMs) {

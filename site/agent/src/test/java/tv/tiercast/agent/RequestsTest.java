@@ -185,6 +185,33 @@ class RequestsTest {
     }
 
     @Test
+    void soIsOneThatHasWaitedAtAPausedAgent() {
+        Player viewer = rig.watching(1, 5);
+        rig.agent.pause();
+        viewer.beginTentativeLeave();
+        rig.run(600);
+        rig.agent.resume();
+
+        assertThat(viewer.outcome(2_000).getReason()).isEqualTo(Reason.TOO_OLD);
+        rig.run(10_000);
+        assertThat(rig.controllers.ledger.size()).isOne();
+
+        assertThat(viewer.tryToLeave().getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void aViewerWhoseClockLagsGetsItsNextOneThrough() {
+        Player viewer = rig.watching(1, 5);
+        rig.homes.sleep();
+        rig.run(700);
+        rig.homes.wake();
+        assertThat(viewer.tryToLeave().getReason()).isEqualTo(Reason.TOO_OLD);
+        rig.run(100);
+
+        assertThat(viewer.tryToLeave().getOutcome()).isEqualTo(ADMITTED);
+    }
+
+    @Test
     void aCrashAtAnyStepOfAJoinGivesOneEffectAndLeaksNothing() {
         for (int crashUs = 0; crashUs < 16_000; crashUs += 500) {
             AgentRig fresh = new AgentRig();

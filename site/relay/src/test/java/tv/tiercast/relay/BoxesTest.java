@@ -14,7 +14,6 @@ import tv.tiercast.protocol.ts.TsPackets;
 import tv.tiercast.protocol.viewer.TicketClaims;
 import tv.tiercast.relay.box.IgmpRecord;
 import tv.tiercast.simulator.Machine;
-import tv.tiercast.testing.OpenBug;
 
 /** The line "one" has the screen 1, and the line "two" has the screens 21 and 22. */
 class BoxesTest {
@@ -185,13 +184,11 @@ class BoxesTest {
         rig.run(5_000);
         change(2, 1);
         rig.run(5_000);
+        agent.refusal = Reason.BUDGET;
         agent.machine.resume();
-        rig.run(5_000);
 
-        assertThat(agent.channelOf(1)).isEqualTo(1);
-        OpenBug.breaks(
-                "A leave that waits at a paused agent is carried out, though the box has come back.",
-                () -> assertThat(agent.requests).containsOnly("1:1"));
+        assertSeenThroughout(10_000, "one", 1);
+        assertThat(agent.channelOf(1)).isOne();
     }
 
     @ParameterizedTest

@@ -121,7 +121,7 @@ final class ScriptedAgent {
                     .setNonce(message.getHello().getNonce())
                     .setShutOut(shutsOut(viewer))
                     .setLapsed(message.getHello().getClaims().equals(lapsedClaims));
-            send(viewer, ToViewer.newBuilder().setWelcome(welcome.setClockId(1).setNowMs(1_000 + world.nowMs())));
+            send(viewer, ToViewer.newBuilder().setWelcome(welcome.setClockId(1).setNowMs(siteMs())));
         } else if (message.hasCheckIn()) {
             claims.put(viewer, message.getCheckIn().getClaims());
             send(
@@ -144,6 +144,9 @@ final class ScriptedAgent {
                 answer.setOutcome(Answer.Outcome.PENDING);
             } else if (cutOff) {
                 answer.setOutcome(Answer.Outcome.REFUSED).setReason(Reason.CUT_OFF);
+            } else if (message.getRequest().getTentative()
+                    && siteMs() - message.getRequest().getId() / 1_000 > 500) {
+                answer.setOutcome(Answer.Outcome.REFUSED).setReason(Reason.TOO_OLD);
             } else if (endsKey != 0 && endsKey != requestKeys.get(viewer)) {
                 answer.setOutcome(Answer.Outcome.REFUSED).setReason(Reason.SUPERSEDED);
             } else if (refusal == null || channel == 0 || (refusesOnlyJoins && channelOf(viewer) != 0)) {
@@ -157,6 +160,10 @@ final class ScriptedAgent {
             reports.put(viewer, message.getRequest().getReport());
             send(viewer, ToViewer.newBuilder().setAnswer(answer));
         }
+    }
+
+    private long siteMs() {
+        return 1_000 + world.nowMs();
     }
 
     private boolean shutsOut(long viewer) {

@@ -328,6 +328,8 @@ final class AgentRequestQueue {
         Reason lapse = ask.lapse();
         if (lapse != null) {
             settle(ask, ask.refused(lapse), nowMs);
+        } else if (ask.mayBeRegretted(nowMs)) {
+            settle(ask, ask.refused(Reason.TOO_OLD), nowMs);
         } else if (open && !ask.isOurs() && addresses.refuses(ask.channel)) {
             settle(ask, ask.refused(Reason.NO_ADDRESS), nowMs);
         } else if (open && !ask.isOurs() && !ask.isLeave() && ports.refuses(ask.session)) {

@@ -15,6 +15,9 @@ final class PendingRequest {
     /** Time for a Hello, and for the next report after it. */
     static final long REPORT_PATIENCE_MS = 1_500;
 
+    /** A viewer cannot take a request back, so a tentative leave speaks for it only this long. */
+    private static final long TENTATIVE_FOR_MS = 500;
+
     final Session session;
     final long madeUnder;
     final long id;
@@ -129,6 +132,11 @@ final class PendingRequest {
     /** No obstacle refuses a plain leave, since its viewer may not ask twice. */
     boolean outwaitsObstacles() {
         return isLeave() && !tentative;
+    }
+
+    /** Whether it is a tentative leave that was made so long ago that its viewer may be watching again. */
+    boolean mayBeRegretted(long nowMs) {
+        return isLeave() && tentative && nowMs - id / 1_000 > TENTATIVE_FOR_MS;
     }
 
     /** Whether it is a leave for one player's own session, and another has asked for a channel since. */
