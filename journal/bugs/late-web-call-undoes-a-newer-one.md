@@ -12,8 +12,10 @@
 
 **A regression.** The first version dropped every such call, pause or none. The tester `lodger`, a model, found as lodger-2 that a player which posts its leave and exits then kept its room for 260 s.
 
-**Still open.** Behind a proxy, and on a socket that answers no ping, nothing bounds a call's age. Asking every such caller again would break each one that follows no redirect, at every tune. An `id` is safe everywhere.
+**Behind a proxy** nothing bounds a call's age, and the first fix took such a call as new. A redirect does not serve there: the repeat would be just as undated, the proxy may have changed the path, and the released docs promise its players none. But they have always had to repeat a call that got 202 with the `id` that it gave. So the agent makes an id, answers 202 with it, and does nothing else. A player that has moved on never repeats the call, and a late repeat loses to any newer request by its id. A viewer of which the site knows no request has nothing to undo, so its first tune is taken at once. After a takeover the table says whether there was one.
 
-**Tests.** `LateWebCallsTest`. The socket's case was seen failing without the fix, and the proxy's expected failure takes the old path of the HTTP case. The tester's script passes on real processes. `AbandonedWebCallsTest` has the hang-up, with a pause and without.
+**A socket that answers no ping** needed no new answer. Its message is no older than its opening, whatever lies between. That bound had been thrown away together with the date of the tune's report, and the two are now kept apart.
 
-**Cost.** A millisecond for each request without an `id`. A client with several connections must follow a 307 that it never saw at a site with one agent. Just after a pause, a leave whose caller does not wait for the answer is dropped, and the session then expires.
+**Tests.** `LateWebCallsTest`. Both sockets' cases and the proxy's were seen failing without their fixes, as were all of `ProxiedWebCallsTest`. The proxy's expected failure had asked for 307, and now asks for 202 and an unchanged session. The tester's script passes on real processes. Behind a real HAProxy, a late leave ended the session before the fix, and does not now. `AbandonedWebCallsTest` has the hang-up, with a pause and without.
+
+**Cost.** Behind a proxy, a second round trip for each request without an `id`, and a leave whose caller does not wait for the answer has no effect, so its session expires. A millisecond for each request without an `id`. A client with several connections must follow a 307 that it never saw at a site with one agent. Just after a pause, a leave whose caller does not wait for the answer is dropped, and the session then expires.

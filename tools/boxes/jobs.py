@@ -70,9 +70,10 @@ class Audience:
 
     def web(self, call: str, body: dict[str, object] | None = None) -> Any:
         try:
-            return json.load(urlopen(f"http://{self.agent}/v1/{call}?ticket={self.tickets[WEB]}", json.dumps(body).encode() if body else None))
+            answer = json.load(urlopen(f"http://{self.agent}/v1/{call}?ticket={self.tickets[WEB]}", json.dumps(body).encode() if body else None))
         except HTTPError as refusal:
-            return json.load(refusal)
+            return self.web(call, body) if refusal.code == 307 else json.load(refusal)
+        return self.web(call, {**body, "id": answer["id"]}) if body and answer.get("outcome") == "pending" else answer
 
     def start_client(self, channel: int) -> None:
         with (self.site.folder / "client.log").open("wb") as log:

@@ -18,14 +18,16 @@ MOVED = 307
 
 def exchange(address: str, path: str, bearer: str = "", body: object = None, method: str = "",
              tls: Optional[ssl.SSLContext] = None) -> tuple[int, Any]:
-    """One call on a connection of its own. Returns the status and the JSON, if there is any."""
+    """One call on a connection of its own. Returns the status and the JSON, if there is any. One that is sent back is made again."""
     link = http.client.HTTPSConnection(address, context=tls, timeout=30) if tls else http.client.HTTPConnection(address, timeout=30)
     with closing(link):
         link.request(method or ("GET" if body is None else "POST"), path, None if body is None else json.dumps(body),
                      {"Authorization": f"Bearer {bearer}"} if bearer else {})
         answer = link.getresponse()
         text = answer.read()
-        return answer.status, json.loads(text) if text.startswith(b"{") else {}
+    if answer.status == MOVED and answer.getheader("Location") == path:
+        return exchange(address, path, bearer, body, method, tls)
+    return answer.status, json.loads(text) if text.startswith(b"{") else {}
 
 
 def call(agent: str, path: str, ticket: str = "", body: object = None) -> tuple[int, Any]:

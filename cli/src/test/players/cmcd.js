@@ -40,7 +40,9 @@ window.watch = async (player, base, ticket) => {
     const response = await fetch(`${base}/v1/${path}`, request);
     return response.status === 503 ? call(path, body) : response.json();
   };
-  await call("tune", JSON.stringify({ channel: 3, device: "tv", bandwidth_kbps: 20000 }));
+  for (let answer = { outcome: "pending" }; answer.outcome === "pending"; ) {
+    answer = await call("tune", JSON.stringify({ channel: 3, device: "tv", bandwidth_kbps: 20000, id: answer.id }));
+  }
   players[player](await cmcdTarget(base, ticket));
   for (let number = 0; ; ) {
     const { assignment } = await call(`assignment?after=${number}`);

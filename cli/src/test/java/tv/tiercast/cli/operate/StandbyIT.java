@@ -2,6 +2,10 @@ package tv.tiercast.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -26,9 +30,7 @@ class StandbyIT {
             Distribution.Command watch = cluster.tiercast.start("watch", "--site", "harbour");
             Distribution.Command python = cluster.python(cluster.ticket(8, 0), "--channel=3");
             String web = cluster.ticket(9, 0);
-            assertThat(call(cluster.agent, web, "tune", "{\"channel\": 3, \"device\": \"tv\"}")
-                            .join())
-                    .contains("admitted", "\"standby\":\"" + cluster.standby);
+            assertThat(tune(cluster.agent, web)).contains("admitted", "\"standby\":\"" + cluster.standby);
             watch.says("at 4000 kbit/s");
             python.says("at 4000 kbit/s");
             CompletableFuture<String> checkIn = call(cluster.standby, web, "check_in", "");
@@ -48,6 +50,19 @@ class StandbyIT {
                     "watch", "--ticket", late, "--agent", cluster.agent, "--standby", cluster.standby, "--for=0");
             cluster.python(late, "--standby=" + cluster.standby, "--seconds=0").ends(0);
         }
+    }
+
+    /** Repeats it under its id while it is pending. As its viewer's first request, it is not sent back with 307. */
+    private String tune(Address agent, String ticket) throws IOException {
+        ObjectMapper json = new ObjectMapper();
+        ObjectNode request = json.createObjectNode().put("channel", 3).put("device", "tv");
+        JsonNode answer;
+        do {
+            answer = json.readTree(
+                    call(agent, ticket, "tune", request.toString()).join());
+            request.set("id", answer.get("id"));
+        } while (answer.path("outcome").asText().equals("pending"));
+        return answer.toString();
     }
 
     private CompletableFuture<String> call(Address agent, String ticket, String path, String body) {

@@ -93,11 +93,11 @@ abstract class WebPlayerRig {
     }
 
     /** Repeats a request, as a player must, for as long as it is pending. */
-    Reply settled(String path, String body) {
-        Reply reply = call(path, body);
+    Reply settled(String path, String body, String... headers) {
+        Reply reply = send(path, body, headers).join();
         for (int tries = 0; reply.status() == 202 && tries < 20; tries++) {
-            reply = call(
-                    path, parse(json(body)).set("id", reply.body().get("id")).toString());
+            String named = parse(json(body)).set("id", reply.body().get("id")).toString();
+            reply = send(path, named, headers).join();
         }
         return reply;
     }

@@ -261,8 +261,7 @@ class WebReportsTest extends WebPlayerRig {
     @Test
     void anUndatedTuneForTheSameChannelIsNoWayUpBehindAProxy() {
         settled("/v1/tune", TUNE);
-        send("/v1/tune", "{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 50000}", "Via", "1.1 edge")
-                .join();
+        settled("/v1/tune", "{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 50000}", "Via", "1.1 edge");
 
         site.await(cluster -> cluster.settled.size() == 2);
         site.script(cluster -> assertThat(

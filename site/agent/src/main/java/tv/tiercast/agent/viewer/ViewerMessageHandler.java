@@ -89,6 +89,11 @@ public final class ViewerMessageHandler {
                 && (session == null || (!session.isMember() && session.requests.idle()));
     }
 
+    /** Whether the site's table shows a request of this viewer, or is not known well enough to rule one out. */
+    public boolean mayHaveAskedAnotherAgent(Session session) {
+        return !site.caughtUp() || session.isMember() || site.departures().keyOf(session.viewer) != 0;
+    }
+
     /** Whether it can say what a viewer holds, or whom to ask. Until it has read the site's table, it cannot. */
     public boolean canAnswer() {
         return installedVersion > 0 || site.caughtUp() || site.whereabouts().toOwner() != null;

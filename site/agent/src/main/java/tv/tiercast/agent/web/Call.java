@@ -35,11 +35,15 @@ record Call(
 
     /** The same call, known only to have been sent after this {@link System#nanoTime}. */
     Call sentAfter(long nanos) {
+        return sentAfter(nanos, nanos);
+    }
+
+    Call sentAfter(long wishNanos, long readingNanos) {
         return new Call(
-                wish == null ? null : new Wish(wish.channel(), wish.device(), wish.id(), nanos),
+                wish == null ? null : new Wish(wish.channel(), wish.device(), wish.id(), wishNanos),
                 reading == null || !hasUndatedReading()
                         ? reading
-                        : new Reading(reading.reportOnTier(), 0, reading.ageMs(), nanos),
+                        : new Reading(reading.reportOnTier(), 0, reading.ageMs(), readingNanos),
                 checkIn,
                 unmeasured);
     }
@@ -93,10 +97,13 @@ record Call(
             this(channel, device, id, System.nanoTime());
         }
 
-        /** Whether it may have been sent more than this long ago. One whose wait nothing bounds passes for new. */
+        /** Whether nothing bounds its wait, as behind a proxy. */
+        boolean isOfAnyAge() {
+            return NANOSECONDS.toMillis(System.nanoTime() - sentNanos) >= Reading.LONGEST_WAIT_MS;
+        }
+
         boolean mayBeOlderThan(long us, long nowNanos) {
-            long waitedUs = NANOSECONDS.toMicros(nowNanos - sentNanos);
-            return waitedUs > us && waitedUs / 1_000 < Reading.LONGEST_WAIT_MS;
+            return NANOSECONDS.toMicros(nowNanos - sentNanos) > us;
         }
     }
 

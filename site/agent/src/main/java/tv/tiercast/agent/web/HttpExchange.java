@@ -1,5 +1,6 @@
 package tv.tiercast.agent.web;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -98,10 +99,15 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
         }
     }
 
-    /** Only a player that still waits follows this, and its new connection dates the call. */
+    /** Only a player that still waits asks again. Its new connection dates the call, but behind a proxy only an id can. */
     @Override
-    public void onOvertaken() {
-        redirect(uri, PlayerJson.object().put("error", WebProtocolAdapter.OVERTAKEN));
+    public void onOvertaken(RequestId offered) {
+        if (requireNonNull(call.wish()).isOfAnyAge()) {
+            answer = offered.pending();
+            conclude();
+        } else {
+            redirect(uri, PlayerJson.object().put("error", WebProtocolAdapter.OVERTAKEN));
+        }
     }
 
     @Override

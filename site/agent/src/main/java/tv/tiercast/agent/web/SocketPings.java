@@ -64,6 +64,7 @@ final class SocketPings extends SimpleChannelInboundHandler<PongWebSocketFrame> 
         }
         boolean answersNone = answeredNanos == 0 && System.nanoTime() - openedNanos > SECONDS.toNanos(1);
         return call.sentAfter(
+                openedNanos + answeredNanos,
                 answersNone && call.wish() != null
                         ? openedNanos - MILLISECONDS.toNanos(Call.Reading.LONGEST_WAIT_MS)
                         : openedNanos + answeredNanos);

@@ -73,8 +73,12 @@ final class WebProtocolAdapter {
 
         void onRejected(Rejection rejection);
 
-        /** The request has no id, and may be older than its viewer's last. It is not taken unless its player repeats it. */
-        default void onOvertaken() {
+        /**
+         * The request has no id, and may be older than its viewer's last. It is not taken unless its player repeats it.
+         *
+         * @param offered would date the repeat as of now
+         */
+        default void onOvertaken(RequestId offered) {
             onRejected(new Rejection(SERVICE_UNAVAILABLE, OVERTAKEN));
         }
 
@@ -256,8 +260,9 @@ final class WebProtocolAdapter {
         if (session == null) {
             throw new Rejection(SERVICE_UNAVAILABLE, "site " + ticket.site() + " has no room for another session");
         }
-        if (mayBeOvertaken(visit, call.wish(), session)) {
-            visit.channel.eventLoop().execute(visit.visitor::onOvertaken);
+        if (mayBeOvertaken(visit, call.wish(), session, reception)) {
+            RequestId offered = newId(reception.clockId(session), nowUs);
+            visit.channel.eventLoop().execute(() -> visit.visitor.onOvertaken(offered));
             return;
         }
         call = reviewDating(visit, call, session, nowUs / 1_000);
@@ -274,13 +279,23 @@ final class WebProtocolAdapter {
     }
 
     /** One connection's calls keep their order. But TCP can deliver a call long after its player has gone on to another. */
-    private boolean mayBeOvertaken(Visit visit, Call.@Nullable Wish wish, Session session) {
+    private boolean mayBeOvertaken(
+            Visit visit, Call.@Nullable Wish wish, Session session, ViewerMessageHandler reception) {
+        if (wish == null || wish.id() != null) {
+            return false;
+        }
         long newestId = session.newestRequestId();
-        return wish != null
-                && wish.id() == null
-                && newestId != 0
+        if (wish.isOfAnyAge()) {
+            return newestId != 0 || reception.mayHaveAskedAnotherAgent(session);
+        }
+        return newestId != 0
                 && newestId != visit.lastRequestId
                 && wish.mayBeOlderThan(lane.siteTimeUs() - newestId, connectionNanos.getAsLong());
+    }
+
+    private RequestId newId(long clockId, long nowUs) {
+        lastRequestId = Math.max(lastRequestId + 1, nowUs);
+        return new RequestId(clockId, lastRequestId);
     }
 
     /** From now on the visit hears what is sent to its viewer. Those whose tickets are of no more use make room for it. */
@@ -405,8 +420,7 @@ final class WebProtocolAdapter {
                     ? message.setReport(report)
                     : message.setConfirm(Confirm.newBuilder().setSentMs(nowUs / 1_000));
         }
-        lastRequestId = Math.max(lastRequestId + 1, nowUs);
-        RequestId id = wish.id() != null ? wish.id() : new RequestId(clockId, lastRequestId);
+        RequestId id = wish.id() != null ? wish.id() : newId(clockId, nowUs);
         visit.lastRequestId = id.id();
         visit.channel.eventLoop().execute(() -> visit.visitor.onRequest(id));
         Request.Builder request = Request.newBuilder()
