@@ -23,6 +23,7 @@ import tv.tiercast.protocol.relay.PhoneNote;
 import tv.tiercast.protocol.relay.RelayBeat;
 import tv.tiercast.protocol.relay.RelayNotes;
 import tv.tiercast.protocol.relay.RelayOrders;
+import tv.tiercast.protocol.relay.StreamNote;
 import tv.tiercast.relay.box.BoxLines;
 import tv.tiercast.relay.box.IgmpRecord;
 import tv.tiercast.relay.box.LinePorts;
@@ -81,6 +82,8 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
     private BoxList boxes = BoxList.getDefaultInstance();
     /** What it would stand in with. */
     private RelayNotes lastingNotes = RelayNotes.getDefaultInstance();
+
+    private List<StreamNote> lastingStreams = List.of();
 
     private List<String> faults = List.of();
     private List<Long> darkViewers = List.of();
@@ -169,6 +172,7 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
             lines = new BoxLines(loop, agent, stalls, ports, showings, settings.addresses());
             lines.setRows(boxes);
             lines.resume(notes);
+            lastingStreams = BoxLines.lastingPartOf(notes);
             openDoor(lines, notes);
             LOG.info(
                     "Serves the boxes and phones, and goes on with {} streams of the last relay",
@@ -216,7 +220,9 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
         if (lines != null) {
             lines.tend();
             if (++beats % BEATS_PER_NOTE == 0) {
-                beat.setNotes(lines.notes().toBuilder()
+                RelayNotes ofLines = lines.notes();
+                lastingStreams = BoxLines.lastingPartOf(ofLines);
+                beat.setNotes(ofLines.toBuilder()
                         .addAllPhones(notesOfPhones())
                         .build()
                         .toByteString());
@@ -249,7 +255,9 @@ public final class RelayNode implements LinkHandler, PhoneNotes {
     }
 
     private RelayBeat.Builder addLastingNotes(RelayBeat.Builder beat) {
-        lastingNotes = Phones.lastingPartOf(notesOfPhones());
+        lastingNotes = Phones.lastingPartOf(notesOfPhones()).toBuilder()
+                .addAllStreams(lastingStreams)
+                .build();
         return beat.setLastingNotes(lastingNotes.toByteString()).setRequestsNoted(held.count());
     }
 

@@ -131,6 +131,31 @@ class UnusualBoxesTest {
         assertThat(List.of(rig.agent.channelOf(1), rig.agent.channelOf(2))).containsExactly(3, 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void andThoughItSpeaksIgmpV1AndAnswersLate(int restarts) {
+        rig.igmpVersion = 1;
+        rig.join(LINE, BOX, 3);
+        rig.igmpVersion = 3;
+        rig.join(LINE, OTHER_BOX, 1);
+        rig.run(1_000);
+        Machine last = first;
+        for (int restart = 0; restart < restarts; restart++) {
+            last.kill();
+            rig.forgetNotes();
+            rig.serving = "after " + restart;
+            last = rig.startRelay(rig.serving);
+        }
+        rig.leave(LINE, OTHER_BOX, 1);
+        rig.join(LINE, OTHER_BOX, 2);
+        rig.run(1_000);
+        assertThat(rig.seenOn(LINE)).containsExactly(2);
+        rig.run(20_000);
+
+        assertThat(List.of(rig.agent.channelOf(1), rig.agent.channelOf(2))).containsExactly(3, 2);
+        assertThat(rig.agent.requests).doesNotContain("1:0", "1:2");
+    }
+
     @Test
     void aRefusedBoxTakesTheRowThatTurnsOutToHoldItsChannel() {
         rig.agent.refusal = Reason.CUT_OFF;

@@ -3,10 +3,12 @@ package tv.tiercast.relay.box;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +50,9 @@ final class BoxLine {
     private final LongSupplier awakeMs;
     private final Map<Integer, LineMembership> byGroup = new LinkedHashMap<>();
     private List<ProxyViewer> screens = List.of();
+    /** Those on which an earlier relay had a box of IGMPv1. */
+    private final Set<ProxyViewer> slowScreens = new HashSet<>();
+
     private int lineKbps;
     private int index;
     private long queryAtMs = Long.MIN_VALUE;
@@ -123,8 +128,21 @@ final class BoxLine {
         });
     }
 
+    /** The last relay had a box of IGMPv1 on this screen, and its channel is not known. */
+    void awaitSlowBox(ProxyViewer screen) {
+        slowScreens.add(screen);
+        screen.prolongRollCall(LineMembership.slownessMs(1));
+    }
+
+    static StreamNote noteOfSlowBox(long viewer) {
+        return StreamNote.newBuilder().setViewer(viewer).setIgmpVersion(1).build();
+    }
+
     void writeNotes(RelayNotes.Builder notes) {
         numbers.writeNotes(port, notes);
+        screens.stream()
+                .filter(this::awaitsSlowBox)
+                .forEach(screen -> notes.addStreams(noteOfSlowBox(screen.number())));
         byGroup.forEach((group, each) -> {
             ProxyViewer screen = each.showing.viewer();
             if (screen != null) {
@@ -225,10 +243,14 @@ final class BoxLine {
     /** Such a screen only looks free: the box that watches on it has yet to answer, or to be seated. */
     private boolean awaitsItsBox(ProxyViewer screen) {
         return screen.mayHaveUnclaimedPlace()
-                && (isInRollCall(queryVersion)
+                && (isInRollCall(slowScreens.contains(screen) ? 1 : queryVersion)
                         || waiting().stream()
                                 .anyMatch(each -> each.address.channel()
                                         == screen.assignment().getChannel()));
+    }
+
+    private boolean awaitsSlowBox(ProxyViewer screen) {
+        return slowScreens.contains(screen) && awaitsItsBox(screen);
     }
 
     private Optional<ProxyViewer> lingering() {
@@ -329,6 +351,10 @@ final class BoxLine {
      */
     private Optional<ProxyViewer> freeScreenFor(int channel) {
         List<ProxyViewer> free = free();
+        // That wait is too long for a box that could have another row.
+        free.removeIf(screen -> awaitsSlowBox(screen)
+                && !screen.isRecalling()
+                && screen.assignment().getChannel() != channel);
         return free.stream()
                 .min(Comparator.comparing(
                                 (ProxyViewer screen) -> screen.assignment().getChannel() != channel)

@@ -92,8 +92,20 @@ public final class BoxLines {
             if (line != null && address != null) {
                 ProxyViewer screen = requireNonNull(screens.get(note.getViewer()));
                 line.resume(note, address, screen, loop.nowMs());
+            } else if (line != null && note.getIgmpVersion() == 1) {
+                line.awaitSlowBox(requireNonNull(screens.get(note.getViewer())));
             }
         }
+    }
+
+    /** What is worth a place on the forwarder's disk: which rows have boxes that answer queries late. */
+    public static List<StreamNote> lastingPartOf(RelayNotes notes) {
+        return notes.getStreamsList().stream()
+                .filter(note -> note.getIgmpVersion() == 1)
+                .map(StreamNote::getViewer)
+                .sorted()
+                .map(BoxLine::noteOfSlowBox)
+                .toList();
     }
 
     public RelayNotes notes() {

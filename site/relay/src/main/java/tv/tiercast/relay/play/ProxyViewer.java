@@ -95,6 +95,7 @@ public final class ProxyViewer implements ViewerListener {
     /** No device has wanted anything of it since it was recalled. */
     private boolean unclaimed;
 
+    private long rollCallMs = ROLL_CALL_MS;
     private boolean shutOut;
     private long unrecognisedAtMs = NEVER;
 
@@ -203,6 +204,12 @@ public final class ProxyViewer implements ViewerListener {
         greet();
     }
 
+    /** Its device may take this much longer than others to claim the place that is being recalled. */
+    public void prolongRollCall(long ms) {
+        rollCallMs = ROLL_CALL_MS + ms;
+        keepPlaceFor(rollCallMs);
+    }
+
     /** A hash of the ticket and device that its place was given for; 0 if those are not known. */
     public long terms() {
         return termsChanged || renewing ? 0 : presentTerms();
@@ -221,7 +228,7 @@ public final class ProxyViewer implements ViewerListener {
 
     private void greet() {
         connected().greet();
-        askAtMs = stalls.awakeMs() + (wanted == 0 ? ROLL_CALL_MS : GREETING_MS);
+        askAtMs = stalls.awakeMs() + (wanted == 0 ? rollCallMs : GREETING_MS);
     }
 
     /** Takes the last relay's word for its place, until the agent has been heard. */
@@ -234,6 +241,7 @@ public final class ProxyViewer implements ViewerListener {
     public void want(int channel, Supplier<Measurement> measurements) {
         link = measurements;
         unclaimed = false;
+        rollCallMs = ROLL_CALL_MS;
         movedTo = 0;
         resuming = false;
         shutOut = false;
@@ -330,7 +338,7 @@ public final class ProxyViewer implements ViewerListener {
     public void onWelcome(boolean ticketLapsed) {
         unrecognisedAtMs = NEVER;
         if (recalling && wanted == 0 && held.getChannel() == 0) {
-            askAtMs = stalls.awakeMs() + ROLL_CALL_MS; // an agent that has just started may not have read its table
+            askAtMs = stalls.awakeMs() + rollCallMs; // an agent that has just started may not have read its table
         }
         welcomed = true;
         recalling = false;
