@@ -52,13 +52,16 @@ and they looked prompt. So after a sleep no report counts until its viewer has t
 
 - A client that is not told of a sleep, and meets a *new* agent within a second of waking, dates its last measurement anew.
   The agent cannot tell that from a join. `Viewer` and the examples notice sleeps; the client of 0.1.0 does not.
+- A sleep that stops the wall clock too [is now noticed](bugs/sleep-stops-the-wall-clock-too.md), but not for records already in a socket.
+- The checker dates deliveries by the forwarder's clock, so no seed slews or stops that one.
+
+## Two attempts that came before Ticks
+
 - A clock that gains just as fast as its path slows shows no change of lateness. We had thought that it hides a second at most, but both can grow for as long as the slew lasts.
   We tried dating every report earlier by a twelfth of the time since its viewer was told the clock, up to a second. That passes the tests of clocks and slow paths, but takes a second of every viewer's window, and covers only the first 12 s.
   A true bound needs a new reading every 12 s from every viewer, and each reading refuses the request that it overtakes. So it was left out.
 - Reports that take 3 s leave 0.9 s of the window, which the allowance for slew uses up between readings. We tried a new reading every 2 s for such viewers. They then stayed measured,
   but that brings back the recalls of the wrong guess above, and fails `aViewerOnACongestedPathIsSeldomAskedForAHello`.
-- A sleep that stops the wall clock too [is now noticed](bugs/sleep-stops-the-wall-clock-too.md), but not for records already in a socket.
-- The checker dates deliveries by the forwarder's clock, so no seed slews or stops that one.
 
 ## Late raises after late reports
 
@@ -73,18 +76,19 @@ Reports are dated earlier by that sum. Past half a second the viewer is asked fo
 
 A raise that a slow disk delivers late was in the same list, but is no wrong answer. It was accepted in time, and once it is on the disk a restart would deliver it too. Its test now shows that the viewer hears of it only with its delivery.
 
-## Ticks: built twice, and not in the product
+## Ticks
 
-The later of the two commits "Date each report by a round trip" is whole, with its tests and its pages. It ends the second and third of the bugs that are listed as open above, and nothing has shown it wrong. It was reverted only because it could not be checked in time.
-The agent's tests passed with it, and so did `SimulationTest` on one base and about a dozen other classes of the lab. But its datagrams change the random draws of every simulated run, and that had brought out three unrelated faults: in a test rig, in the checker, and in a standby's trust in a late briefing, which has since been deleted. The last run of `SimulationTest` lost its log, the outside check did not finish on two cores, and no test with real processes or under load was completed. The rest of this section describes that commit.
+They end one bug that the attempts above had left open, a clock that gains as its path slows, and narrow the other, of late reports. A report bears `not_before_ms`: a time that the agent told its viewer, plus 12/13 of what the viewer has counted since. The agent answers with a Tick when that is 300 ms behind, which on a quick path is every fourth report. An older client is dated from its reading in the same way, and takes a new one every 10 s. The guesses from lateness are deleted.
 
-A report bears `not_before_ms`: a time that the agent told its viewer, plus 12/13 of what the viewer has counted since. The agent answers with a Tick when that is 300 ms behind, which on a quick path is every fourth report. An older client is dated from its reading in the same way, and takes a new one every 10 s. The guesses from lateness are deleted.
+It was reverted twice for lack of time to test it. Three tests were red with the first try. One compared a report's fields. The other two demanded a Hello that only an older client still needs, and now demand it of one, and demand of a client with Ticks that it is measured without.
 
-An earlier try was reverted for lack of testing. Three tests were red with it. One compared a report's fields. The other two demanded a Hello that only an older client still needs, and now demand it of one, and demand of a client with Ticks that it is measured without.
-
-**Tests.** `ClocksTest.aClockThatGainsAsItsPathSlowsHidesNoAge` and `aViewerWhoseReportsTakeThreeSecondsStaysMeasured` were seen to fail without Ticks, and `ClockSyncTest.soTheyAreIfTheDelayGrowsWithTheLead` was an expected failure. The test rig's players count Ticks apart from other datagrams. Its scripted controllers now ignore link states that an old connection delivers after newer ones, which the new random draws had brought out.
+**Tests.** `ClocksTest.aClockThatGainsAsItsPathSlowsHidesNoAge` was seen to fail without Ticks, and `ClockSyncTest.soTheyAreIfTheDelayGrowsWithTheLead` was an expected failure. `PlantedBugTest` now forges both of a report's dates, since one alone no longer plants its bug. The test rig's players count Ticks apart from other datagrams. Its scripted controllers now ignore link states that an old connection delivers after newer ones, which the new random draws had brought out.
 
 **Cost.** The agent sends a datagram for about every fourth report, and for every report that takes over 300 ms. A lane that is behind sends one for every thirteenth. A report is a few bytes longer, and is dated up to 0.4 s early. An older client says Hello every 10 s, and a request that crosses that Hello takes another round trip. If its reports take over 2 s, it is still measured only at times. That is the price of the bound, since it offers no other round trip.
+
+**A test that had passed by luck.** The first commit claimed that reports of 3 s stay measured. On a later base its test failed. Such a report is 3.08 s old when it comes, and leaves the window of 3.9 s before the next one, so the test had only sampled a lucky phase. Ten viewers with spread phases replace it. All stay measured at 2.7 s, and 3 s is an expected failure. A longer window would take time from the decision, which has only 1.1 s of the 5 s rule.
+
+**Clients that take no Ticks.** On real processes, the Java clients of 0.5.0 and 0.6.0 and the Python example of 0.6.0 were lowered and raised within 0.5 s of today's clients, and all 301 requests of each were admitted. A client behind 3 s of delay was lowered after 4 s and raised after 21 s, against 2 s and 10 s. The Python example and the outside check's viewer now take Ticks. The outside check claims nothing of a viewer that has just been welcomed, so a Hello every 10 s would have blinded it.
 
 **Not covered.** A web player's `measured_ms` is its own statement, as before.
 

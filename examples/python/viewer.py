@@ -14,7 +14,7 @@ import time
 from wire import Ticket, fixed64, nested, number, parse, repeated
 
 HELLO, REPORT, REQUEST, CONFIRM, CHECK_IN = 3, 4, 5, 6, 7  # FromViewer
-WELCOME, ANSWER, ASSIGNMENT, IDENTIFY, REDIRECT, STANDBY = 1, 2, 3, 4, 5, 6  # ToViewer
+WELCOME, ANSWER, ASSIGNMENT, IDENTIFY, REDIRECT, STANDBY, TICK = 1, 2, 3, 4, 5, 6, 8  # ToViewer
 ADMITTED, REFUSED = 1, 2
 TOO_OLD, AGENT_CHANGED = 25, 26
 REASONS = dict(enumerate(
@@ -63,7 +63,7 @@ class Viewer:
         self.asked: list[tuple[str, int]] = []  # the standbys that the last check-in went to
         self.checked_in: set[int] = set()  # the ids of those that have answered the open check-in
         self.clock_id = None
-        self.welcomed_at = self.welcome_ms = self.nonce = 0
+        self.welcomed_at = self.welcome_ms = self.nonce = self.ticked_at = self.tick_ms = 0
         self.held_number = self.epoch = self.report_at = 0
         self.hello = self.request = None  # what is being retried
         self.channel = self.answer = None  # what is wanted, and what came of it
@@ -174,7 +174,7 @@ class Viewer:
 
     def hear(self, datagram):
         body, genuine = self.ticket.open(datagram)
-        message = {field: parse(value) for field, value in parse(body or b"").items() if field <= STANDBY}
+        message = {field: parse(value) for field, value in parse(body or b"").items() if field <= TICK}
         if IDENTIFY in message:
             self.greet()
         if not genuine:
@@ -187,6 +187,10 @@ class Viewer:
             if welcome.get(10):  # its epoch, so that an agent that it has replaced cannot call us back
                 self.epoch, self.may_have_left_owner = welcome[10], False
             self.clock_id, self.welcome_ms, self.welcomed_at = welcome.get(2, 0), welcome.get(3, 0), now()
+            self.tick_ms, self.ticked_at = self.welcome_ms, self.welcomed_at
+        tick = message.get(TICK)
+        if tick and tick.get(1) == self.clock_id and tick.get(2, 0) > self.not_before_ms():
+            self.tick_ms, self.ticked_at = tick[2], now()
         assignment = message.get(ASSIGNMENT)
         if assignment and assignment.get(1, 0) > self.held_number:
             self.held_number = assignment[1]
@@ -234,7 +238,11 @@ class Viewer:
             self.request.since = now()  # it is pending, so the agent is there
 
     def report(self):
-        return number(1, self.site_us() // 1000) + number(2, self.bandwidth_kbps)
+        return number(1, self.site_us() // 1000) + number(2, self.bandwidth_kbps) + number(6, self.not_before_ms())
+
+    def not_before_ms(self):
+        """The earliest that the site's time can be, even if our clock is slewed to run a twelfth fast."""
+        return self.tick_ms + int((now() - self.ticked_at) * 1000 * 12 / 13)
 
     def site_us(self):
         return self.welcome_ms * 1000 + int((now() - self.welcomed_at) * 1e6)

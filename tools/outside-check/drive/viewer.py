@@ -23,6 +23,7 @@ class Viewer:
         self._send_to, self._later, self._recorder, self._random = send, later, recorder, random
         self.clock = self.channel = self._held = self._nonce = self._greeted = self._last_id = self._offset = 0
         self.open, self._settled, self._newest = {}, [], 0
+        self._told = 0, 0.0  # a site time in ms, and a moment by which it had come
         self.asleep = 0.0  # since when
         self._checks_in, self._at_stand_in = person["checks_in"], False
         self._standby = Standby(self._check_in, later, random)
@@ -87,6 +88,8 @@ class Viewer:
             return  # as if lost, so that requests are retried after they have taken effect
         if welcome and welcome[1] == self._nonce:
             self._welcomed(welcome, arrived)
+        if (tick := message.child(8)) and tick[1] == self.clock and tick[2] > self._not_before_ms(arrived):
+            self._told = tick[2], arrived
         if place and place[0] > self._held:
             self._held, self.channel = place[:2]
         if self.clock and (welcome or place):
@@ -140,6 +143,7 @@ class Viewer:
                 if (wait_s := made_us / 1e6 - welcome[3] / 1000) > 0:
                     self._later(wait_s + self._random.uniform(0, 2), self._repeat, key, body)
         self.clock, self._offset, self._nonce = welcome[2], welcome[3] / 1000 - arrived, 0
+        self._told = welcome[3], arrived
         if self._checks_in and welcome[10]:
             self._epoch = welcome[10]
         self._recorder.add("welcome", viewer=self.id, clock=self.clock, lag=arrived - self._greeted, now_ms=welcome[3])
@@ -169,10 +173,14 @@ class Viewer:
     def _site_ms(self, moment):
         return max(1, int((moment + self._offset) * 1000))
 
+    def _not_before_ms(self, moment):
+        elapsed_ms = (moment - self._told[1]) * 1000
+        return max(1, int(self._told[0] + elapsed_ms - abs(elapsed_ms) / 13))
+
     def _measurement(self, age_s, kbps):
         measured = now() - age_s
         self._recorder.add("report", viewer=self.id, measured=measured, kbps=kbps)
-        return number(1, self._site_ms(measured)) + number(2, kbps)
+        return number(1, self._site_ms(measured)) + number(2, kbps) + number(6, self._not_before_ms(measured))
 
     def _say(self, body):
         datagram = wire.seal(self.site, self.id, fixed64(1, self.clock) + number(2, self._held) + body, self._secret)

@@ -26,7 +26,14 @@ final class ReportEncoder {
 
     /** Writes the Report, which is always shorter than 128 bytes, and returns its end. */
     static int report(
-            byte[] into, int from, long measuredMs, int bandwidthKbps, int receivedKbps, int lossPpm, int burst) {
+            byte[] into,
+            int from,
+            long measuredMs,
+            long notBeforeMs,
+            int bandwidthKbps,
+            int receivedKbps,
+            int lossPpm,
+            int burst) {
         int at = field(into, from, Report.MEASURED_MS_FIELD_NUMBER, measuredMs);
         if (bandwidthKbps != Measurement.UNKNOWN) {
             at = field(into, at, Report.BANDWIDTH_KBPS_FIELD_NUMBER, bandwidthKbps);
@@ -40,6 +47,7 @@ final class ReportEncoder {
         if (burst != 0) {
             at = field(into, at, Report.BURST_PACKETS_FIELD_NUMBER, burst);
         }
+        at = field(into, at, Report.NOT_BEFORE_MS_FIELD_NUMBER, notBeforeMs);
         into[from - 1] = (byte) (at - from);
         return at;
     }

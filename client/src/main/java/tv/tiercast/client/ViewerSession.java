@@ -49,6 +49,8 @@ public final class ViewerSession {
     private static final long RESYNC_AFTER_SLOW_WELCOME_US = 5_000_000;
     /** Site time is taken to pass this much slower than ours (1 in 5,000), so usual drift does not put us ahead. */
     private static final long DRIFT_DIVISOR = 5_000;
+    /** Of the time that a clock counts while it is slewed as fast as chrony can, one part in so many has not passed. */
+    private static final long SLEW_DIVISOR = 13;
 
     /** After this long without an answer, a retry also asks whether the standby has taken over. */
     private static final long OVERDUE_US = 100_000;
@@ -73,6 +75,9 @@ public final class ViewerSession {
     private long clockId;
     private long anchorUs;
     private long anchorSiteUs;
+    // When the last useful Tick or Welcome came, and the site time that it bore.
+    private long tickUs;
+    private long tickSiteUs;
     private long resyncAtUs = NEVER;
     private long followedEpoch;
     /** It has gone to a stand-in or after a name, so the owner of the epoch that it knows may have it back. */
@@ -248,7 +253,15 @@ public final class ViewerSession {
         }
         Datagrams.writeHeader(into, Datagrams.FROM_VIEWER, site, viewer);
         int at = ReportEncoder.begin(into, clockId, heldNumber);
-        at = ReportEncoder.report(into, at, siteMs(measuredAtUs), bandwidthKbps, receivedKbps, lossPpm, burstPackets);
+        at = ReportEncoder.report(
+                into,
+                at,
+                siteMs(measuredAtUs),
+                notBeforeMs(measuredAtUs),
+                bandwidthKbps,
+                receivedKbps,
+                lossPpm,
+                burstPackets);
         return Datagrams.seal(into, at, key0, key1);
     }
 
@@ -321,6 +334,9 @@ public final class ViewerSession {
         if (leaving) {
             moveTo(message.getRedirect(), false, nowUs);
         }
+        if (message.hasTick() && message.getTick().getClockId() == clockId) {
+            takeTick(message.getTick().getNowMs(), false, nowUs);
+        }
         if (message.hasTrain()) {
             host.onTrain(message.getTrain());
         }
@@ -354,6 +370,7 @@ public final class ViewerSession {
         boolean keep = slow && welcomed && welcome.getClockId() == clockId && siteUs(nowUs) <= siteNowUs + waitedUs;
         anchorSiteUs = keep ? Math.max(siteNowUs, siteUs(nowUs)) : siteNowUs;
         anchorUs = nowUs;
+        takeTick(welcome.getNowMs(), !keep, nowUs);
         if (moving || welcome.getClockId() != clockId) {
             requestSinceUs = nowUs; // its long pauses were for another agent's sake
         }
@@ -371,6 +388,14 @@ public final class ViewerSession {
         long slowPauseUs = resyncPauseUs == RESYNC_US ? RESYNC_AFTER_SLOW_WELCOME_US : 4 * resyncPauseUs;
         resyncPauseUs = slow ? Math.min(RESYNC_US / 2, slowPauseUs) : RESYNC_US;
         resyncAtUs = nowUs + resyncPauseUs + Math.floorMod(nonce, resyncPauseUs);
+    }
+
+    /** One that was held up or replayed proves less than the last. */
+    private void takeTick(long siteMs, boolean afresh, long nowUs) {
+        if (afresh || siteMs > notBeforeMs(nowUs)) {
+            tickSiteUs = siteMs * 1_000;
+            tickUs = nowUs;
+        }
     }
 
     private void onAssignment(Assignment assignment) {
@@ -567,6 +592,7 @@ public final class ViewerSession {
         }
         Report.Builder report = Report.newBuilder()
                 .setMeasuredMs(siteMs(measuredAtUs))
+                .setNotBeforeMs(notBeforeMs(measuredAtUs))
                 .setLossPpm(lossPpm)
                 .setBurstPackets(burstPackets);
         if (bandwidthKbps != Measurement.UNKNOWN) {
@@ -594,6 +620,12 @@ public final class ViewerSession {
 
     private long siteMs(long atUs) {
         return siteUs(atUs) / 1_000;
+    }
+
+    /** Never 0, which would leave it out. */
+    private long notBeforeMs(long atUs) {
+        long elapsedUs = atUs - tickUs;
+        return Math.max(1, (tickSiteUs + elapsedUs - Math.abs(elapsedUs) / SLEW_DIVISOR) / 1_000);
     }
 
     private long siteUs(long atUs) {

@@ -21,6 +21,7 @@ import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.protocol.viewer.Redirect;
 import tv.tiercast.protocol.viewer.Report;
 import tv.tiercast.protocol.viewer.Request;
+import tv.tiercast.protocol.viewer.Tick;
 import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.protocol.viewer.Welcome;
 import tv.tiercast.runtime.Address;
@@ -256,7 +257,20 @@ class ViewerSessionTest implements SessionHost {
                         .setReceivedKbps(4_500)
                         .setLossPpm(1_000_000)
                         .setBurstPackets(3)
+                        .setNotBeforeMs(60_000 + 100_000 * 12 / 13)
                         .build());
+    }
+
+    @Test
+    void onlyANewTickOfItsOwnClockDatesItsReportsLater() {
+        ask();
+        nowUs += 13_000_000;
+        hear(ToViewer.newBuilder().setTick(Tick.newBuilder().setClockId(12).setNowMs(72_900)));
+        hear(ToViewer.newBuilder().setTick(Tick.newBuilder().setClockId(11).setNowMs(61_000)));
+        assertThat(report().getReport().getNotBeforeMs()).isEqualTo(72_000);
+
+        hear(ToViewer.newBuilder().setTick(Tick.newBuilder().setClockId(11).setNowMs(72_900)));
+        assertThat(report().getReport().getNotBeforeMs()).isEqualTo(72_900);
     }
 
     @Test

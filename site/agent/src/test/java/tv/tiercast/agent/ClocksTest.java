@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.datagram.Datagrams;
@@ -101,16 +102,17 @@ class ClocksTest {
     /** A client of 0.1.0 never sets its estimate back under one clock id. */
     @Test
     void aCrowdWhoseReportsAreNoLongerLateIsSoonMeasuredAgain() {
-        List<Player> crowd = crowdJustAfterADelayOf(4_500);
+        List<Player> crowd = crowdJustAfterADelayOf(4_500, false);
 
         assertThat(crowd.stream().filter(player -> player.hints.isEmpty()).count())
                 .as("not yet asked for a Hello")
                 .isZero();
     }
 
-    @Test
-    void aCrowdWhoseReportsWereALittleLateIsMeasuredSoonAfter() {
-        crowdJustAfterADelayOf(1_500);
+    @ParameterizedTest
+    @CsvSource({"1500, false", "1500, true", "4500, true"})
+    void aCrowdWhoseReportsWereLateIsMeasuredSoonAfter(int delayMs, boolean takesTicks) {
+        crowdJustAfterADelayOf(delayMs, takesTicks);
 
         assertThat(measuredOfTheCrowd()).isEqualTo(3_000);
     }
@@ -322,8 +324,10 @@ class ClocksTest {
         }
     }
 
-    @Test
-    void theFirstReportAfterALongSilenceCountsAndDrawsANewReading() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theFirstReportAfterALongSilenceCountsAndAnOlderClientsDrawsANewReading(boolean takesTicks) {
+        viewer.takesTicks = takesTicks;
         long before = clockIdInUse();
         viewer.reporting = false;
         rig.run(60_000);
@@ -334,26 +338,77 @@ class ClocksTest {
 
         SiteRequest request = rig.controllers.settled.get(rig.controllers.settled.size() - 1);
         assertThat(LinkState.ceilingKbps(request.getLink())).isLessThanOrEqualTo(ScriptedControllers.JOIN_KBPS);
-        assertThat(clockIdInUse()).isNotEqualTo(before);
+        assertThat(clockIdInUse() == before).isEqualTo(takesTicks);
+    }
+
+    /** Its reports always look prompt. After 60 s they are in truth 5 s old. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClockThatGainsAsItsPathSlowsHidesNoAge(boolean takesTicks) {
+        viewer.takesTicks = takesTicks;
+        home.setClockRatePpm(FASTEST_SLEW_PPM);
+        for (int ms = 0; ms < 90_000; ms += 250) {
+            viewer.reportDelayMs = (300L + ms / 12) * 13 / 12; // by its own clock
+            rig.run(250);
+            assertThat(ms > 65_000 && isMeasured()).as("measured at %d ms", ms).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPromptViewerStaysMeasuredAndOnlyAnOlderClientPaysWithHellos(boolean takesTicks) {
+        viewer.takesTicks = takesTicks;
+        rig.run(5_000);
+        viewer.hints.clear();
+        viewer.ticks = 0;
+        for (int i = 0; i < 240; i++) {
+            rig.run(500);
+            assertThat(LinkState.showsGoal(rig.controllers.measurements.link(1)))
+                    .isTrue();
+        }
+
+        assertThat(viewer.hints).hasSizeBetween(takesTicks ? 0 : 10, takesTicks ? 0 : 12);
+        assertThat(viewer.ticks).isBetween(takesTicks ? 25 : 0, takesTicks ? 35 : 0);
     }
 
     @Test
-    void aViewerWhoseReportsTakeThreeSecondsStaysMeasured() {
-        viewer.reportDelayMs = 3_000;
+    void viewersWhoseReportsTakeNearlyThreeSecondsStayMeasured() {
+        assertThat(fewestMeasuredOfTenWhoseReportsTake(2_700)).isEqualTo(10);
+    }
+
+    @Test
+    void soDoThoseWhoseReportsTakeThree() {
+        long fewest = fewestMeasuredOfTenWhoseReportsTake(3_000);
+
+        assertThat(fewest).isGreaterThanOrEqualTo(7);
+        OpenBug.breaks(
+                "A report that takes 3 s leaves the filter's window before the next one comes.",
+                () -> assertThat(fewest).isEqualTo(10));
+    }
+
+    /** Their reports are spread over each second, so that no phase of the surveys is lucky. */
+    private long fewestMeasuredOfTenWhoseReportsTake(int delayMs) {
+        List<Player> ten = new ArrayList<>();
+        for (int id = 2; id < 12; id++) {
+            ten.add(rig.player(id));
+            ten.get(id - 2).ask(5);
+            rig.run(100);
+        }
+        rig.run(4_000);
+        ten.forEach(player -> player.reportDelayMs = delayMs);
         rig.run(90_000);
 
-        boolean[] measured = new boolean[40];
-        for (int i = 0; i < measured.length; i++) {
-            measured[i] = isMeasured();
+        long fewest = Long.MAX_VALUE;
+        for (int i = 0; i < 40; i++) {
+            fewest = Math.min(fewest, measuredOfTheCrowd());
             rig.run(1_000);
         }
-        OpenBug.breaks(
-                "The allowance for slew grows between readings of the clock, until reports that take 3 s no longer count.",
-                () -> assertThat(measured).containsOnly(true));
+        return fewest;
     }
 
     @Test
-    void aViewerWhoseReportsTakeThreeSecondsIsMeasuredAfterEachReadingOfTheClock() {
+    void anOlderClientWhoseReportsTakeThreeSecondsIsMeasuredAfterEachReadingOfTheClock() {
+        viewer.takesTicks = false;
         viewer.reportDelayMs = 3_000;
         rig.run(90_000);
 
@@ -415,9 +470,12 @@ class ClocksTest {
     }
 
     /** Its reports were late for 17 s, and have been prompt for 2.1 s. */
-    private List<Player> crowdJustAfterADelayOf(int delayMs) {
+    private List<Player> crowdJustAfterADelayOf(int delayMs, boolean takesTicks) {
         List<Player> crowd = crowd();
-        crowd.forEach(player -> player.reportDelayMs = delayMs);
+        crowd.forEach(player -> {
+            player.takesTicks = takesTicks;
+            player.reportDelayMs = delayMs;
+        });
         rig.run(17_000);
         crowd.forEach(player -> {
             player.reportDelayMs = 0;

@@ -20,6 +20,7 @@ import tv.tiercast.protocol.viewer.Assignment;
 import tv.tiercast.protocol.viewer.FromViewer;
 import tv.tiercast.protocol.viewer.Identify;
 import tv.tiercast.protocol.viewer.Request;
+import tv.tiercast.protocol.viewer.ToViewer;
 import tv.tiercast.protocol.viewer.Train;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.DatagramPort;
@@ -45,7 +46,10 @@ final class Player implements SessionHost {
     /** By the assignment's number. */
     final Map<Long, Integer> firstToldFromPort = new HashMap<>();
 
+    /** All datagrams but Ticks. */
     int received;
+
+    int ticks;
     int lossPpm;
     long reportDelayMs;
     boolean reporting = true;
@@ -61,6 +65,9 @@ final class Player implements SessionHost {
 
     /** As a client of 0.5.0, which says Hello after every call. */
     boolean alwaysGreets;
+
+    /** False for a client of 0.6.0, whose reports say nothing of the earliest time at which they were measured. */
+    boolean takesTicks = true;
 
     boolean behindNat;
     private final Map<InetSocketAddress, Long> writtenUs = new HashMap<>();
@@ -101,7 +108,10 @@ final class Player implements SessionHost {
         port = home.network().bind(Address.loopback(0), loop, (from, data, length) -> {
             boolean natOpen = writtenUs.containsKey(from) && nowUs() - writtenUs.get(from) < 30_000_000;
             if (!deaf && (natOpen || !behindNat)) {
-                received++;
+                ToViewer message = Datagrams.readToViewer(data, length);
+                boolean isTick = message != null && message.hasTick();
+                ticks += isTick ? 1 : 0;
+                received += isTick ? 0 : 1;
                 session.onDatagram(data, length, nowUs());
                 firstToldFromPort.putIfAbsent(session.heldNumber(), from.getPort());
             }
@@ -154,13 +164,24 @@ final class Player implements SessionHost {
     }
 
     @Override
-    public void send(int length) {
+    public void send(int written) {
         if (mute) {
             return;
         }
+        int length = takesTicks ? written : leaveOutNotBefore(written);
         sent.add(Arrays.copyOf(buffer, length));
         writtenUs.put(agent, nowUs());
         port.send(agent, buffer, length);
+    }
+
+    private int leaveOutNotBefore(int length) {
+        FromViewer.Builder message = Datagrams.readFromViewer(buffer, length).toBuilder();
+        if (message.hasReport()) {
+            message.getReportBuilder().clearNotBeforeMs();
+        } else if (message.getRequest().hasReport()) {
+            message.getRequestBuilder().getReportBuilder().clearNotBeforeMs();
+        }
+        return Datagrams.write(buffer, ticket.site(), id, message.build(), ticket.key());
     }
 
     @Override

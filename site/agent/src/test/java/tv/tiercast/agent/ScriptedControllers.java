@@ -79,6 +79,7 @@ final class ScriptedControllers {
 
     private final List<SiteRecord> delivered = new ArrayList<>();
     private long questions;
+    private long answeredQuestion;
     Ledger ledger = new Ledger(SITE);
     EndedCut endedCut = EndedCut.getDefaultInstance();
     final Measurements measurements = new Measurements();
@@ -373,8 +374,10 @@ final class ScriptedControllers {
                     || summary.getEntryVersion() < network.getVersion();
             send(link, (behind ? standing() : ToSite.newBuilder()).setWantLinkStates(++questions));
         }
-        if (message.hasLinkStates()) {
+        // An answer can come long after newer ones, on a connection that a partition had stalled.
+        if (message.getLinkStates().getId() > answeredQuestion) {
             LinkStates states = message.getLinkStates();
+            answeredQuestion = states.getId();
             measurements.accept(
                     message.getClockId(),
                     Survey.newBuilder()

@@ -1,6 +1,5 @@
 package tv.tiercast.agent.viewer;
 
-import com.google.common.primitives.Longs;
 import tv.tiercast.core.link.LinkFilter;
 import tv.tiercast.core.link.PackedRow;
 
@@ -8,8 +7,9 @@ import tv.tiercast.core.link.PackedRow;
  * How far one viewer's idea of site time can be trusted. Either side's clock may be slewed, and a device's stands still
  * while it sleeps. A viewer that is out of step is asked for a Hello. If it may be ahead, its Welcome names a new
  * <em>reading</em> of the site's clock. That makes any client start its estimate afresh, and shows which estimate a message is dated by.
- * One that has slept is in step after one Hello. One whose reports stay late is never seen in step, so it gets a new
- * reading at each of its rare Hellos.
+ *
+ * <p>A clock that gains as its path slows looks prompt, so only a round trip bounds a report's age. A report is dated by a time that
+ * its viewer was told, in a Tick or else in its reading, plus the least that can have passed since.
  */
 final class ClockSync extends PackedRow {
     /** A viewer that is further ahead of site time must say Hello again. */
@@ -25,15 +25,14 @@ final class ClockSync extends PackedRow {
     private static final long SLOW_CLOCK_MS = 5_000 / SLEW_DIVISOR;
 
     /** A report this late was held up, or dated by a clock that has slept. Only a Hello can tell. */
-    private static final long LATE_MS = 1_000;
+    static final long LATE_MS = 1_000;
 
-    /** How long a viewer counts as in step, or as ahead, after it was seen so. */
+    /** How long a reading lasts without Ticks, and how long a viewer counts as ahead after it was seen so. */
     private static final long SETTLE_MS = 10_000;
 
     /** Congestion makes reports late too, so a viewer that is still late after a Hello is asked for one ever more rarely. */
     private static final long FIRST_RECALL_GAP_MS = 2_000;
 
-    private static final int STEP_MS = 4;
     private static final int MAX_RECALL_DOUBLINGS = 3;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
@@ -44,19 +43,17 @@ final class ClockSync extends PackedRow {
     private static final Column RECALLS = LAYOUT.add(Byte.SIZE);
 
     private static final Column DOUBTED = LAYOUT.add(1);
+    // The present reading, or the one before it, was taken before our own sleep.
     private static final Column STALE = LAYOUT.add(1);
+    private static final Column FORMER_STALE = LAYOUT.add(1);
     private static final Column MAY_HAVE_SLEPT = LAYOUT.add(1);
     private static final Column NEEDS_HELLO = LAYOUT.add(1);
     /** Its reports are late, but young enough to count if the allowance for slew stays small. */
     private static final Column LAGS = LAYOUT.add(1);
 
-    /** How late its last prompt report looked, in steps of {@link #STEP_MS}. */
-    private static final Column LATENESS = LAYOUT.add(9);
-
-    /** By how many steps its reports have come to look prompter since the last reading, as gradually as a slew would make them. */
-    private static final Column GAIN = LAYOUT.add(9);
-
+    /** When it took its reading, or last sent a report of use that a Tick dates. */
     private static final int IN_STEP_MS = LAYOUT.addCells(1);
+
     private static final int READ_MS = LAYOUT.addCells(1);
     private static final int AHEAD_MS = LAYOUT.addCells(1);
     private static final int FORMER_IN_STEP_MS = LAYOUT.addCells(1);
@@ -91,7 +88,8 @@ final class ClockSync extends PackedRow {
         } else if (needsNewReading(nowMs)) {
             int recalls = is(DOUBTED) ? 0 : get(RECALLS);
             set(READING, get(READING) + 1);
-            setCell(FORMER_IN_STEP_MS, cell(IN_STEP_MS) - SLEW_DIVISOR * hiddenLeadMs());
+            setCell(FORMER_IN_STEP_MS, cell(IN_STEP_MS));
+            set(FORMER_STALE, is(STALE));
             setCell(READ_MS, nowMs);
             onTold(nowMs);
             set(RECALLS, recalls);
@@ -110,10 +108,7 @@ final class ClockSync extends PackedRow {
     /** A sleep ends with the first Hello. Later ones point to congestion, in which new readings would overtake requests. */
     private boolean needsNewReading(long nowMs) {
         boolean hasAged = nowMs - cell(IN_STEP_MS) > SETTLE_MS;
-        return is(DOUBTED)
-                || hasGainedMuch()
-                || (get(RECALLS) == 1 && is(MAY_HAVE_SLEPT))
-                || (hasAged && (get(RECALLS) <= 1 || is(LAGS)));
+        return is(DOUBTED) || (get(RECALLS) == 1 && is(MAY_HAVE_SLEPT)) || (hasAged && (get(RECALLS) <= 1 || is(LAGS)));
     }
 
     /** After our own sleep every estimate is ahead by its length, which a delay as long would hide. */
@@ -121,9 +116,7 @@ final class ClockSync extends PackedRow {
         if (sleptUntilMs > 0 && cell(TOLD_MS) <= sleptUntilMs) {
             set(DOUBTED, true);
             set(STALE, true);
-            setCell(
-                    IN_STEP_MS,
-                    sleptUntilMs - SLEW_DIVISOR * LinkFilter.WINDOW_MS); // no report on this reading can count
+            set(FORMER_STALE, true);
         }
     }
 
@@ -133,7 +126,6 @@ final class ClockSync extends PackedRow {
         setCell(TOLD_MS, nowMs);
         set(DOUBTED, false);
         set(STALE, false);
-        set(GAIN, 0);
         set(RECALLS, 0);
     }
 
@@ -163,64 +155,38 @@ final class ClockSync extends PackedRow {
         return stampMs >= 0 && stampMs <= nowMs + MAX_REPORT_LEAD_MS;
     }
 
-    /**
-     * The earliest site time at which the viewer's newest report can have been measured. A lead that has grown since the
-     * viewer was last seen in step could hide behind a delay.
-     */
-    long date(boolean onPresentReading, long stampMs, long nowMs) {
-        // The lead that a late report gained on its way is no part of its stamp.
-        long untilMs = nowMs - stampMs >= LATE_MS ? stampMs : nowMs;
-        long leadMs = Math.max(0, untilMs - cell(onPresentReading ? IN_STEP_MS : FORMER_IN_STEP_MS)) / SLEW_DIVISOR;
-        if (onPresentReading && stampMs < cell(READ_MS)) {
-            return 0; // the viewer has dated it anew, and may have slept since it measured
-        }
-        if (onPresentReading && stampMs <= nowMs + MAX_LEAD_MS) {
-            leadMs = follow(nowMs - stampMs, leadMs, nowMs);
-        }
-        long hiddenMs = onPresentReading ? hiddenLeadMs() : 0;
-        return Math.min(stampMs, nowMs) - leadMs - hiddenMs - (nowMs - cell(AHEAD_MS) < SETTLE_MS ? SLOW_CLOCK_MS : 0);
+    /** By how much a slew may have put a report's stamp ahead. {@code notBeforeMs} is 0 if its viewer takes no Ticks. */
+    long leadMs(boolean onPresentReading, long stampMs, long notBeforeMs) {
+        long countedMs = stampMs - cell(onPresentReading ? IN_STEP_MS : FORMER_IN_STEP_MS);
+        return Math.max(0, notBeforeMs > 0 ? stampMs - notBeforeMs : (countedMs + SLEW_DIVISOR) / (SLEW_DIVISOR + 1));
     }
 
-    /** Takes how late a report on the present reading looks, and the lead that may have grown. Returns the lead to allow for. */
-    private long follow(long lateMs, long leadMs, long nowMs) {
+    /** The earliest site time at which a report with such a {@link #leadMs lead} can have been measured. */
+    long date(boolean onPresentReading, long stampMs, long leadMs, long nowMs) {
+        // A viewer that has dated it anew may have slept since it measured.
+        if (onPresentReading ? is(STALE) || stampMs < cell(READ_MS) : is(FORMER_STALE)) {
+            return LONG_AGO;
+        }
+        return Math.min(stampMs - leadMs, nowMs) - (nowMs - cell(AHEAD_MS) < SETTLE_MS ? SLOW_CLOCK_MS : 0);
+    }
+
+    /** Takes the newest report on the present reading, and works out whether a Hello is needed. */
+    void follow(long stampMs, boolean takesTicks, long nowMs) {
+        long lateMs = nowMs - stampMs;
+        if (stampMs < cell(READ_MS) || lateMs < -MAX_LEAD_MS) {
+            return;
+        }
         if (lateMs >= LATE_MS) {
             set(LAGS, lateMs <= LinkFilter.WINDOW_MS);
             set(MAY_HAVE_SLEPT, (recall(nowMs) && !is(LAGS)) || is(MAY_HAVE_SLEPT));
-            return leadMs;
-        }
-        boolean wasLate = get(RECALLS) > 0;
-        if (is(STALE) || (wasLate && nowMs - cell(IN_STEP_MS) > SETTLE_MS)) {
-            doubt(nowMs); // its delay has ended, or its lead has caught up with it
-        } else if (!wasLate || lateMs + leadMs < LATE_MS) {
-            setCell(IN_STEP_MS, nowMs);
+        } else if (is(STALE) || (!takesTicks && nowMs - cell(IN_STEP_MS) > SETTLE_MS)) {
+            doubt(nowMs);
+        } else {
             set(RECALLS, 0);
-            followGain(lateMs, leadMs);
-            if (leadMs > LATE_MS) {
-                // After a long silence it is trusted as far as any prompt viewer, until a new reading has settled it.
-                doubt(nowMs);
-                return LATE_MS;
-            }
         }
-        return leadMs;
-    }
-
-    /** A lead that grows behind a steady delay looks like a path that gets quicker, and only a new reading can tell. */
-    private void followGain(long lateMs, long mostSlewMs) {
-        int lateness = (int) Math.max(0, lateMs) / STEP_MS;
-        long bound = mostSlewMs / STEP_MS + 1;
-        long fall = Longs.constrainToRange(get(LATENESS) - lateness, -bound, bound);
-        set(LATENESS, lateness);
-        set(GAIN, (int) Longs.constrainToRange(get(GAIN) + fall, 0, LATE_MS / STEP_MS));
-        set(NEEDS_HELLO, is(NEEDS_HELLO) || hasGainedMuch());
-    }
-
-    private boolean hasGainedMuch() {
-        return hiddenLeadMs() > LATE_MS / 2;
-    }
-
-    /** Rounded up. */
-    private long hiddenLeadMs() {
-        return get(GAIN) == 0 ? 0 : STEP_MS * (get(GAIN) + 1L);
+        if (takesTicks && lateMs <= LinkFilter.WINDOW_MS) {
+            setCell(IN_STEP_MS, nowMs);
+        }
     }
 
     void doubt(long nowMs) {

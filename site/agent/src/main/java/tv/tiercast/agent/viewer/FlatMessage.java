@@ -41,6 +41,9 @@ final class FlatMessage {
     /** When a report was measured, or another message sent. */
     long stampMs;
 
+    /** 0 if a report does not say. */
+    long notBeforeMs;
+
     long nonce;
     int bandwidthKbps;
     int receivedKbps;
@@ -59,6 +62,7 @@ final class FlatMessage {
         receivedKbps = report.hasReceivedKbps() ? unsigned(report.getReceivedKbps()) : LinkFilter.ABSENT;
         lossPpm = unsigned(report.getLossPpm());
         burstPackets = unsigned(report.getBurstPackets());
+        notBeforeMs = report.getNotBeforeMs();
         return this;
     }
 
@@ -101,6 +105,7 @@ final class FlatMessage {
         receivedKbps = count(Report.RECEIVED_KBPS_FIELD_NUMBER, LinkFilter.ABSENT);
         lossPpm = count(Report.LOSS_PPM_FIELD_NUMBER, 0);
         burstPackets = count(Report.BURST_PACKETS_FIELD_NUMBER, 0);
+        notBeforeMs = take(Report.NOT_BEFORE_MS_FIELD_NUMBER << 3) ? varint() : 0;
         return at == end;
     }
 

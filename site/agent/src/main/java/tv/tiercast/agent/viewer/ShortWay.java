@@ -25,6 +25,7 @@ final class ShortWay {
     private final FlatMessage message = new FlatMessage();
     private final SessionRow.Cursor row = new SessionRow.Cursor();
     private final CheckInAnswer answer = new CheckInAnswer();
+    private final TickWriter tick = new TickWriter();
     private final @Nullable ViewerMessageHandler[] receptions = new ViewerMessageHandler[MAX_SIZE];
     private final int[] slots = new int[MAX_SIZE];
     private long recipient;
@@ -91,15 +92,21 @@ final class ShortWay {
         }
         row.clock().noteSleep(sleptUntilMs);
         return message.body == FlatMessage.Body.REPORT
-                ? report(reception)
+                ? report(reception, batch, index)
                 : reception.onExpectedConfirm(row, message, nowMs) ? Outcome.TAKEN : Outcome.WRONG_CLOCK;
     }
 
-    private Outcome report(ViewerMessageHandler reception) {
+    private Outcome report(ViewerMessageHandler reception, DatagramBatch batch, int index) {
         if (!shedder.wantsReport(row.rank(), nowMs - row.newestReportMs(), nowMs)) {
             return Outcome.TAKEN;
         }
-        boolean recall = reception.onExpectedReport(row, message, nowMs)
+        boolean isNew = message.stampMs > row.newestReportMs();
+        boolean taken = reception.onExpectedReport(row, message, nowMs);
+        if (taken && isNew && reception.needsTick(row, message, shedder.isBehind(nowMs), nowMs)) {
+            int length = tick.write(Datagrams.site(batch.data(index)), row, message.clockId, nowMs);
+            batch.reply(index, tick.datagram, length);
+        }
+        boolean recall = taken
                 ? shedder.wantsResync(row.clock(), row.newestReportMs(), nowMs)
                 : reception.hasLastingClock(nowMs) && shedder.mayRecall(nowMs);
         return recall ? Outcome.WRONG_CLOCK : Outcome.TAKEN;

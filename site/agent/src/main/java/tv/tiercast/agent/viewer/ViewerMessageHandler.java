@@ -22,6 +22,9 @@ public final class ViewerMessageHandler {
     /** A report this soon after a telling may have crossed it. */
     private static final long CROSSING_MS = 250;
 
+    /** A report that may be this old when it comes is answered with a Tick. On a quick path that is every fourth. */
+    private static final long TICK_AT_AGE_MS = 300;
+
     final SessionTable table;
 
     private final Sessions sessions;
@@ -274,10 +277,13 @@ public final class ViewerMessageHandler {
         noteHeld(session, report.heldNumber);
         heldNumbers.onSaid(session.viewer, report.heldNumber);
         undoRacedMove(session, ticket, report.stampMs, from, nowMs);
-        if (measure(session, report, nowMs)) {
+        if (measure(session, report, Long.MAX_VALUE, nowMs)) {
             locate(session, ticket, report.stampMs, from);
             noteUnseenEnd(session, report.heldNumber, false);
             onSignOfLife(session, report.heldNumber, from, nowMs);
+            if (needsTick(session, report, false, nowMs)) {
+                from.send(TickWriter.message(report.clockId, nowMs));
+            }
         } else if (report.heldNumber < session.number() && mayBeOvertaken(session, report, from, nowMs)) {
             announcer.send(session, from, ToViewer.newBuilder(), nowMs);
         }
@@ -296,8 +302,15 @@ public final class ViewerMessageHandler {
         if (!row.clock().admitsReport(site.clockId(), report.clockId, report.stampMs, nowMs)) {
             return false;
         }
-        noteHeard(row, report, measure(row, report, nowMs));
+        noteHeard(row, report, measure(row, report, Long.MAX_VALUE, nowMs));
         return true;
+    }
+
+    /** Whether to answer a report that was just taken. A lane that is behind lets the bounds of reports grow looser. */
+    boolean needsTick(SessionRow row, FlatMessage report, boolean behind, long nowMs) {
+        return report.notBeforeMs > 0
+                && (behind ? report.stampMs - ClockSync.LATE_MS : nowMs - TICK_AT_AGE_MS) >= report.notBeforeMs
+                && report.clockId == row.clock().clockId(site.clockId());
     }
 
     /** As {@link #onMessage}, for a Confirm that it {@link #expects}. */
@@ -361,7 +374,7 @@ public final class ViewerMessageHandler {
         // A retry from before this clock may still bear a report that is dated on the old one.
         boolean datedHere = request.getMadeUnder() == clockId(session);
         if (datedHere && request.hasReport() && request.getReport().getMeasuredMs() <= nowMs + MAX_LEAD_MS) {
-            measure(session, scratch.set(message, request.getReport()), nowMs);
+            measureForRequest(session, scratch.set(message, request.getReport()), nowMs);
         }
         if (desk.beganExpiredSession(session, request)) {
             noteUnseenEnd(session, 1, false);
@@ -457,16 +470,29 @@ public final class ViewerMessageHandler {
         }
     }
 
+    /** After a long silence nothing bounds its age. It may still keep a guess within the viewer's link, but raises nobody. */
+    private void measureForRequest(Session session, FlatMessage report, long nowMs) {
+        boolean unbounded = session.clock().leadMs(true, report.stampMs, report.notBeforeMs) > ClockSync.LATE_MS;
+        if (measure(session, report, ClockSync.LATE_MS, nowMs) && unbounded) {
+            session.onReportOfUnknownAge(report.stampMs - ClockSync.LATE_MS);
+        }
+    }
+
     /** Returns whether it is the newest report. One that is too old for the filter is still a sign of life. */
-    private boolean measure(SessionRow session, FlatMessage report, long nowMs) {
+    private boolean measure(SessionRow session, FlatMessage report, long mostLeadMs, long nowMs) {
         if (report.stampMs <= session.newestReportMs()) {
             return false;
         }
         session.setNewestReportMs(report.stampMs);
+        ClockSync clock = session.clock();
+        boolean onPresentReading = report.clockId == clock.clockId(site.clockId());
+        long leadMs = Math.min(mostLeadMs, clock.leadMs(onPresentReading, report.stampMs, report.notBeforeMs));
+        if (onPresentReading) {
+            clock.follow(report.stampMs, report.notBeforeMs > 0, nowMs);
+        }
         session.filter()
                 .report(
-                        session.clock()
-                                .date(report.clockId == session.clock().clockId(site.clockId()), report.stampMs, nowMs),
+                        clock.date(onPresentReading, report.stampMs, leadMs, nowMs),
                         nowMs,
                         report.bandwidthKbps,
                         report.receivedKbps,

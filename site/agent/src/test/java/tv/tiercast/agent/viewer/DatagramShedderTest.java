@@ -46,7 +46,7 @@ class DatagramShedderTest {
             for (int viewer = 0; viewer < 400; viewer++) {
                 ClockSync clock = new ClockSync(new long[ClockSync.CELLS], 0);
                 clock.begin();
-                clock.date(true, nowMs - 12_000, nowMs);
+                clock.follow(nowMs - 12_000, true, nowMs);
                 if (shedder.wantsResync(clock, nowMs - 12_000, nowMs)) {
                     called.add(clock);
                 }

@@ -139,7 +139,8 @@ class PlantedBugTest {
                         toAgent -> {
                             if (toAgent.hasReport() && bug.simulation().world().nowMs() > 6_000) {
                                 toAgent.getReportBuilder()
-                                        .setMeasuredMs(toAgent.getReport().getMeasuredMs() + 5_900);
+                                        .setMeasuredMs(toAgent.getReport().getMeasuredMs() + 5_900)
+                                        .setNotBeforeMs(toAgent.getReport().getNotBeforeMs() + 5_900);
                             }
                         },
                         toViewer -> {}));
