@@ -7,7 +7,7 @@ Many of these tests had never been seen failing. I planted 31 faults, one at a t
 | An older withdrawal ends a later reading | `LossModelTest`, in 8 runs of 8 |
 | A withdrawn reading returns | `LossModelTest`, in 6 of 8 |
 | An expired cut ends a reading | `LossModelTest`, in 4 of 8 |
-| Two tokens' readings are ordered by their numbers | **Missed** by `LossModelTest`, whose tokens share one counter |
+| Two tokens' readings are ordered by their numbers | **Missed** by `LossModelTest`, whose tokens shared one counter. A third workload, in which they count apart, has since been added, and catches it |
 | Two histories' versions are compared | `UpgradedChainTest` |
 | A removed site loses its budget at once | `NoParkingTest` |
 | Controllers of two releases accept each other | `EarlierReleasesTest` |

@@ -41,6 +41,7 @@ class LossModelTest {
     private long counter = 10_000;
     private int sources = 2;
     private int numberingSources = 1;
+    private boolean tokensCountApart;
 
     static IntStream seeds() {
         return IntStream.range(0, Integer.getInteger("seeds", 4));
@@ -84,6 +85,14 @@ class LossModelTest {
         whatASiteHasConfirmedOutlastsEveryLoss(seed);
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soItDoesIfEachTokenNumbersItsReadingsByItsOwnCount(int seed) {
+        numberingSources = 0;
+        tokensCountApart = true;
+        whatASiteHasConfirmedOutlastsEveryLoss(seed);
+    }
+
     private void makeCalls(SplittableRandom dice, State expected) {
         for (int left = dice.nextInt(48); left > 0; left--) {
             Site site = sites.get(dice.nextInt(sites.size()));
@@ -118,6 +127,9 @@ class LossModelTest {
                 .setWho("token" + token)
                 .setSequence(numbered ? counter : 0)
                 .setMadeWallMs(cluster.world.wallMs());
+        if (reading && tokensCountApart) {
+            call.setSequence(token * 1_000_000L + counter);
+        }
         if (!reading && dice.nextBoolean()) {
             return call.setWithdrawn(true);
         }
