@@ -19,4 +19,4 @@ The history and the lab's summary had read the epoch as a count of owners, and n
 
 **Tests.** `OldForwardersTableTest.epochsGoOnRisingThoughOnlyViewersKnowTheLast` and both of `LeapingEpochsTest` were seen to fail without the fix. The rule for check-ins has no test: one was written, passed without the rule, and was dropped. The tester's script passes on real processes, also with `--open`. Its script with a relay was not run.
 
-**Cost.** After a restore, epochs have 13 digits. A standby that is behind may name a former owner for a moment, which clients ignore. If a lost clock's bits equal the new owner's, by a chance of about 1 in 4,096, a viewer whose own agent is gone for good is not redirected by its check-ins. Like versions, the leap needs a controller whose clock is not behind the last restore.
+**Cost.** After a restore, epochs have 13 digits. A standby that is behind may name a former owner for a moment, which clients ignore. A lost clock's bits could equal the new owner's, which [was mended later](lost-clock-passes-for-the-owners.md). Like versions, the leap needs a controller whose clock is not behind the last restore.

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.ledger.Epochs;
 import tv.tiercast.protocol.chain.SiteClaim;
 import tv.tiercast.protocol.ledger.Owner;
@@ -22,19 +24,21 @@ class LeapingEpochsTest {
     void aRequestFromBeforeTheLeapIsSettled() {
         rig.agent.kill();
         viewer.ask(6);
-        leap();
+        leapFrom(2L * Epochs.IN_A_CLOCK - 100);
         rig.agent.restart();
 
         assertThat(viewer.outcome(10_000).getOutcome()).isEqualTo(ADMITTED);
     }
 
-    @Test
-    void aStandbyNamesAnOwnerThatHasNeverMetTheViewer() {
+    /** After the second of these leaps, the new owner's clock has the same top bits as the viewer's. */
+    @ParameterizedTest
+    @ValueSource(longs = {100, 1})
+    void aStandbyNamesAnOwnerThatHasNeverMetTheViewer(long shortOfTwoRounds) {
         Machine second = rig.startStandby("second", SECOND);
         rig.run(3_000);
         rig.agent.kill();
         second.kill();
-        leap();
+        leapFrom(2L * Epochs.IN_A_CLOCK - shortOfTwoRounds);
         rig.startRival("third", THIRD);
         rig.run(3_000);
         second.restart();
@@ -42,13 +46,13 @@ class LeapingEpochsTest {
         rig.await("the new owner", 60_000, () -> viewer.agent.equals(THIRD.resolve()));
     }
 
-    private void leap() {
+    private void leapFrom(long knownEpoch) {
         long epoch = rig.controllers.owner().getEpoch();
         rig.controllers.keeper.claim(
                 SiteClaim.newBuilder()
                         .setOwner(Owner.newBuilder().setClockId(1).setViewerAddress(AgentRig.AGENT.toString()))
                         .setReplacesEpoch(epoch)
-                        .setKnownEpoch(2L * Epochs.IN_A_CLOCK - 100)
+                        .setKnownEpoch(knownEpoch)
                         .build(),
                 Long.MAX_VALUE);
     }

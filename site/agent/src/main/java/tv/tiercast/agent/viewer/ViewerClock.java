@@ -1,5 +1,6 @@
 package tv.tiercast.agent.viewer;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import tv.tiercast.core.ledger.Epochs;
 
 /**
@@ -12,6 +13,9 @@ public final class ViewerClock {
     private static final int EPOCH_SHIFT = 48;
     private static final int EPOCHS = Epochs.IN_A_CLOCK;
 
+    /** Epochs that have leapt may share their top bits with lost ones, so the next 16 bits are a hash of the whole epoch. */
+    private static final int HASH_SHIFT = 32;
+
     private static final int READING_BITS = 0x7FE;
 
     private ViewerClock() {}
@@ -19,7 +23,13 @@ public final class ViewerClock {
     /** Never 0, which a Hello carries. */
     public static long id(long epoch, long random) {
         long top = epoch == 0 ? 0 : (epoch - 1) % EPOCHS + 1;
-        return top << EPOCH_SHIFT | random >>> (Long.SIZE - EPOCH_SHIFT) | 1;
+        long hash = HashCommon.mix(epoch) >>> (Long.SIZE - EPOCH_SHIFT) & epochBits(epoch);
+        return top << EPOCH_SHIFT | hash | (random >>> (Long.SIZE - EPOCH_SHIFT) & ~epochBits(epoch)) | 1;
+    }
+
+    /** The bits that all ids of this epoch have in common. */
+    private static long epochBits(long epoch) {
+        return -1L << (epoch > EPOCHS ? HASH_SHIFT : EPOCH_SHIFT);
     }
 
     static long withReading(long id, int reading) {
@@ -42,7 +52,7 @@ public final class ViewerClock {
     }
 
     static boolean isOfEpoch(long id, long epoch) {
-        return ofAnOwner(id) && !ofAnOwner(id ^ id(epoch, 0));
+        return ofAnOwner(id) && ((id ^ id(epoch, 0)) & epochBits(epoch)) == 0;
     }
 
     /** Whether the request with this key was made after the request {@code id} under {@code madeUnder}. */
