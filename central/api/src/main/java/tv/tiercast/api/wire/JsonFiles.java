@@ -1,8 +1,10 @@
 package tv.tiercast.api.wire;
 
+import com.google.common.base.Utf8;
 import com.google.protobuf.Message;
 import java.nio.file.Path;
 import tv.tiercast.runtime.BadInputException;
+import tv.tiercast.runtime.OperationFailedException;
 import tv.tiercast.runtime.TextFile;
 import tv.tiercast.runtime.keys.SecretFiles;
 
@@ -34,8 +36,17 @@ public final class JsonFiles {
         return (Integer) file.getField(file.getDescriptorForType().findFieldByName("format"));
     }
 
-    /** Replaces the file in one step. Only its owner can read it. */
+    /** Replaces the file in one step, and only with one that can be read back. Only its owner can read it. */
     public static void write(Path file, Message message) {
-        SecretFiles.write(file, JsonWriter.pretty(message) + "\n");
+        write(file, message, MAX_MIB);
+    }
+
+    static void write(Path file, Message message, int maxMib) {
+        String text = JsonWriter.pretty(message) + "\n";
+        if (Utf8.encodedLength(text) > maxMib << 20) {
+            throw new OperationFailedException(
+                    file + ": is left alone, since it would be larger than the " + maxMib + " MiB that can be read");
+        }
+        SecretFiles.write(file, text);
     }
 }

@@ -2,6 +2,7 @@ package tv.tiercast.api.wire;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
 import com.fasterxml.jackson.core.util.Separators;
 import com.google.protobuf.ByteString;
@@ -25,7 +26,12 @@ import tv.tiercast.protocol.GroupAddress;
  * Unset optional fields are left out.
  */
 public final class JsonWriter {
-    static final JsonFactory FACTORY = new JsonFactory();
+    /** Whoever reads a text bounds it as a whole. A backup's is nearly all one string. */
+    static final JsonFactory FACTORY = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(Integer.MAX_VALUE)
+                    .build())
+            .build();
 
     private JsonWriter() {}
 

@@ -3,6 +3,7 @@ package tv.tiercast.api.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
@@ -32,6 +33,22 @@ class JsonTest {
         assertThat(json).contains("\"version\":5000000000", "\"request_key\":[\"fffffffffffffffe\"]");
         assertThat(JsonReader.read("x", json, SiteSnapshot.newBuilder()).build())
                 .isEqualTo(ledger);
+    }
+
+    @Test
+    void aLargeBackupReadsBackAndOneThatWouldNotReplacesNothing(@TempDir Path folder) {
+        Path file = folder.resolve("backup.json");
+        Backup large = Backup.newBuilder()
+                .setFormat(JsonFiles.FORMAT)
+                .setSettings(ByteString.copyFrom(new byte[16 << 20]))
+                .build();
+        JsonFiles.write(file, large);
+
+        assertThatThrownBy(() ->
+                        JsonFiles.write(file, large.toBuilder().setShards(3).build(), 16))
+                .hasMessageContaining("larger than the 16 MiB");
+        assertThat(JsonFiles.read(file, Backup.newBuilder()).build().equals(large))
+                .isTrue();
     }
 
     @Test
