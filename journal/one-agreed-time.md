@@ -24,4 +24,4 @@ A controller that hears no other, and whose clock is over 5 s from the time last
 
 ## What is left
 
-For about 2 s after a sleep that stopped its monotonic clock, a controller may count a duration from too early a time. This is by reading; no test stops that clock. Two controllers that have both restarted with different clocks, while the third is down, still count durations from the faster.
+Two cases that this left open are [closed by the rule for tickets](bugs/expiry-dated-by-a-doubtful-clock.md).

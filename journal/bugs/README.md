@@ -120,6 +120,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [expired-pass-works-in-later-session](expired-pass-works-in-later-session.md): An expired pass works again in every later session.
 - [expired-ticket-401-after-site-reboot](expired-ticket-401-after-site-reboot.md): An agent without its table told web players that their sessions were gone.
 - [expired-ticket-leaves-at-a-restarted-agent](expired-ticket-leaves-at-a-restarted-agent.md): An expired ticket ended a later session at a restarted agent.
+- [expiry-dated-by-a-doubtful-clock](expiry-dated-by-a-doubtful-clock.md): An expiry was dated by a clock in doubt.
 - [export-to-full-disk-succeeds](export-to-full-disk-succeeds.md): Commands exited with 0 when their output could not be written.
 - [failed-sync-read-as-saved](failed-sync-read-as-saved.md): Bytes whose sync had failed were read back as saved.
 - [failed-trials-never-back-off](failed-trials-never-back-off.md): A seldom reporter's failed trials never back off.
@@ -197,6 +198,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [large-agent-meets-its-own-port](large-agent-meets-its-own-port.md): A large agent cannot start if its JVM's options open a port.
 - [large-agent-on-the-default-heap](large-agent-on-the-default-heap.md): An agent with many sites and the default heap stalls.
 - [large-backup-cannot-be-restored](large-backup-cannot-be-restored.md): A large backup could not be restored.
+- [large-backup-cannot-be-restored](large-backup-cannot-be-restored.md): A large backup could not be restored.
 - [large-lane-unmeasured-after-takeover](large-lane-unmeasured-after-takeover.md): A large lane's viewers go unmeasured after a takeover.
 - [large-ports-table-hangs-the-forwarder](large-ports-table-hangs-the-forwarder.md): An operator's whole export hung the forwarder while relays ran.
 - [large-site-on-a-thin-link-never-opens](large-site-on-a-thin-link-never-opens.md): A large site on a thin link never opened.
@@ -231,6 +233,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [look-ups-strand-and-stall-viewers](look-ups-strand-and-stall-viewers.md): A name server's fault stranded viewers, or stalled them.
 - [loss-splits-a-group-on-a-full-line](loss-splits-a-group-on-a-full-line.md): A basic screen's loss split a group, and lowered its critical mate.
 - [lost-answer-sends-change-twice](lost-answer-sends-change-twice.md): A command sent a change twice, and reported the second copy's refusal.
+- [lost-clock-passes-for-the-owners](lost-clock-passes-for-the-owners.md): After a restore, a lost owner's clock could pass for the new owner's.
 - [lost-disk-drops-stopped-monitors-reading](lost-disk-drops-stopped-monitors-reading.md): An empty forwarder disk ended a stopped monitor's reading.
 - [lost-fallback-number-reused](lost-fallback-number-reused.md): A record reused the number of a lost fallback.
 - [lost-items-are-left-out-in-silence](lost-items-are-left-out-in-silence.md): Lost channels and devices are left out without a word.

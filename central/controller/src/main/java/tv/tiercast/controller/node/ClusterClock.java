@@ -24,7 +24,12 @@ public final class ClusterClock {
     private static final long SLACK_MS = EXCHANGE_MS;
 
     /** It is settled if it agrees with the one before it, which readings that waited out a pause do not. */
-    private record Reading(long wallMs, long atMs, boolean settled) {
+    private record Reading(long wallMs, long atMs, long atOwnWallMs, boolean settled) {
+        /** Whether our clock has since counted time that the monotonic one has not, as it does in a sleep. */
+        boolean mayPredateASleep(long ownWallMs, long nowMs) {
+            return (ownWallMs - atOwnWallMs) - (nowMs - atMs) > SLACK_MS;
+        }
+
         boolean isBorneOutBy(long laterWallMs, long nowMs) {
             long gapMs = nowMs - atMs;
             return gapMs <= FORGET_MS
@@ -58,7 +63,7 @@ public final class ClusterClock {
         long nowMs = monotonicMs.getAsLong();
         Reading before = readings.get(controller);
         boolean settled = before != null && before.isBorneOutBy(theirWallMs, nowMs);
-        readings.put(controller, new Reading(theirWallMs, nowMs, settled));
+        readings.put(controller, new Reading(theirWallMs, nowMs, wallMs.getAsLong(), settled));
         if (settled) {
             settledOffsetMs = OptionalLong.of(highestMs() - nowMs);
             agreedOffsetMs = isAgreed() ? settledOffsetMs : agreedOffsetMs;
@@ -105,7 +110,7 @@ public final class ClusterClock {
      * sleep may have stopped the monotonic one.
      */
     public synchronized boolean isBorneOut() {
-        long[] all = times();
+        long[] all = times(reading -> !reading.mayPredateASleep(wallMs.getAsLong(), monotonicMs.getAsLong()));
         if (keptOffsetMs().isEmpty()) {
             return all.length > 1 && all[all.length - 1] - all[0] <= TOLERANCE_MS;
         }

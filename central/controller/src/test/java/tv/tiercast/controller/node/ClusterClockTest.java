@@ -167,6 +167,27 @@ class ClusterClockTest {
                 .containsOnly(nowMs);
     }
 
+    @Test
+    void afterASleepItVouchesForNoTimeFromBeforeIt() {
+        long[] sleptMs = {0};
+        ClusterClock sleeper = new ClusterClock(() -> nowMs, () -> nowMs - sleptMs[0]);
+        for (int tenth = 0; tenth < 80; tenth++) {
+            nowMs += 100;
+            if (tenth == 35) {
+                sleptMs[0] = 60_000;
+                nowMs += 60_000;
+            }
+            if (tenth % 10 == 0) {
+                sleeper.heard(1, nowMs);
+                sleeper.heard(2, nowMs);
+            }
+            if (sleeper.isBorneOut()) {
+                assertThat(sleeper.latestMs()).as("after %d tenths", tenth).isEqualTo(nowMs);
+            }
+        }
+        assertThat(sleeper.isBorneOut()).isTrue();
+    }
+
     private static void tell(ClusterClock from, long wallMs, ClusterClock to) {
         to.heard(1, wallMs);
         from.agreedMs().ifPresent(agreedMs -> to.heardOfAgreement(1, agreedMs));
