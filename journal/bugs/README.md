@@ -21,6 +21,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [asking-again-undoes-a-move-down](asking-again-undoes-a-move-down.md): A request for the same channel undid a move down that it crossed.
 - [audit-forgets-budgets-of-removed-site](audit-forgets-budgets-of-removed-site.md): Removing a site took its budgets out of the audit trail.
 - [backup-lacks-confirmed-budgets](backup-lacks-confirmed-budgets.md): A backup without a quorum lacked confirmed budgets.
+- [backup-outgrows-the-json-reader](backup-outgrows-the-json-reader.md): A backup outgrew the JSON reader.
 - [bad-last-batch-passes-for-torn](bad-last-batch-passes-for-torn.md): A bad byte in a log's last batch passed for a torn write.
 - [basic-join-takes-a-critical-group](basic-join-takes-a-critical-group.md): A basic join cost a critical viewer its group.
 - [basic-viewers-marks-go-stale](basic-viewers-marks-go-stale.md): The report misjudged `basic` viewers.
@@ -197,7 +198,6 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [lapsed-socket-hears-later-sessions](lapsed-socket-hears-later-sessions.md): A socket whose ticket has ended is told all that its viewer watches.
 - [large-agent-meets-its-own-port](large-agent-meets-its-own-port.md): A large agent cannot start if its JVM's options open a port.
 - [large-agent-on-the-default-heap](large-agent-on-the-default-heap.md): An agent with many sites and the default heap stalls.
-- [large-backup-cannot-be-restored](large-backup-cannot-be-restored.md): A large backup could not be restored.
 - [large-backup-cannot-be-restored](large-backup-cannot-be-restored.md): A large backup could not be restored.
 - [large-lane-unmeasured-after-takeover](large-lane-unmeasured-after-takeover.md): A large lane's viewers go unmeasured after a takeover.
 - [large-ports-table-hangs-the-forwarder](large-ports-table-hangs-the-forwarder.md): An operator's whole export hung the forwarder while relays ran.

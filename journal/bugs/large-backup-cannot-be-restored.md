@@ -1,13 +1,11 @@
 # A large backup could not be restored
 
-**Found by** the tester `curator`, a model (curator-1).
+**Found by** the `desk` tester, a model.
 
-**How it showed.** With 40 planned budgets at each of 3,000 sites, `backup` replaced the last good file and said nothing. `restore` refused the new one as "not JSON".
+**How it showed.** With 3,000 sites and 32 sources, `backup` wrote 12 MB, and `restore` refused it: the settings may take 7 MiB.
 
-**Cause.** A backup's settings are one base64 string, and Jackson's default limit for a string is 20 million characters. Nor did the writer know the reader's limit of 256 MiB for the file.
+**Cause.** The backup's declarations became part of the first directory, and stayed there.
 
-**Fix.** The reader has no limit for one string, since every caller bounds the whole text. `JsonFiles.write` leaves the old file alone if the new one would be too large to read. Backups that were already written can now be restored.
+**Fix.** `restore` writes them into each shard's first snapshot, as ledgers without an owner (`RestoredLedgers`). The backup's format is the same, so those of 0.4.0 restore. Replication could already found a shard from chunks, and nothing used that.
 
-**Test.** `JsonTest.aLargeBackupReadsBackAndOneThatWouldNotReplacesNothing` was seen to fail without the fix.
-
-**Cost.** None.
+**Test.** `LostHistoryTest.aBackupWhoseDeclarationsWouldNotFitTheSettingsIsRestored`.
