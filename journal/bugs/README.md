@@ -335,6 +335,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [planned-share-of-an-old-uplink](planned-share-of-an-old-uplink.md): Planned work at 100% parked viewers once the uplink had been enlarged.
 - [planner-not-fixed](planner-not-fixed.md): Known faults of the planner that were weighed and left.
 - [ports-ignore-a-streams-real-rate](ports-ignore-a-streams-real-rate.md): A stream above its rate counted at the declared rate on lines and ports.
+- [previews-ignore-reserves](previews-ignore-reserves.md): A preview that moved nobody ignored reserves.
 - [priority-change-ends-loss-hold](priority-change-ends-loss-hold.md): A change of priority ended the hold-down for loss.
 - [priority-flood-empties-audit](priority-flood-empties-audit.md): One token could push all other priority changes out of the audit trail.
 - [proxy-keeps-aborted-waits](proxy-keeps-aborted-waits.md): The proxy kept a wait open that its player had given up.

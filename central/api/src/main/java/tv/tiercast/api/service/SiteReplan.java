@@ -72,6 +72,9 @@ final class SiteReplan {
                 }
             }
         }
+        // A reserve changes the load without a move.
+        boolean changesNothing =
+                moves.isEmpty() && after.loadKbps() == without.loadKbps() && ledger.loadKbps() <= budgetKbps;
         impact = SiteImpact.newBuilder()
                 .setSite(site.getSite())
                 .setName(site.getName())
@@ -87,7 +90,7 @@ final class SiteReplan {
                         .filter(link -> !LinkState.isFresh(link))
                         .count())
                 .setCommittedNowKbps(ledger.loadKbps())
-                .setCommittedKbps(moves.isEmpty() ? ledger.loadKbps() : after.loadKbps())
+                .setCommittedKbps(changesNothing ? ledger.loadKbps() : after.loadKbps())
                 .setNeedKbps(
                         Offline.of(own, ledger, links, copy.getRefusedList()).needKbps())
                 .setRefused(copy.getRefusedCount())

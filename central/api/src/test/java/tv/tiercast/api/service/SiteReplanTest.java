@@ -149,6 +149,18 @@ class SiteReplanTest {
     }
 
     @Test
+    void aReserveThatMovesNobodyStillAddsToTheUplink() {
+        commit(Work.of(Budgets.of(BUDGET_KBPS)));
+        NetworkConfig.Builder network = lineup.config().toBuilder().setVersion(9);
+        network.addChannelRulesBuilder().setChannel(1).setReserveKbps(400);
+
+        SiteImpact impact = onFastLinks(network, BUDGET_KBPS).impact();
+
+        assertThat(impact.getMoved()).isZero();
+        assertThat(impact.getCommittedKbps()).isEqualTo(400);
+    }
+
+    @Test
     void thoseWhoseLowestTierGoesAreCountedAsForcedUp() {
         gather(new Random(1));
         commit(Work.of(Budgets.of(BUDGET_KBPS / 2)));
