@@ -51,11 +51,12 @@ export function budgetForm(site, mayChange, changed) {
     const reading = figure.withdraw ? newestOf(`reading ${source}`) : undefined;
     const action = ended && !figure.withdraw ? `${verb} in place of ${rate(ended.kbps)}` : verb;
     forget('Working it out…');
-    const mine = proposal = {madeMs: Date.now(), budgetKbps: latest.summary.budget_kbps, source, call: before?.call};
+    const mine = proposal = {madeMs: Date.now(), source, call: before?.call};
     const {total, above_normal: aboveNormal, failure, wrong} = await preview(request, mayChange);
     if (proposal !== mine) {
       return;
     }
+    mine.basis = {kbps: total?.budget_now_kbps ?? latest.summary.budget_kbps, knownAt: performance.now()};
     const buttons = (tone, text) => mayChange ? [confirmButton(tone, text, () => declare(request))] : [];
     if (wrong) {
       proposal = null;
@@ -124,12 +125,15 @@ export function budgetForm(site, mayChange, changed) {
     outcome,
     confirmation);
 
-  const isOutdated = ({madeMs, budgetKbps, source, call: seen}) =>
-    budgetKbps !== latest.summary.budget_kbps || seen !== newestOf(source)?.call || Date.now() - madeMs > PREVIEW_LASTS_MS;
+  /** A preview may be ahead of the page, so only a figure that was asked for after it can show that the budget has changed. */
+  const isOutdated = ({madeMs, basis, source, call: seen}, askedAt) =>
+    (basis && askedAt > basis.knownAt && basis.kbps !== latest.summary.budget_kbps)
+      || seen !== newestOf(source)?.call || Date.now() - madeMs > PREVIEW_LASTS_MS;
 
-  function update(now) {
+  /** `askedAt` is what `performance.now()` gave when the page asked for the site. */
+  function update(now, askedAt) {
     latest = now;
-    if (proposal && isOutdated(proposal)) {
+    if (proposal && isOutdated(proposal, askedAt)) {
       forget('That preview is out of date. Preview again.');
     }
     if (saved && now.version >= saved.version) {

@@ -32,6 +32,7 @@ export function sitePage(caller, number) {
   }
 
   async function refresh() {
+    const askedAt = performance.now();
     const site = await call(`/v1/sites/${number}`);
     const now = site.summary;
     loadAndBudget.hidden = groupsCard.hidden = false;
@@ -42,7 +43,7 @@ export function sitePage(caller, number) {
     page.title = siteName(now);
     show(tiles, figures(site));
     show(chart, loadChart(site.series, chart.clientWidth, site.summary.simulated));
-    budget.update(site);
+    budget.update(site, askedAt);
     favoured.hidden = !site.budget.tiers?.favoured.length;
     show(favoured, !favoured.hidden && card('Channels that matter', favouredTable(site.budget.tiers)));
     show(caveat, now.fallback ? muted('The tables below are from before the fallback.')

@@ -104,7 +104,8 @@ public final class Browser implements AutoCloseable {
                 return match;
             }
             assertThat(deadline - System.nanoTime())
-                    .as("waiting for %s in %s:%n%s", regex, selector, text)
+                    .as(() -> "waiting for %s in %s:%n%s%nThe page shows:%n%s"
+                            .formatted(regex, selector, text, script("return document.body.innerText")))
                     .isPositive();
             Thread.sleep(100);
         }

@@ -45,6 +45,7 @@ class ConsoleIT {
                 aFigureAboveNormalIsNoCut(browser, cluster);
                 aChannelsRuleShowsAtItsSitesAndOnItsPage(browser, cluster);
                 workIsPlannedListedAndCancelled(browser);
+                aPreviewLastsAsLongAsTheBudgetThatItWasMadeUnder(browser, cluster);
                 withdrawalsOnAPhone(browser, cluster);
                 aReadOnlyUserOnAPhone(browser, cluster);
                 crowd.assertPromisesKept();
@@ -260,6 +261,48 @@ class ConsoleIT {
         browser.click("#declare:enabled");
         browser.shows("#outcome", "Withdrawn");
         browser.script("location.hash = '#/site/1'");
+    }
+
+    private static void aPreviewLastsAsLongAsTheBudgetThatItWasMadeUnder(Browser browser, LocalCluster cluster)
+            throws Exception {
+        browser.shows("h1", "old-town");
+        previewAheadOfThePage(browser, cluster);
+        browser.script("releaseRefresh()");
+        browser.shows(".tiles", "300 Mbit/s\\s+normally");
+        assertThat(browser.find("#outcome").getText()).contains("Nothing has changed yet");
+        cluster.tiercast.run("budget", 1, "--withdraw", "--source", "ahead");
+        browser.shows("#outcome", "out of date");
+
+        previewAheadOfThePage(browser, cluster);
+        cluster.tiercast.run("budget", 1, "--withdraw", "--source", "ahead");
+        cluster.tiercast.run("budget", 1, 800, "--source", "marker");
+        browser.script("releaseRefresh()");
+        browser.shows("#declarations", "from marker");
+        assertThat(browser.find("#outcome").getText()).contains("out of date");
+        cluster.tiercast.run("budget", 1, "--withdraw", "--source", "marker");
+    }
+
+    /** Makes a preview under a cut to 300 Mbit/s, while an answer from before that cut is on its way to the page. */
+    private static void previewAheadOfThePage(Browser browser, LocalCluster cluster) throws Exception {
+        browser.shows(".tiles", "800 Mbit/s\\s+normally");
+        browser.script("""
+                const plain = fetch;
+                window.releaseRefresh = null;
+                window.fetch = async (path, options) => {
+                  const answer = await plain(path, {...options, signal: null});
+                  if (path.endsWith('/sites/1')) {
+                    window.fetch = plain;
+                    await new Promise(resolve => window.releaseRefresh = resolve);
+                  }
+                  return answer;
+                };
+                """);
+        LocalCluster.eventually(() ->
+                assertThat(browser.script("return releaseRefresh !== null")).isEqualTo(true));
+        cluster.tiercast.run("budget", 1, 300, "--source", "ahead");
+        browser.find("#mbps").clear();
+        browser.find("#mbps").sendKeys("400\n");
+        browser.shows("#outcome", "The budget would be 300 Mbit/s, because a lower limit also holds");
     }
 
     private static void withdrawalsOnAPhone(Browser browser, LocalCluster cluster) throws Exception {
