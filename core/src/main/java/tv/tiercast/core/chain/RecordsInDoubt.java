@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.ledger.LedgerDifference;
 import tv.tiercast.core.ledger.RecentRefusals;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -92,15 +93,7 @@ final class RecordsInDoubt {
     }
 
     private static Change.Builder placeIn(Ledger sure, int was) {
-        return Change.newBuilder()
-                .setViewer(sure.viewer(was))
-                .setChannel(sure.channel(was))
-                .setKbps(sure.kbps(was))
-                .setAddress(sure.address(was))
-                .setSource(sure.source(was))
-                .setReason(sure.reason(was))
-                .setRationed(sure.isRationed(was))
-                .setReturnsToKbps(sure.returnsToKbps(was));
+        return LedgerDifference.stayOf(sure, was).setReturnsToKbps(sure.returnsToKbps(was));
     }
 
     private void putBack(int was, int slot) {

@@ -53,7 +53,7 @@ public final class LedgerDifference {
     }
 
     /** The same as a change that carries out no request. */
-    private static Change.Builder stayOf(Ledger ledger, int slot) {
+    public static Change.Builder stayOf(Ledger ledger, int slot) {
         return placeOf(ledger, slot).clearPriority().clearDevice().clearRequestKey();
     }
 
