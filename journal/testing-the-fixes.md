@@ -55,3 +55,7 @@ Such a fix passes its script by taking the script's side. Before building one, w
 The fixes that held replaced a guess with a fact that somebody has: the dates in a catalog, the monitor's name in the ledger, a viewer's own tier as its starting point.
 
 Two fixers took the same field numbers in a note that is several messages end to end, and two chose one class name. Neither shows in a diff. The first was caught by a fresh seed, and the second by the first full run of the tests.
+
+## Planted faults for the history's test
+
+`tools/limits/history-tells-what-viewers-were-told.py` met three planted faults, one at a time, and named each: a report that counts a third of parked time, a `why --at` that ignores parking, and events with a wrong former rate. It passed with none.
