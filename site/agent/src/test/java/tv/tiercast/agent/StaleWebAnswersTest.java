@@ -11,7 +11,6 @@ import tv.tiercast.agent.web.SimulatedBrowser;
 import tv.tiercast.agent.web.SimulatedWebPort;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
-import tv.tiercast.testing.OpenBug;
 
 /** A player has been admitted. No agent may then tell it over HTTP that it has no session. */
 class StaleWebAnswersTest {
@@ -59,15 +58,19 @@ class StaleWebAnswersTest {
     void norOneThatStartsOnAnOldDiskWhileItsSiteIsCutOff() {
         var old = rig.forwarder.disk().copy();
         join(rig.agent);
-        rig.world.network().partition(List.of(rig.agent), List.of(rig.cluster));
+        var cut = rig.world.network().partition(List.of(rig.agent), List.of(rig.cluster));
         List.of(standby, rig.agent, rig.forwarder).forEach(Machine::kill);
         rig.forwarder.disk().restore(old);
         rig.forwarder.restart();
         rig.agent.restart();
         rig.run(5_000);
-        SimulatedBrowser browser = ask(rig.agent);
 
-        OpenBug.breaks("It takes the disk's table for the present one.", () -> assertNotToldOfNoSession(browser));
+        assertNotToldOfNoSession(ask(rig.agent));
+        assertNotToldOfNoSession(post(doorOf(rig.agent), "/v1/tune", "{'channel': 6, 'device': 'tv'}"));
+
+        cut.heal();
+        rig.run(10_000);
+        assertThat(answerTo(ask(rig.agent)).at("/assignment/channel").asInt()).isEqualTo(5);
     }
 
     private void awaitTakeover() {

@@ -268,6 +268,11 @@ public final class AgentSite implements Standing {
     }
 
     @Override
+    public boolean doubtsTable() {
+        return records.isDoubted();
+    }
+
+    @Override
     public void wake() {
         if (!awake) {
             awake = true;

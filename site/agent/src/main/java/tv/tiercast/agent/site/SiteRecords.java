@@ -277,6 +277,10 @@ final class SiteRecords {
                 .setKeepsCatalog(site.lane.controllers().keepsCatalog());
     }
 
+    boolean isDoubted() {
+        return steward.isDoubted();
+    }
+
     boolean hasHandedBack() {
         return steward.hasHandedBack();
     }

@@ -25,6 +25,11 @@ public interface Standing {
     /** Whether we own the site and have installed all that earlier agents asked for. */
     boolean caughtUp();
 
+    /** Whether its table is only what a forwarder's disk says, which may be an old one. */
+    default boolean doubtsTable() {
+        return false;
+    }
+
     /** Whether a request sent now would be planned from what viewers hold, and could be installed. */
     boolean flowing();
 

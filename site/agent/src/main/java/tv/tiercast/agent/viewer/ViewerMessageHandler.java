@@ -116,6 +116,11 @@ public final class ViewerMessageHandler {
         onHello(viewer, ticket, 0, from, nowMs);
     }
 
+    /** Whether a viewer may have an assignment that is newer than this agent's table. */
+    public boolean doubtsTable() {
+        return site.doubtsTable();
+    }
+
     /** Tells a player that does not say what it holds that its session has expired, if this agent saw it expire. */
     public void lookForExpiry(long viewer, ViewerEndpoint from, long nowMs) {
         Session session = sessions.find(viewer);

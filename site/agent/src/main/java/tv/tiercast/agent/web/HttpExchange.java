@@ -136,6 +136,11 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
     }
 
     @Override
+    public boolean statesAssignment() {
+        return showsAssignment;
+    }
+
+    @Override
     public void onRequest(RequestId id) {
         answer = id.pending();
     }

@@ -41,6 +41,7 @@ final class WebProtocolAdapter {
             " date it with 'clock' and 'measured_ms', or in CMCD with 'clock' and 'sent_ms'";
 
     private static final String ENDED = "the ticket has expired, or its key has been retired";
+    private static final String DOUBTED = "the agent has only a table from a disk, which may be old; ask again";
     static final String OVERTAKEN = "a later request may have overtaken this one; ask again";
     private static final long READ_THE_NEWS_MS = 150;
     private static final long READ_THE_BACKLOG_MS = 2_000;
@@ -52,6 +53,11 @@ final class WebProtocolAdapter {
     interface Visitor {
         /** Every call but a check-in brings a Welcome first, with the present assignment. */
         void onMessage(ToViewer message);
+
+        /** Whether its player is shown the assignment, or that it has none, even if that is no news. */
+        default boolean statesAssignment() {
+            return false;
+        }
 
         /** The call has been taken as this request, whose answers follow. */
         void onRequest(RequestId id);
@@ -260,6 +266,10 @@ final class WebProtocolAdapter {
         if (session == null) {
             throw new Rejection(SERVICE_UNAVAILABLE, "site " + ticket.site() + " has no room for another session");
         }
+        boolean mayMislead = visit.visitor.statesAssignment() && reception.doubtsTable();
+        if (mayMislead && call.wish() != null) {
+            throw new Rejection(SERVICE_UNAVAILABLE, DOUBTED);
+        }
         if (mayBeOvertaken(visit, call.wish(), session, reception)) {
             RequestId offered = newId(reception.clockId(session), nowUs);
             visit.channel.eventLoop().execute(() -> visit.visitor.onOvertaken(offered));
@@ -272,6 +282,9 @@ final class WebProtocolAdapter {
                 .build();
         if (!reception.onMessage(session, credential, message, mailbox, nowUs / 1_000)) {
             throw new Rejection(CONFLICT, "the call is dated on another clock, or ahead of this one; read it again");
+        }
+        if (mayMislead) {
+            throw new Rejection(SERVICE_UNAVAILABLE, DOUBTED); // only now, since an opening must hear what it holds
         }
         if (session.isOutOfStep()) {
             visit.channel.eventLoop().execute(visit.visitor::onOutOfStep);
