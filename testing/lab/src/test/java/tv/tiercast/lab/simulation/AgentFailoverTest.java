@@ -14,7 +14,6 @@ import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.HistoryStore;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.lab.summary.Summary;
-import tv.tiercast.testing.OpenBug;
 
 /** Whole clusters in simulated time, which counts waits and round trips but no CPU. Every viewer is behind a NAT. */
 class AgentFailoverTest {
@@ -79,42 +78,51 @@ class AgentFailoverTest {
                 .containsExactlyInAnyOrder("agent agent-0", "agent agent-1");
     }
 
+    /** Some viewers are still on trial at second 12. The same fault at the very end gives the same run up to then. */
+    @Test
+    void aTakeoverAddsNoMoveAtASiteThatIsSettling() {
+        SimulatedRun run = killTheOwnerAtHalfTheNeed(FLEET, 12);
+        SimulatedRun control = killTheOwnerAtHalfTheNeed(FLEET, 24.9);
+
+        assertThat(run.figure("/failovers/agent_takeovers")).isEqualTo(1);
+        assertThat(moves(run, 0, 12)).isEqualTo(moves(control, 0, 12));
+        assertThat(moves(run, 12, Long.MAX_VALUE)).containsExactlyInAnyOrderElementsOf(moves(control, 12, 24));
+    }
+
     @Test
     void aTakeoverMovesNobodyAtASettledSite() {
-        String settled = FLEET + """
+        SimulatedRun run = killTheOwnerAtHalfTheNeed(FLEET.replace("duration_s: 25", "duration_s: 45"), 27);
+
+        assertThat(run.figure("/failovers/agent_takeovers")).isEqualTo(1);
+        assertThat(moves(run, 27, Long.MAX_VALUE)).isEmpty();
+    }
+
+    private static SimulatedRun killTheOwnerAtHalfTheNeed(String fleet, double atS) {
+        return SimulatedRun.of(1, fleet + """
                 zaps_per_hour: 0
                 turnover_per_hour: 0
                 links: {phone: fiber, tablet: fiber, tv: fiber}
                 events:
                   - {at_s: 0, do: budget, to_share_of_need: 0.5}
-                """;
-        SimulatedRun run = SimulatedRun.of(1, settled + "  - {at_s: 12, do: kill, node: agent-of-site-0}");
-
-        assertThat(run.figure("/failovers/agent_takeovers")).isEqualTo(1);
-        // The planner may have a last raise to make in any case, for one of two equal viewers.
-        List<String> forTheTakeover = movedAfterSecond12(run.history());
-        List<String> anyway = movedAfterSecond12(SimulatedRun.of(1, settled).history());
-        assertThat(forTheTakeover).isSubsetOf(anyway);
-        anyway.forEach(forTheTakeover::remove);
-        assertThat(forTheTakeover).hasSizeLessThan(2);
-        OpenBug.breaks(
-                "One more viewer is raised than without the takeover.",
-                () -> assertThat(forTheTakeover).isEmpty());
+                  - {at_s: %s, do: kill, node: agent-of-site-0}
+                """.formatted(atS));
     }
 
-    private static List<String> movedAfterSecond12(History history) {
-        long killedUs = history.window().getStartUs() + 12_000_000;
+    private static List<String> moves(SimulatedRun run, long fromS, long untilS) {
+        History history = run.history();
         Map<Long, Integer> heldKbps = new HashMap<>();
         List<String> moved = new ArrayList<>();
         for (String part : history.parts()) {
             history.readPart(
                     part,
                     event -> event.getDelivery().getHoldingsList().forEach(holding -> {
+                        long second =
+                                Math.floorDiv(event.getAtUs() - history.window().getStartUs(), 1_000_000);
                         Integer before = heldKbps.put(holding.getViewer(), holding.getKbps());
-                        if (event.getAtUs() >= killedUs
+                        if (second >= fromS
+                                && second < untilS
                                 && !Integer.valueOf(holding.getKbps()).equals(before)) {
-                            moved.add(
-                                    "channel " + holding.getChannel() + " from " + before + " to " + holding.getKbps());
+                            moved.add("viewer " + holding.getViewer() + " from " + before + " to " + holding.getKbps());
                         }
                     }));
         }
