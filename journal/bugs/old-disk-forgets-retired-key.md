@@ -12,7 +12,7 @@
 **Fix.** Two notes of one epoch are no longer weighed against each other: the agent keeps the retired keys and the holders of both. That lets nobody in who should be out, since an ended ticket is honoured only if it governs its session, and the next count, within 5 s, drops the keys that nobody holds.
 Breaking the tie by the keys' version lost. The holders change without a new version, so two notes could still tie.
 
-**Left.** The script passes, but its viewer still got three `BAD_TICKET` hints while the site restarted, probably between the keys and the grant, which brings the note. That was not traced.
+**Left.** The script passes, but its viewer still got three `BAD_TICKET` hints while the site restarted, probably between the keys and the grant, which brings the note. [That is fixed too](old-disk-calls-a-ticket-bad.md).
 
 **Cost.** None. If every controller has restarted too, no copy of the key is left, as after an empty disk.
 

@@ -226,6 +226,33 @@ class EndedTicketsTest {
         assertThat(greet(web.connect(ticket))).anyMatch(ToViewer::hasAssignment);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsItCalledBadBeforeTheSiteHasBeenOpened(boolean diskHasTheViewer) {
+        Player viewer = new Player(rig, next(STANDARD, 0, ""));
+        new Player(rig, rig.ticket(2)).tune(6);
+        if (diskHasTheViewer) {
+            viewer.tune(5);
+        }
+        var oldDisk = rig.forwarder.disk().copy();
+        replaceKey();
+        Ticket ticket = next(STANDARD, 0, "");
+        viewer.renew(ticket);
+        rig.run(1_000);
+        viewer.tune(7);
+        replaceKey();
+        rig.controllers.settlesRequests = false;
+
+        restartTheSiteOn(oldDisk);
+        assertThat(viewer.hints).contains(Identify.Cause.NOT_READY).doesNotContain(Identify.Cause.BAD_TICKET);
+
+        rig.controllers.settlesRequests = true;
+        rig.controllers.term++; // so that what they dropped is sent again
+        rig.run(5_000);
+        assertThat(viewer.hints).doesNotContain(Identify.Cause.BAD_TICKET);
+        assertThat(greet(web.connect(ticket))).anyMatch(ToViewer::hasAssignment);
+    }
+
     @Test
     void aRenewalThatACutOffSiteCannotRecordStillOutlastsItsExpiry() {
         tune(next(STANDARD, 10, ""), 5).close();

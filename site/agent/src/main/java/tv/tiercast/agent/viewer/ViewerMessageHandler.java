@@ -102,6 +102,11 @@ public final class ViewerMessageHandler {
         return installedVersion > 0 || site.caughtUp() || site.whereabouts().toOwner() != null;
     }
 
+    /** Whether it knows who watches under a retired key. An old disk may lack the viewer, its renewal or the key. */
+    public boolean knowsRetiredTickets() {
+        return canAnswer() && !site.doubtsTable();
+    }
+
     /**
      * Begins any call that comes over a connection. It cannot be a recording, so whatever it says, it is a Hello and a
      * sign of life.

@@ -205,9 +205,9 @@ public final class ViewerUdpPort implements ViewerLane.Door {
         return !recall ? null : ticket == null ? Cause.UNKNOWN_VIEWER : Cause.WRONG_CLOCK;
     }
 
-    private static boolean mayLackKey(Keyring keyring, ByteString claims) {
+    private static boolean mayLackKey(ViewerMessageHandler reception, ByteString claims) {
         try {
-            return keyring.mayLack(TicketClaims.parseFrom(claims));
+            return reception.keyring().mayLack(TicketClaims.parseFrom(claims)) || !reception.knowsRetiredTickets();
         } catch (InvalidProtocolBufferException e) {
             return false;
         }
@@ -234,14 +234,14 @@ public final class ViewerUdpPort implements ViewerLane.Door {
         }
         if (ticket == null || !Datagrams.verify(ticket.key(), data, length)) {
             shedder.onBadTicket(from, nowMs);
-            return ticket == null && mayLackKey(reception.keyring(), claims) ? Cause.NOT_READY : Cause.BAD_TICKET;
+            return ticket == null && mayLackKey(reception, claims) ? Cause.NOT_READY : Cause.BAD_TICKET;
         }
         if (message.hasHello() && reception.keyring().expired(ticket) && !reception.canAnswer()) {
             return Cause.NOT_READY;
         }
         if (session != null && !session.honours(ticket)) {
             if (message.hasCheckIn() || reception.keyring().isRetired(ticket.keyId())) {
-                return Cause.BAD_TICKET;
+                return reception.knowsRetiredTickets() ? Cause.BAD_TICKET : Cause.NOT_READY;
             }
             reception.turnDown(
                     session, ticket, hello.getNonce(), sender(from, Datagrams.site(data), viewer, ticket), nowMs);

@@ -401,14 +401,17 @@ final class WebProtocolAdapter {
         if (credential == null || !proof.proves(credential)) {
             credential = reception.credential(ticket.viewer(), ticket.claimBytes());
         }
-        if (credential == null && (reception.keyring().mayLack(ticket.claims()) || !reception.canAnswer())) {
+        if (credential == null && (reception.keyring().mayLack(ticket.claims()) || !reception.knowsRetiredTickets())) {
             throw new Rejection(SERVICE_UNAVAILABLE, "the agent does not have the key of this ticket yet");
         }
         if (credential == null || !proof.proves(credential)) {
             throw new Rejection(UNAUTHORIZED, "the ticket is not genuine, or its key has been retired");
         }
-        if (!reception.honours(ticket.viewer(), credential)
-                || (!leaving && reception.isSpent(ticket.viewer(), credential))) {
+        boolean honoured = reception.honours(ticket.viewer(), credential);
+        if (!honoured && !reception.knowsRetiredTickets()) {
+            throw new Rejection(SERVICE_UNAVAILABLE, "the agent does not know yet which ticket this session has");
+        }
+        if (!honoured || (!leaving && reception.isSpent(ticket.viewer(), credential))) {
             throw new Rejection(
                     UNAUTHORIZED,
                     reception.keyring().isStopped(ticket.viewer()) ? "an operator has stopped this viewer" : ENDED);
