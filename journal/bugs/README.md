@@ -277,6 +277,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [offloaded-bridge-goes-unnoticed](offloaded-bridge-goes-unnoticed.md): An offloaded bridge was not detected.
 - [old-agent-counts-as-the-report](old-agent-counts-as-the-report.md): A moved site's old agent counted as the site's report.
 - [old-agent-keeps-a-restored-site-shut](old-agent-keeps-a-restored-site-shut.md): A moved site's old agent kept the new one from opening it after a restore.
+- [old-disk-calls-a-ticket-bad](old-disk-calls-a-ticket-bad.md): A site that restarted on an old disk called a good ticket bad.
 - [old-disk-drops-stopped-monitors-reading](old-disk-drops-stopped-monitors-reading.md): An old forwarder disk ended a stopped monitor's reading.
 - [old-disk-ended-reading](old-disk-ended-reading.md): An old forwarder disk brought back an ended link reading.
 - [old-disk-forgets-retired-key](old-disk-forgets-retired-key.md): An old forwarder's disk shuts out a viewer under a retired key, which then misses its move; an empty disk does not.
@@ -400,6 +401,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [repeated-report-is-no-sign-of-life](repeated-report-is-no-sign-of-life.md): A web player that reported every second was expired.
 - [replace-at-same-address-hangs](replace-at-same-address-hangs.md): `cluster replace` at the dead controller's own address never ended.
 - [replaced-agent-calls-web-players-back](replaced-agent-calls-web-players-back.md): A replaced agent called web players back.
+- [replaced-owner-vouches](replaced-owner-vouches.md): An owner that had been replaced vouched for a forwarder's old table.
 - [replaced-owners-mend-is-judged](replaced-owners-mend-is-judged.md): The checker reports a lowering that no viewer was given.
 - [replaced-site-stays-shut-after-a-second-restore](replaced-site-stays-shut-after-a-second-restore.md): A site with a replaced machine stays shut after a second restore.
 - [replacing-controllers-loses-history](replacing-controllers-loses-history.md): Replacing controllers in turn lost the history.
@@ -567,7 +569,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [switched-off-audience-keeps-its-room](switched-off-audience-keeps-its-room.md): An audience that was switched off keeps its room, and the next join is refused.
 - [takeover-calls-old-address](takeover-calls-old-address.md): A new owner called a viewer at its old address.
 - [takeover-crowns-the-old-ticket](takeover-crowns-the-old-ticket.md): A takeover or a lull made a viewer's old ticket win for good.
-- [takeover-raises-one-more-viewer](takeover-raises-one-more-viewer.md): A takeover at a settled site raises one more viewer.
+- [takeover-raises-one-more-viewer](takeover-raises-one-more-viewer.md): A takeover at a settled site seemed to raise one more viewer, by the test's fault.
 - [takeover-undoes-renewal](takeover-undoes-renewal.md): A takeover undid a ticket's renewal.
 - [takeover-wastes-the-wave](takeover-wastes-the-wave.md): A takeover wasted the wave of recovery.
 - [third-waiting-box-gets-no-slate](third-waiting-box-gets-no-slate.md): The third box that waited for a row got no slate.

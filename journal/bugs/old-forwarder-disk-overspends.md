@@ -47,7 +47,7 @@ Two things had to follow. While it waits, the forwarder renews the joins of the 
 
 **Cost.** After a reboot, or without a bridge, a site is dark until an agent comes. If its owner hears the controllers but not the forwarder, that is until the takeover: `StaleStandbyTest` waits up to 10 s where it waited 2 s. A bridge's lost entries are not mended meanwhile.
 
-**What is left.** A site whose forwarder has an old disk, and whose live agents are all cut off and have missed or forgotten the cut, has the same bytes as one that was never cut. It delivers them, and `OldForwarderDiskTest` expects that failure. By reading, an owner that has been replaced without knowing it can also witness an old table.
+**What is left.** A site whose forwarder has an old disk, and whose live agents are all cut off and have missed or forgotten the cut, has the same bytes as one that was never cut. It delivers them, and `OldForwarderDiskTest` expects that failure. An owner that had been replaced could also witness an old table, which [is fixed](replaced-owner-vouches.md).
 
 **Tests.** `OldForwarderDiskTest.itWaitsForAPausedAgentHoweverLong` and `andForANewAgentWhoseControllersAreSlow`, `SurvivingGroupsTest`, and on real processes `tools/limits/old-forwarder-disk-is-refilled.py`, which now forbids any excess.
 Tests that restarted a forwarder with no agent now have an owner witness the table. `SiteRelaysTest.aSilentRelayIsReplacedAndThenStandsBy` had a beat exactly at the limit of 600 ms, so the simulated network's jitter decided it. It now asks every 20 ms, and pins the limit between 590 and 610 ms.

@@ -305,7 +305,7 @@ final class TableCopy {
         wasWhole |= unbroken;
         handedBack = !lacking;
         match = lacking ? Match.NEWER : Match.SAME;
-        if (!refilled && !isShutOut() && (lacking ? mayRefill() : theirs.getReloaded() && isOwn())) {
+        if (!refilled && !isShutOut() && lacking && mayRefill()) {
             refill();
         }
     }
@@ -332,16 +332,14 @@ final class TableCopy {
     }
 
     /**
-     * A replaced owner cannot know that it has been replaced. So the table stays marked, and no other agent takes it for
-     * whole, until an owner has opened the site again.
+     * A replaced owner cannot know that it has been replaced. So a refill vouches for nothing, and the table stays marked
+     * until an owner has opened the site again.
      */
     private void refill() {
-        Install.Builder install = install().setWitnessed(isOwn()).setMayLackFallback(true);
-        if (lacking) {
-            calls.addNote(install.setSnapshot(table.snapshot()).setRestores(true));
-            if (fallback != null) {
-                install.setFallback(fallback.messageFor(readsCohorts));
-            }
+        Install.Builder install = install().setMayLackFallback(true);
+        calls.addNote(install.setSnapshot(table.snapshot()).setRestores(true));
+        if (fallback != null) {
+            install.setFallback(fallback.messageFor(readsCohorts));
         }
         calls.install(install, ForwarderCalls.IGNORED);
         refilled = true;

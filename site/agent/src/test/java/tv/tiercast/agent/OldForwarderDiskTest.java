@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.forwarder.plane.Holdings;
+import tv.tiercast.runtime.Address;
+import tv.tiercast.simulator.Machine;
 import tv.tiercast.testing.OpenBug;
 
 /** A forwarder restarts on a disk from before a cut. */
@@ -80,6 +82,32 @@ class OldForwarderDiskTest {
         OpenBug.breaks(
                 "A cut-off site whose forwarder and agents have all forgotten a cut exceeds its budget.",
                 () -> assertThat(loadsKbps).allMatch(kbps -> kbps <= 800));
+    }
+
+    @Test
+    void anOwnerThatHasBeenReplacedDoesNotVouchForTheTableThatItLeft() {
+        AgentRig site = new AgentRig(1, (id, loop, clockUs) -> new LoadRecorder());
+        site.watching(1, 5);
+        Machine successor = site.startStandby("standby", Address.loopback(7501));
+        site.run(5_000);
+        var oldDisk = site.forwarder.disk().copy();
+        site.agent.pause();
+        site.world.network().partition(site.agent, site.forwarder);
+        site.await("the takeover", 10_000, () -> site.controllers.owner().getEpoch() == 2);
+        site.controllers.declare(800);
+        site.run(2_000);
+        assertThat(loadsKbps).endsWith(800L);
+
+        successor.kill();
+        site.forwarder.kill();
+        site.forwarder.disk().restore(oldDisk);
+        loadsKbps.clear();
+        site.forwarder.restart();
+        site.world.network().healAll();
+        site.agent.resume();
+        site.run(15_000);
+
+        assertThat(loadsKbps).containsOnly(0L, 800L);
     }
 
     private final class LoadRecorder extends IdlePlane {
