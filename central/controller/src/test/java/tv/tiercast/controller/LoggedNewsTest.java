@@ -37,6 +37,7 @@ class LoggedNewsTest {
         cluster.run(15_000);
 
         assertThat(agreed("site_cut_off")).containsExactly("site_cut_off began", "site_cut_off ended");
+        assertThat(agreed("refus")).isEmpty();
     }
 
     @Test
@@ -56,6 +57,17 @@ class LoggedNewsTest {
         report(7, 5, 6);
 
         assertThat(agreed("refus")).containsExactly("refused 71", "refusals missed", "refused 75", "refused 76");
+    }
+
+    @Test
+    void soAreThoseOfAnOwnerThatIsReplacedWhileCutOff() {
+        cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
+        cluster.run(5_000);
+        agent.machine.kill();
+        cluster.await("a new owner", cluster.agent(0)::owns);
+        cluster.run(3_000);
+
+        assertThat(agreed("refus")).containsExactly("refusals missed");
     }
 
     private void restartInTurn() {

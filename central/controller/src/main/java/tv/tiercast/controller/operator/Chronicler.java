@@ -32,7 +32,7 @@ public interface Chronicler {
     /** An alarm has begun or ended. */
     default void onAlarm(int site, String name, boolean stands, long loggedWallMs) {}
 
-    /** The site's agent has refused more requests than it could report. */
+    /** The site's agent may have refused more requests than it could report. */
     default void onRefusalsMissed(int site, long loggedWallMs) {}
 
     /** The site's agent has refused a request by itself, so that no record holds it. */

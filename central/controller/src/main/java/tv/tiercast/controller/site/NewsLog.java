@@ -2,6 +2,7 @@ package tv.tiercast.controller.site;
 
 import java.util.List;
 import tv.tiercast.controller.operator.Chronicler;
+import tv.tiercast.controller.query.SiteAlarm;
 import tv.tiercast.controller.wire.NotedNews;
 import tv.tiercast.controller.wire.SiteNews;
 import tv.tiercast.protocol.site.LocalRefusal;
@@ -27,6 +28,13 @@ final class NewsLog {
                 .mapToLong(NotedNews.Series::getLastNumber)
                 .findFirst()
                 .orElse(0);
+    }
+
+    /** Only an owner reports its refusals, so one that is replaced while cut off never does. */
+    void onNewOwner(int site, long wallMs, Chronicler chronicler) {
+        if (noted.getAlarmsList().contains(SiteAlarm.SITE_CUT_OFF.label())) {
+            chronicler.onRefusalsMissed(site, wallMs);
+        }
     }
 
     void apply(int site, SiteNews news, long wallMs, Chronicler chronicler) {

@@ -374,6 +374,7 @@ public final class StoredSite implements SiteView {
             owner = new OwnerContact(host, host.isLeading());
             policy.onGranted(id(), owner());
             survey.onNewOwner();
+            log.news.onNewOwner(id(), wallMs, host.node().chronicler());
         }
         agents.send(grant);
     }
