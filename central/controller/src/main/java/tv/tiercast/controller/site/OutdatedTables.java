@@ -18,6 +18,7 @@ public final class OutdatedTables {
         boolean excused = message.hasAttach()
                 && (!attach.getStandby() || attach.getViewerAddress().equals(opener.getViewerAddress()));
         return table.getOpener() != 0
+                && opener.getClockId() != 0 // or else the log's version counts another history
                 && table.getOpener() != opener.getClockId()
                 && table.getVersion() < last.getVersion()
                 && !excused;
