@@ -258,6 +258,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [monitors-name-read-as-no-link](monitors-name-read-as-no-link.md): A monitor's name without a reading counted as a link of 0.
 - [mounted-cursor-repeats-events](mounted-cursor-repeats-events.md): With a mounted cursor file, every run printed the same events.
 - [move-for-a-line-dies-with-its-owner](move-for-a-line-dies-with-its-owner.md): A stored move down for a viewer's line dies with its owner.
+- [move-in-flight-passes-for-an-old-disk](move-in-flight-passes-for-an-old-disk.md): A cut-off site took a good disk for an old one if a move was under way.
 - [move-to-another-forwarder-never-settles](move-to-another-forwarder-never-settles.md): Agents with two forwarders took a site from each other for ever.
 - [moved-port-takes-a-group](moved-port-takes-a-group.md): A port that was moved from another bridge took a group, or made the bridge flood.
 - [moved-site-forgets-hold-downs](moved-site-forgets-hold-downs.md): Moving a large site lost its hold-downs.
@@ -370,6 +371,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [refused-withdrawal-takes-effect](refused-withdrawal-takes-effect.md): A refused withdrawal took effect.
 - [refused-zap-at-cut-off-site-ends-session](refused-zap-at-cut-off-site-ends-session.md): A relay's leave waited out a cut-off, and then ended a session that was playing again.
 - [region-cut-misses-sites](region-cut-misses-sites.md): A region's cut missed sites whose region differed in punctuation.
+- [rejoin-brings-back-a-cut-group](rejoin-brings-back-a-cut-group.md): `--rejoin` brought back a group that a cut had closed.
 - [rejoin-skips-relayed-groups](rejoin-skips-relayed-groups.md): Boxes and phones go dark in a forwarder's long outage.
 - [relay-before-agent-leaves-a-ghost](relay-before-agent-leaves-a-ghost.md): A relay that started long before its agent left a session that nobody used.
 - [relay-blames-the-line-for-its-own-faults](relay-blames-the-line-for-its-own-faults.md): The relay took its machine's faults for the line's loss, and missed the real loss.
@@ -415,6 +417,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [request-that-fits-expires-an-audience](request-that-fits-expires-an-audience.md): A request that fitted ended an absent audience's sessions.
 - [requests-in-one-record-overfill-a-port](requests-in-one-record-overfill-a-port.md): Requests in one record overfill a port.
 - [restart-ends-a-slow-viewers-claim](restart-ends-a-slow-viewers-claim.md): A restart of the agent ends the claim of a viewer that reports seldom.
+- [restart-forgets-relayed-groups](restart-forgets-relayed-groups.md): A restarted forwarder joined new groups while its boxes' old ones still arrived.
 - [restart-gives-a-watching-boxs-row-away](restart-gives-a-watching-boxs-row-away.md): After a restart of the site's machine, a box that had changed channel took the row of one that still watched.
 - [restart-reseats-a-box](restart-reseats-a-box.md): A restart put a box in another row, and at a cut-off site on the slate.
 - [restarted-forwarder-ignores-its-uplink](restarted-forwarder-ignores-its-uplink.md): A restarted forwarder ignored its uplink for 10 s.
@@ -631,6 +634,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [viewers-cannot-reach-their-agent](viewers-cannot-reach-their-agent.md): Viewers that could not reach their agent expired, or heard of no move.
 - [vlan-tags-are-not-seen](vlan-tags-are-not-seen.md): A tagged join was charged, and served untagged.
 - [voided-request-gathers-again](voided-request-gathers-again.md): A request that a cut had voided waited for an extra sync.
+- [waiting-forwarder-guesses-its-joins](waiting-forwarder-guesses-its-joins.md): A forwarder that waited for its agent joined a flood, and let its own joins lapse.
 - [waiting-joins-pass-a-lines-limit](waiting-joins-pass-a-lines-limit.md): Joins that waited passed a line's limit of 64 screens.
 - [waiting-raise-overruns-a-shrunken-link](waiting-raise-overruns-a-shrunken-link.md): A raise that waited for a driver overruns a link that has shrunk.
 - [watching-phone-counts-as-dark](watching-phone-counts-as-dark.md): A watching phone whose ticket named a port was called dark.

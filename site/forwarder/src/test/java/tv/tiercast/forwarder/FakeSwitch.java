@@ -1,5 +1,7 @@
 package tv.tiercast.forwarder;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import static java.time.Duration.ofMillis;
 import static java.util.stream.Collectors.toSet;
 
@@ -24,6 +26,7 @@ final class FakeSwitch implements MulticastSwitch {
     record Moment(long atMs, Set<Integer> kbps) {}
 
     final Set<Entry> table = new HashSet<>();
+    final SetMultimap<Note, Flow> notes = HashMultimap.create();
     long peakKbps;
     /** Without the groups that are joined and send nothing. */
     long peakArrivingKbps;
@@ -217,15 +220,26 @@ final class FakeSwitch implements MulticastSwitch {
     }
 
     @Override
-    public Set<Flow> notedJoins() {
-        return flowsUntilMs.keySet().stream()
-                .filter(flow -> flowsUntilMs.get(flow) == Long.MAX_VALUE)
-                .collect(toSet());
+    public Set<Flow> noted(Note note) {
+        return Set.copyOf(notes.get(note));
+    }
+
+    @Override
+    public void note(Note note, Collection<Flow> add, Collection<Flow> remove) {
+        notes.putAll(note, add);
+        remove.forEach(flow -> notes.remove(note, flow));
+    }
+
+    /** The upstream switch forgets the site's joins, or sends a group whether or not it was joined. */
+    void setUpstream(Flow flow, long forMs) {
+        flowsUntilMs.put(flow, world.nowMs() + forMs);
     }
 
     @Override
     public void join(Collection<Flow> flows) {
         reported.addAll(flows);
+        note(Note.JOINED, flows, List.of());
+        note(Note.LEFT, List.of(), flows);
         if (!losesReports) {
             flows.forEach(flow -> flowsUntilMs.put(flow, Long.MAX_VALUE));
         }
@@ -233,6 +247,8 @@ final class FakeSwitch implements MulticastSwitch {
 
     @Override
     public void leave(Collection<Flow> flows, Set<Flow> kept) {
+        note(Note.LEFT, flows, List.of());
+        note(Note.JOINED, List.of(), flows);
         flows.forEach(flow -> spared.put(flow, kept));
         if (!losesReports) {
             flows.forEach(flow ->

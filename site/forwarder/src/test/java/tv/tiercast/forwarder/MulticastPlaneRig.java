@@ -1,5 +1,8 @@
 package tv.tiercast.forwarder;
 
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.forwarder.ToForwarder;
+import tv.tiercast.protocol.standby.Attendance;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
@@ -59,6 +62,17 @@ abstract class MulticastPlaneRig {
                         .getInstalled()
                         .getVersion())
                 .isEqualTo(version);
+    }
+
+    /** For 20 s, the new forwarder's only agent says that it reaches no controller, and has no more to hand back. */
+    void restartCutOff() {
+        rig.restart();
+        Attendance.Builder cutOff = Attendance.newBuilder().setLaneId(1).setHandedBack(true);
+        ForwarderRig.Peer alone = rig.connect(Role.AGENT, "0");
+        for (int pulse = 0; pulse < 1_000; pulse++) {
+            alone.link.send(ToForwarder.newBuilder().setPulse(1).build().toByteArray());
+            alone.call(0, ForwarderCall.newBuilder().setAttend(cutOff));
+        }
     }
 
     /** The simulator's links write at once, so this holds back the word that one has written. */

@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder;
 
+import java.util.Set;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Reason.BUDGET;
@@ -57,6 +58,7 @@ class SurvivingGroupsTest extends MulticastPlaneRig {
     @Test
     void withoutAnyAgentItRenewsTheJoinsOfWhatStillArrivesAndOfNothingElse() {
         device.change(List.of(entry(9_000)), List.of(entry(800))); // as for a box, and for a group that was just left
+        device.leave(List.of(entry(9_000).flow()), Set.of());
         rig.restart();
         device.reported.clear();
         rig.world.runFor(ofSeconds(20));
@@ -76,13 +78,7 @@ class SurvivingGroupsTest extends MulticastPlaneRig {
     }
 
     private void assertStartsWith(int kbps) {
-        rig.restart();
-        Attendance.Builder cutOff = Attendance.newBuilder().setLaneId(1).setHandedBack(true);
-        ForwarderRig.Peer alone = rig.connect(Role.AGENT, "0");
-        for (int pulse = 0; pulse < 1_000; pulse++) {
-            alone.link.send(ToForwarder.newBuilder().setPulse(1).build().toByteArray());
-            alone.call(0, ForwarderCall.newBuilder().setAttend(cutOff));
-        }
+        restartCutOff();
         assertThat(device.entries()).containsExactly(entry(kbps));
     }
 

@@ -1,5 +1,9 @@
 package tv.tiercast.forwarder.linux;
 
+import static tv.tiercast.forwarder.plane.FlowNotes.flowsOf;
+import java.util.function.Predicate;
+import tv.tiercast.forwarder.plane.FlowNotes;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -54,16 +58,13 @@ final class BridgeKeeper implements AutoCloseable {
         return sets.upstreamVersion();
     }
 
-    /**
-     * What a forwarder has left the bridge's lines and relays with. A join without an entry counts only if it still arrives,
-     * which takes a second to see, since a saved copy of the rules brings old joins along.
-     */
+    /** What a forwarder has left the bridge's lines and relays with. It takes a second if a join has no entry. */
     Set<Flow> drawn(BridgeSurvey now) {
         if (sets.isMissing()) {
             return Set.of();
         }
-        Set<Flow> arriving = flowsOf(table.read(now)).containsAll(joined()) ? Set.of() : arrivingFlows();
-        return Sets.union(flowsOf(table.read(now)), Sets.intersection(joined(), arriving));
+        Set<Flow> arriving = standing(now, flow -> true).equals(standing(now, flow -> false)) ? Set.of() : arrivingFlows();
+        return standing(now, arriving::contains);
     }
 
     /** The rules come first, so that no query ever leaves by the uplink. */
@@ -117,7 +118,7 @@ final class BridgeKeeper implements AutoCloseable {
                     + NftTable.nameFor(bridge) + ", or no right to see it");
         }
         Set<Entry> entries = table.read(now);
-        Set<Flow> drawn = Sets.union(flowsOf(entries), joined());
+        Set<Flow> drawn = Sets.union(flowsOf(entries), sets.noted(Note.JOINED));
         table.change(now, List.of(), List.copyOf(entries));
         new BridgeSettings(links, now).release();
         rules.remove();
@@ -154,8 +155,8 @@ final class BridgeKeeper implements AutoCloseable {
         return escapes.drain(scratch);
     }
 
-    private Set<Flow> joined() {
-        return flowsOf(Set.copyOf(sets.entries(EntrySets.JOINED)));
+    private Set<Flow> standing(BridgeSurvey now, Predicate<Flow> arrives) {
+        return FlowNotes.standing(table.read(now), sets.noted(Note.JOINED), sets.noted(Note.LEFT), arrives);
     }
 
     /** Each with its source and without. */
@@ -166,10 +167,6 @@ final class BridgeKeeper implements AutoCloseable {
                 .filter(count -> count.getValue() > before.getOrDefault(count.getKey(), Long.MAX_VALUE))
                 .flatMap(count -> Stream.of(count.getKey(), count.getKey().fromAnySource()))
                 .collect(toSet());
-    }
-
-    private static Set<Flow> flowsOf(Set<Entry> entries) {
-        return entries.stream().map(Entry::flow).collect(toSet());
     }
 
     private List<Entry> missingPasses(BridgeSurvey now, Set<Entry> entries) {

@@ -1,5 +1,7 @@
 package tv.tiercast.forwarder.linux;
 
+import java.util.Locale;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tv.tiercast.forwarder.linux.NftSets.DATA_VALUE;
 import static tv.tiercast.forwarder.linux.NftSets.ELEMENT_KEY;
@@ -17,13 +19,11 @@ import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 
 /**
  * Writes the sets of an {@link NftTable} that must outlive the forwarder: those by which its rules end handoffs, and the
- * joins. A write fails only while the table is missing, and is then repeated. One thread uses it.
+ * {@link Note}s. A write fails only while the table is missing, and is then repeated. One thread uses it.
  */
 final class EntrySets implements AutoCloseable {
     static final String ENDING = "ending";
     static final String ENTERING = "entering";
-    /** What the site has joined upstream, under the uplink's name. No rule reads it. */
-    static final String JOINED = "joined";
     /** The ending entries whose time is not up. */
     private static final String OVERLAPPING = "overlapping";
 
@@ -58,13 +58,15 @@ final class EntrySets implements AutoCloseable {
         commit();
     }
 
-    void noteJoined(Collection<Entry> joins) {
-        addAll(JOINED, joins);
-        commit();
+    /** A note's set holds flows under the uplink's name. No rule reads it. */
+    static String nameOf(Note note) {
+        return note.name().toLowerCase(Locale.ROOT);
     }
 
-    void noteLeft(Collection<Entry> joins) {
-        removeAll(JOINED, joins);
+    /** Adds the entries to one note's set, and removes the others from another's or the same. */
+    void note(Note to, Collection<Entry> add, Note from, Collection<Entry> remove) {
+        addAll(nameOf(to), add);
+        removeAll(nameOf(from), remove);
         commit();
     }
 

@@ -186,7 +186,7 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
     public void join(Collection<Flow> flows) {
         keeper.cure.onAskedFor(flows);
         tap.reporter.join(flows, false);
-        entrySets.noteJoined(atUplink(flows));
+        entrySets.note(Note.JOINED, atUplink(flows), Note.LEFT, atUplink(flows));
         flows.stream().filter(flow -> passedGroups.contains(flow.group())).forEach(clashes::add);
     }
 
@@ -197,13 +197,19 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
 
     @Override
     public void leave(Collection<Flow> flows, Set<Flow> kept) {
-        entrySets.noteLeft(atUplink(flows)); // first, so that no crash can leave a cut group to be rejoined
+        // First, so that no crash can leave a cut group to be rejoined.
+        entrySets.note(Note.LEFT, atUplink(flows), Note.JOINED, atUplink(flows));
         tap.reporter.leave(flows, Sets.union(kept, passed));
     }
 
     @Override
-    public Set<Flow> notedJoins() {
-        return sets.entries(EntrySets.JOINED).stream().map(Entry::flow).collect(toSet());
+    public Set<Flow> noted(Note note) {
+        return sets.noted(note);
+    }
+
+    @Override
+    public void note(Note note, Collection<Flow> add, Collection<Flow> remove) {
+        entrySets.note(note, atUplink(add), note, atUplink(remove));
     }
 
     @Override

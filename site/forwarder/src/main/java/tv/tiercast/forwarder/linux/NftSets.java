@@ -1,5 +1,7 @@
 package tv.tiercast.forwarder.linux;
 
+import tv.tiercast.forwarder.plane.FlowNotes;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 import static java.util.stream.Collectors.toSet;
 
 import java.nio.ByteBuffer;
@@ -89,6 +91,10 @@ final class NftSets implements AutoCloseable {
                 .map(key -> new Entry(key.text(), new Flow((int) key.bigEndian(NAME_BYTES, 4), (int)
                         key.bigEndian(NAME_BYTES + 4, 4))))
                 .toList();
+    }
+
+    Set<Flow> noted(Note note) {
+        return FlowNotes.flowsOf(entries(EntrySets.nameOf(note)));
     }
 
     Map<Flow, Long> receivedBytes() {

@@ -1,5 +1,7 @@
 package tv.tiercast.forwarder.linux;
 
+import java.util.stream.Stream;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -63,6 +65,8 @@ final class NftTable {
               set queried_V3 { type ifname; flags dynamic, timeout; timeout 260s; size 4; }
               set reporting { type ifname; flags dynamic, timeout; timeout 260s; size 4096; }
               set joined { type ifname . ipv4_addr . ipv4_addr; }
+              set left { type ifname . ipv4_addr . ipv4_addr; }
+              set awaited { type ifname . ipv4_addr . ipv4_addr; }
               set ending { type ifname . ipv4_addr . ipv4_addr; }
               set entering { type ifname . ipv4_addr . ipv4_addr; }
               set overlapping { type ifname . ipv4_addr . ipv4_addr; flags timeout; timeout 2s; }
@@ -177,7 +181,10 @@ final class NftTable {
             LOG.info(
                     "the kernel lacks nft_meta_bridge, so a new port of any bridge on this host has no IGMP until the forwarder has seen it");
         }
-        install(now, carriedOver(EntrySets.ENDING) + carriedOver(EntrySets.ENTERING) + carriedOver(EntrySets.JOINED));
+        String notes = Stream.of(Note.values())
+                .map(note -> carriedOver(EntrySets.nameOf(note)))
+                .collect(joining());
+        install(now, carriedOver(EntrySets.ENDING) + carriedOver(EntrySets.ENTERING) + notes);
     }
 
     /**

@@ -48,6 +48,7 @@ public final class MulticastPlane implements DataPlane {
     private final ReservedFeeds reserved;
     private final PortEntries entries;
     private final SurvivingGroups surviving;
+    private final FlowNotes notes;
     private final Tuners tuners;
     private final HandoffDeadlines deadlines;
     private final KeyFrameSwitcher switcher;
@@ -84,6 +85,7 @@ public final class MulticastPlane implements DataPlane {
         reserved = new ReservedFeeds(upstream);
         entries = new PortEntries(device);
         surviving = new SurvivingGroups(device, meter, clockUs.getAsLong());
+        notes = new FlowNotes(device);
         tuners = new Tuners(upstream, entries);
         deadlines = new HandoffDeadlines(device, tuners, entries);
         switcher = new KeyFrameSwitcher(tuners, upstream, tiers.dead);
@@ -228,9 +230,9 @@ public final class MulticastPlane implements DataPlane {
         switcher.onListening(clockUs.getAsLong());
         seat(table, beforeStart, clockUs.getAsLong());
         beforeStart.clear();
-        for (MulticastSwitch.Entry found : present) {
-            upstream.inherit(found.flow());
-        }
+        surviving.handOver(present, recalled.values(), upstream, clockUs.getAsLong());
+        recalled = Map.of();
+        notes.reread();
         step();
         entries.mend();
         device.disarmAllHandoffs();
@@ -255,7 +257,6 @@ public final class MulticastPlane implements DataPlane {
                 tuners.add(viewer, feed, seat.rank());
             }
         });
-        recalled = Map.of();
     }
 
     private void seat(Holdings table, LongList viewers, long nowUs) {
@@ -284,6 +285,7 @@ public final class MulticastPlane implements DataPlane {
         shareSpareRoom(feeds, wholeKbps);
         deadlines.flushEntries(clockUs.getAsLong());
         device.join(admitted);
+        notes.await(tuners.awaited());
         wakeAt(upstream.hasJoinsWaiting() ? Math.min(nextUs, nowUs + DRAIN_POLL_US) : nextUs);
     }
 
@@ -315,12 +317,14 @@ public final class MulticastPlane implements DataPlane {
     private void tend() {
         long nowUs = clockUs.getAsLong();
         tuners.setPorts(ports.get());
+        notes.reread();
         step();
         deadlines.repeat(clockUs.getAsLong());
         switcher.tend(nowUs);
         audit.run(nowUs);
         List<String> faults = new ArrayList<>(device.faults());
         List<MulticastSwitch.Entry> untaken = entries.mend();
+        notes.forgetLeavesWithout(entries.all());
         name(
                 faults,
                 "ports do not take their groups",

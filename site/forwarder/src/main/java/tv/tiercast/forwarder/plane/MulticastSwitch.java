@@ -11,6 +11,16 @@ public interface MulticastSwitch {
     /** The switch copies this flow to this port. */
     record Entry(String port, Flow flow) {}
 
+    /** What a switch remembers of a flow for the next forwarder. */
+    enum Note {
+        /** It was joined, and not left since. */
+        JOINED,
+        /** It was left, and not joined since, though ports may still have its entries. */
+        LEFT,
+        /** The table has it, but its join waits for room or for a key frame. */
+        AWAITED
+    }
+
     /** Hears the uplink, on any thread. */
     interface Listener {
         /** A key frame began to arrive this long ago, from this flow's source. */
@@ -47,10 +57,13 @@ public interface MulticastSwitch {
         return Set.of();
     }
 
-    /** What this or an earlier forwarder has joined and not left, if the switch keeps that. It may be out of date. */
-    default Set<Flow> notedJoins() {
+    /** By this forwarder or an earlier one, if the switch keeps notes. They may be lost, or out of date. */
+    default Set<Flow> noted(Note note) {
         return Set.of();
     }
+
+    /** Joins and leaves note themselves. */
+    default void note(Note note, Collection<Flow> add, Collection<Flow> remove) {}
 
     /** Not atomic, but all additions come before any removal. What fails is missing from {@link #entries}. */
     void change(List<Entry> add, List<Entry> remove);

@@ -38,6 +38,10 @@ final class PortEntries {
         return screens.getInt(entry);
     }
 
+    Set<Entry> all() {
+        return screens.keySet();
+    }
+
     void flush() {
         List<Entry> add = new ArrayList<>();
         List<Entry> remove = new ArrayList<>();

@@ -1,5 +1,11 @@
 package tv.tiercast.forwarder.plane;
 
+import static java.util.Comparator.comparingInt;
+import static java.util.stream.Collectors.toMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -16,8 +22,8 @@ import java.util.function.Supplier;
 final class SurvivingGroups {
     private static final long LOOK_EVERY_US = 1_000_000;
 
-    /** Longer than a group arrives once it is left, so that none is joined again that the last forwarder has closed. */
-    private static final long JOIN_EVERY_US = 5_000_000;
+    /** Longer than a group arrives once it is left, so that no join that was waiting for its room comes on top of it. */
+    private static final long DRAINED_US = 5_000_000;
 
     private final MulticastSwitch device;
     private final UplinkMeter meter;
@@ -31,43 +37,65 @@ final class SurvivingGroups {
         this.meter = meter;
         startUs = nowUs;
         readUs = nowUs;
+        meter.read(nowUs);
     }
 
     void readAllTiers(Supplier<Collection<Feed>> tiers) {
         allTiers = tiers;
     }
 
-    /** It goes by what arrives, since a box's group has no entry, and a group that was left may still have one. An empty disk has no catalog. */
+    /** Repeats the last forwarder's joins. What merely arrives is never joined, since the upstream switch may be flooding. */
     void keepJoined(long nowUs) {
-        if (nowUs - readUs < JOIN_EVERY_US) {
+        if (nowUs - readUs < LOOK_EVERY_US) {
             return;
         }
-        meter.read(nowUs);
-        if (readUs > startUs) {
-            device.join(Sets.union(flowsOf(allTiers.get()), device.notedJoins()).stream()
-                    .filter(flow -> meter.hasMovedSince(flow, readUs))
-                    .collect(toSet()));
-        }
         readUs = nowUs;
+        meter.read(nowUs);
+        if (nowUs - startUs >= DRAINED_US) {
+            device.join(FlowNotes.standing(
+                    lastingEntries(),
+                    device.noted(Note.JOINED),
+                    device.noted(Note.LEFT),
+                    flow -> meter.hasMovedSince(flow, startUs)));
+        }
     }
 
-    /** See {@link DataPlane#carriesLessThan}. Groups that are only missing prove nothing, since a switch can lose entries. */
+    /** Hands over all that may be on the uplink: what has entries, what is joined, and what was left and still drains. */
+    void handOver(Set<Entry> entries, Collection<Feed> recalled, UpstreamMemberships upstream, long nowUs) {
+        meter.read(nowUs);
+        long sinceUs = Math.max(startUs, nowUs - DRAINED_US);
+        Map<Flow, Feed> known = Stream.concat(allTiers.get().stream(), recalled.stream())
+                .collect(toMap(Feed::flow, feed -> feed, BinaryOperator.maxBy(comparingInt(Feed::kbps))));
+        Set<Flow> arriving = Sets.filter(known.keySet(), flow -> meter.hasMovedSince(flow, sinceUs));
+        Set<Flow> joined = device.noted(Note.JOINED);
+        for (Flow flow : Sets.union(Sets.union(FlowNotes.flowsOf(entries), joined), arriving)) {
+            upstream.inherit(flow, known.get(flow), joined.contains(flow));
+        }
+    }
+
+    /**
+     * See {@link DataPlane#carriesLessThan}. Groups that are only missing prove nothing, since a switch can lose entries. The
+     * table's groups that the last forwarder had joined for a relay, or was about to join, count as carried.
+     */
     boolean areLessThan(Supplier<Map<Long, Feed>> table, long nowUs) {
         if (nowUs < lessUntilUs) {
             return true;
         }
-        Set<Flow> flows = Sets.difference(device.entries(), device.fleeting()).stream()
-                .map(MulticastSwitch.Entry::flow)
-                .collect(toSet());
+        Set<Feed> wanted = Set.copyOf(table.get().values());
+        Set<Flow> noted = Sets.union(device.noted(Note.JOINED), device.noted(Note.AWAITED));
+        Set<Flow> flows = Sets.union(FlowNotes.flowsOf(lastingEntries()), Sets.intersection(flowsOf(wanted), noted));
         Set<Feed> found = allTiers.get().stream()
                 .filter(tier -> flows.contains(tier.flow()))
                 .collect(toSet());
-        Set<Feed> wanted = Set.copyOf(table.get().values());
         if (flowsOf(wanted).containsAll(flowsOf(found)) || kbpsOf(found) >= kbpsOf(wanted)) {
             return false;
         }
         lessUntilUs = nowUs + LOOK_EVERY_US;
         return true;
+    }
+
+    private Set<Entry> lastingEntries() {
+        return Sets.difference(device.entries(), device.fleeting());
     }
 
     private static Set<Flow> flowsOf(Collection<Feed> feeds) {

@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder.plane;
 
+import java.util.stream.Stream;
 import static java.util.stream.Collectors.toSet;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -140,6 +141,13 @@ final class Tuners {
     /** A copy. */
     Collection<Tuner> moving() {
         return List.copyOf(moving);
+    }
+
+    /** The groups that the table has given to viewers, and that the site has yet to join. */
+    Set<Flow> awaited() {
+        return Stream.concat(upstream.waiting(), moving.stream().map(tuner -> tuner.feed.flow()))
+                .filter(flow -> !upstream.isJoined(flow))
+                .collect(toSet());
     }
 
     void setPorts(Map<Long, String> next) {

@@ -1,5 +1,6 @@
 package tv.tiercast.forwarder.plane;
 
+import java.util.stream.Stream;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
@@ -40,6 +41,9 @@ final class UpstreamMemberships {
         int viewers;
         long wantedUs = Long.MAX_VALUE;
         boolean joined;
+        /** An earlier forwarder may have drawn it, so it must be left even if it is not known to be joined. */
+        boolean inherited;
+
         long joinedUs;
         long bytesAtJoin;
 
@@ -103,15 +107,23 @@ final class UpstreamMemberships {
         }
     }
 
-    /** An earlier forwarder had joined this flow. If nobody has wanted it since, its rate is unknown, so it takes all room. */
-    void inherit(Flow flow) {
+    /**
+     * An earlier forwarder may have drawn this flow.
+     *
+     * @param known null if its rate is unknown. It then takes all room, unless somebody has wanted it since.
+     * @param isJoined false if that is in doubt, so that its join waits for room like any other
+     */
+    void inherit(Flow flow, @Nullable Feed known, boolean isJoined) {
         Demand demand = demands.computeIfAbsent(flow, Demand::new);
-        demand.joined = true;
-        if (demand.viewers == 0) {
-            demand.kbps = demand.kbps == 0 ? UNKNOWN_KBPS : demand.kbps;
-            unsettled.add(demand);
-        } else {
+        demand.inherited = true;
+        demand.joined = isJoined;
+        if (demand.kbps == 0) {
+            demand.kbps = known == null ? UNKNOWN_KBPS : known.kbps();
+        }
+        if (demand.viewers > 0 && isJoined) {
             unsettled.remove(demand);
+        } else {
+            unsettled.add(demand);
         }
     }
 
@@ -133,6 +145,11 @@ final class UpstreamMemberships {
         return !unsettled.isEmpty();
     }
 
+    /** Those that are wanted, and wait for room. */
+    Stream<Flow> waiting() {
+        return unsettled.stream().filter(demand -> demand.viewers > 0).map(demand -> demand.flow);
+    }
+
     /** Has this flow left though it is wanted, so that another can have its room, until the next call. */
     void withhold(@Nullable Flow flow) {
         withheld = flow;
@@ -144,7 +161,7 @@ final class UpstreamMemberships {
             if (demand.viewers == 0) {
                 unsettled.remove(demand);
                 demands.remove(demand.flow);
-                if (demand.joined) {
+                if (demand.joined || demand.inherited) {
                     left.add(markLeft(demand, nowUs));
                 }
             }
@@ -254,6 +271,7 @@ final class UpstreamMemberships {
 
     private Flow markLeft(Demand demand, long nowUs) {
         demand.joined = false;
+        demand.inherited = false;
         demand.wantedUs = Long.MAX_VALUE;
         long pauseUs = demand.feed == null ? Pauses.UNKNOWN_US : pauses.applyAsLong(demand.feed);
         draining.put(demand.flow, new Draining(demand.kbps, pauseUs, nowUs));

@@ -51,6 +51,7 @@ class RealNetworkIT {
                 "aFirewallIsNamed",
                 "aBridgeThatIgnoresItsTableIsNamed",
                 "aRelaysGroupIsRejoinedUnlessItWasLeft",
+                "aCutGroupIsNotRejoinedForItsEntry",
                 "whatVanishesIsServedAgain",
                 "aReleasedBridgeIsPlain"
             })
@@ -447,7 +448,7 @@ class RealNetworkIT {
                 bridge.leave(List.of(OTHER), Set.of());
             }
             try (LinuxBridge next = new LinuxBridge("br0", "up0")) {
-                assertThat(next.notedJoins()).containsExactly(TIER);
+                assertThat(next.noted(MulticastSwitch.Note.JOINED)).containsExactly(TIER);
             }
             assertThat(LinuxBridge.rejoin("br0", "up0")).isEqualTo(1);
 
@@ -459,6 +460,24 @@ class RealNetworkIT {
 
             LinuxBridge.release("br0", "up0");
             await("the last leave", () -> !gets("up0", TIER));
+        }
+
+        /** A port keeps a left group's entry while that drains. */
+        static void aCutGroupIsNotRejoinedForItsEntry(BridgedSite site) throws Exception {
+            try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                watch(bridge);
+                bridge.leave(List.of(TIER), Set.of());
+                bridge.note(MulticastSwitch.Note.AWAITED, List.of(OTHER), List.of());
+            }
+            assertThat(LinuxBridge.rejoin("br0", "up0")).isZero();
+
+            try (LinuxBridge next = new LinuxBridge("br0", "up0")) {
+                assertThat(next.noted(MulticastSwitch.Note.AWAITED)).containsExactly(OTHER);
+                assertThat(next.noted(MulticastSwitch.Note.LEFT)).containsExactly(TIER);
+                next.join(List.of(TIER));
+                assertThat(next.noted(MulticastSwitch.Note.LEFT)).isEmpty();
+            }
+            assertThat(LinuxBridge.rejoin("br0", "up0")).isEqualTo(1);
         }
 
         static void whatVanishesIsServedAgain(BridgedSite site) throws Exception {
