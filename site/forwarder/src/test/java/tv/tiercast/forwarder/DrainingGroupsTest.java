@@ -326,6 +326,30 @@ class DrainingGroupsTest extends MulticastPlaneRig {
     }
 
     @Test
+    void aLostLeaveIsRepeatedInTime() {
+        loseFastLeave(MEASURED);
+        play(0, place(1, 7, 4_500, REQUESTED));
+        device.losesReports = true;
+        commit(3_000, place(1, 7, 2_500, BUDGET));
+        device.losesReports = false;
+        rig.world.runFor(ofMillis(3_020));
+
+        assertThat(device.peakKbps).isEqualTo(4_500);
+        assertThat(device.loadKbps()).isEqualTo(2_500);
+    }
+
+    @Test
+    void butNotOnceItsGroupIsJoinedAgain() {
+        play(0, place(1, 7, 4_500, REQUESTED));
+        commit(5_000, gone(1));
+        commit(5_000, place(1, 7, 4_500, REQUESTED));
+        List<Moment> moments = device.record("p1");
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(moments).noneMatch(moment -> moment.kbps().isEmpty());
+    }
+
+    @Test
     void aGroupThatOutstaysItsLeaveTimeCountsWhileItArrives() {
         loseFastLeave(Duration.ZERO);
         play(0, place(1, 7, 4_500, REQUESTED));

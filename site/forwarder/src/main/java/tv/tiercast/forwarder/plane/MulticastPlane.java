@@ -308,6 +308,7 @@ public final class MulticastPlane implements DataPlane {
         long nowUs = clockUs.getAsLong();
         meter.read(nowUs);
         leaveTime.look(nowUs);
+        upstream.repeatLeaves(nowUs);
         if (tiers.look(table.limitKbps(), nowUs)) {
             step();
         }

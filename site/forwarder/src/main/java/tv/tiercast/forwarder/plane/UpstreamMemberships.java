@@ -25,6 +25,9 @@ final class UpstreamMemberships {
     /** A flow that outstays the leave time by this much may never stop, and joins must not wait for ever. */
     private static final long LONGEST_OVERSTAY_US = 3_000_000;
 
+    /** Soon enough for a standard switch to end a flow within its leave time, even if the first leave was lost. */
+    private static final long REPEAT_LEAVE_US = 500_000;
+
     private static final long DATAGRAM_KBIT_MICROS = 1_374 * 8_000;
     private static final long JITTER_US = 3_000;
     private static final int SLOWEST_KBPS = 400;
@@ -63,6 +66,7 @@ final class UpstreamMemberships {
     private final Set<Demand> unsettled = new LinkedHashSet<>();
 
     private final Map<Flow, Draining> draining = new LinkedHashMap<>();
+    private long repeatedUpToUs = Long.MIN_VALUE;
     private long wantedKbps;
     private @Nullable Flow withheld;
 
@@ -172,6 +176,15 @@ final class UpstreamMemberships {
             left.add(markLeft(lender, nowUs));
         }
         leave(left);
+    }
+
+    /** Sends each leave a second time, as any IGMPv3 host does, unless its flow has been joined again. Call it often. */
+    void repeatLeaves(long nowUs) {
+        long afterUs = repeatedUpToUs;
+        repeatedUpToUs = nowUs - REPEAT_LEAVE_US;
+        leave(draining.keySet().stream()
+                .filter(flow -> leftUs(flow) > afterUs && leftUs(flow) <= repeatedUpToUs)
+                .toList());
     }
 
     /** Tells the upstream switch, sparing the joined flows that share these groups. */
