@@ -142,6 +142,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [first-slate-has-other-codecs](first-slate-has-other-codecs.md): A refused box stayed on the slate after its admission.
 - [first-swap-guesses-the-skew](first-swap-guesses-the-skew.md): A site's first swap misses a tier that comes very early.
 - [flapping-cut-off-site-alerts-nobody](flapping-cut-off-site-alerts-nobody.md): A cut-off site whose reading flapped alerted nobody.
+- [flaps-pass-for-fast-leave](flaps-pass-for-fast-leave.md): Flaps of the uplink made a slow switch pass for fast leave.
 - [fleet-test-counts-a-broken-machines-retries](fleet-test-counts-a-broken-machines-retries.md): The fleet's test counted a broken machine's own retries.
 - [flipped-bit-changes-history](flipped-bit-changes-history.md): A flipped bit silently changed the history's answers.
 - [flipped-bit-ends-controller](flipped-bit-ends-controller.md): A flipped bit in a history file ended the controller.

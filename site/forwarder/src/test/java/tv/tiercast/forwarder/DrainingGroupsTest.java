@@ -207,6 +207,25 @@ class DrainingGroupsTest extends MulticastPlaneRig {
         assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
     }
 
+    /** The uplink reads as 0, which parks everybody, and the upstream switch forgets its groups. */
+    @ParameterizedTest
+    @ValueSource(longs = {500, 4_000})
+    void norDoTheLeavesThatFlapsCause(long downMs) {
+        loseFastLeave(MEASURED);
+        for (int flap = 0; flap < 2; flap++) {
+            play(0, place(1, 5, 400, REQUESTED));
+            device.leaveMs = 0;
+            commit(0, place(1, 5, 0, BUDGET));
+            device.leaveMs = 2_000;
+            rig.world.runFor(ofMillis(downMs));
+        }
+        play(0, place(1, 5, 400, REQUESTED));
+        leaveAPausingGroup();
+        rig.world.runFor(ofSeconds(4));
+
+        assertThat(device.peakKbps).isLessThanOrEqualTo(5_000);
+    }
+
     @Test
     void oneSlowLeaveEndsTheTrustInFastLeave() {
         tryTheSwitch(0, 0);

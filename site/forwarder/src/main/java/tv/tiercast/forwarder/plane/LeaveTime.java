@@ -84,6 +84,12 @@ final class LeaveTime {
         trials.remove(flow);
     }
 
+    /** A switch forgets a port's groups with its carrier, so it looks fast to the very leaves that an outage causes. */
+    void onUplinkDown() {
+        trials.clear();
+        lookedFastUs = Long.MAX_VALUE;
+    }
+
     /** Call it after each regular reading of the meter. */
     void look(long nowUs) {
         trials.entrySet().removeIf(each -> {

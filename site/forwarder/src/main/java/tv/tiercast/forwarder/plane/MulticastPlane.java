@@ -278,6 +278,9 @@ public final class MulticastPlane implements DataPlane {
         switcher.advance(roomKbps, nowUs);
         shareSpareRoom(feeds, wholeKbps);
         upstream.leaveUnwanted(nowUs);
+        if (wholeKbps <= 0) {
+            leaveTime.onUplinkDown();
+        }
         List<Flow> admitted = upstream.admit(wholeKbps, nowUs);
         reserved.yieldRoom();
         tiers.probes.yieldRoom();
