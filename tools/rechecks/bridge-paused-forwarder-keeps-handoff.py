@@ -26,14 +26,19 @@ def case() -> tuple[bool, str]:
         if not CONTROL:
             cluster.signal("f0", how)
         time.sleep(5)
+        back = now()
         if not CONTROL:
             cluster.signal("f0", signal.SIGCONT) if n == 1 else cluster.start("f0")
         time.sleep(8)
         line = [p for p in recorder.read(f"tv{n}") if p.at > began]
-        both = max(p.at for p in line if p.group == old) - min(p.at for p in line if p.group == new)
+        first = min(p.at for p in line if p.group == new)
+        both = max(p.at for p in line if p.group == old) - first
+        late = [f"{p.at - back:+.3f}" for p in line if p.group == old and p.at > first + 2]
         dark = recorder.longest_gap_s(f"tv{n}", began, now() - 0.3)
         wrong |= both > 2 or dark > 0.3
         seen.append(f"{how.name}: two groups for {both:.2f} s, longest silence {dark:.2f} s")
+        if late:
+            seen.append(f"{len(late)} late packets of {old}, the first at {' '.join(late[:10])} s from the forwarder's return")
     return wrong, "; ".join(seen)
 
 

@@ -64,6 +64,9 @@ final class FakeSwitch implements MulticastSwitch {
     /** The channels whose packets come evenly, whatever the others do. */
     final Set<Integer> pacedChannels = new HashSet<>();
 
+    /** The forwarder is held up for this long between its reading of the clock and its writing of a handoff's deadline. */
+    long armsLateMs;
+
     long leaveMs = 2;
     boolean losesReports;
     /** Each flow that the site has said it wants. */
@@ -203,8 +206,13 @@ final class FakeSwitch implements MulticastSwitch {
 
     @Override
     public void armHandoffs(Map<Entry, Long> ending, Collection<Entry> next) {
-        ending.forEach((entry, leftUs) -> endsAtMs.put(entry, world.nowMs() + leftUs / 1_000));
+        ending.forEach((entry, leftUs) -> endsAtMs.put(entry, world.nowMs() + armsLateMs + leftUs / 1_000));
         entering.addAll(next);
+    }
+
+    @Override
+    public Set<Entry> armedHandoffs() {
+        return Set.copyOf(endsAtMs.keySet());
     }
 
     @Override

@@ -357,6 +357,30 @@ class KeyFrameMovesTest extends MulticastPlaneRig {
     }
 
     @Test
+    void aPauseAtTheWorstMomentProlongsNoHandoff() {
+        assertAHandoffEndsInTimeAfter(() -> device.armsLateMs = 5_000);
+    }
+
+    @Test
+    void aSwitchThatLosesADeadlineGetsItAgain() {
+        assertAHandoffEndsInTimeAfter(device::disarmAllHandoffs);
+    }
+
+    private void assertAHandoffEndsInTimeAfter(Runnable mishap) {
+        List<Moment> moments = settle(300, place(1, 7, 2_500, REQUESTED));
+        long movedMs = rig.world.nowMs();
+        commit(10_000, place(1, 7, 4_500, RECOVERY));
+        device.keyFrameMs = 1_000_000;
+        mishap.run();
+        rig.world.runFor(ofMillis(1_100));
+        rig.forwarder.pause();
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(at(moments, movedMs + 1_700)).containsOnly(2_500, 4_500);
+        assertThat(at(moments, movedMs + 2_000)).containsOnly(4_500);
+    }
+
+    @Test
     void theSwitchEndsNoGroupThatAnotherScreenOfThePortKeeps() {
         settle(300, place(1, 7, 2_500, REQUESTED), place(3, 7, 2_500, REQUESTED));
         commit(10_000, place(1, 7, 4_500, RECOVERY));

@@ -173,6 +173,11 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
     }
 
     @Override
+    public Set<Entry> armedHandoffs() {
+        return Set.copyOf(sets.entries(EntrySets.ENDING));
+    }
+
+    @Override
     public void disarmHandoffs(Collection<Entry> ending, Collection<Entry> entering) {
         entrySets.disarm(ending, entering);
     }

@@ -50,9 +50,13 @@ final class HandoffDeadlines {
         armedEntering = entering;
     }
 
-    /** For a switch that has lost them. */
+    /**
+     * For a switch that has lost them. One that it has is never written again: the switch counts from the write, so a pause
+     * just before that would bring the old group back.
+     */
     void repeat(long nowUs) {
-        arm(armedUntilUs, armedEntering, nowUs);
+        Set<Entry> kept = armedUntilUs.isEmpty() ? Set.of() : device.armedHandoffs();
+        arm(Maps.filterKeys(armedUntilUs, entry -> !kept.contains(entry)), armedEntering, nowUs);
     }
 
     private void arm(Map<Entry, Long> untilUs, Set<Entry> entering, long nowUs) {

@@ -94,6 +94,11 @@ public final class MulticastDrill implements Holdings {
         public void armHandoffs(Map<Entry, Long> ending, Collection<Entry> entering) {}
 
         @Override
+        public Set<Entry> armedHandoffs() {
+            return Set.of();
+        }
+
+        @Override
         public void disarmHandoffs(Collection<Entry> ending, Collection<Entry> entering) {}
 
         @Override

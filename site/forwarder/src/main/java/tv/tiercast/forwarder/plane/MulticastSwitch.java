@@ -76,6 +76,9 @@ public interface MulticastSwitch {
      */
     void armHandoffs(Map<Entry, Long> ending, Collection<Entry> entering);
 
+    /** The ending entries that it has, whether or not their time is up. */
+    Set<Entry> armedHandoffs();
+
     void disarmHandoffs(Collection<Entry> ending, Collection<Entry> entering);
 
     /** Also those of an earlier forwarder. */

@@ -197,6 +197,7 @@ class KernelStateIT {
             Thread.sleep(300);
             assertThat(gets("v0", TIER) || gets("v1", third)).isFalse();
             try (LinuxBridge bridge = new LinuxBridge("br0", "up0")) {
+                assertThat(bridge.armedHandoffs()).containsExactlyInAnyOrderElementsOf(old);
                 await("the new groups", () -> gets("v0", OTHER) && gets("v1", fourth));
                 assertThat(gets("v0", TIER) || gets("v1", third)).isFalse();
                 bridge.disarmHandoffs(List.of(old.get(0), new Entry("p0", fourth)), List.of());
