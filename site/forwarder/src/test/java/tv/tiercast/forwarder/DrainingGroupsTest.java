@@ -288,6 +288,48 @@ class DrainingGroupsTest extends MulticastPlaneRig {
     }
 
     @Test
+    void norOneAfterAStallThatOutlastedTheFirstLeave() {
+        loseFastLeave(MEASURED);
+        play(0, place(1, 5, 300, REQUESTED), place(2, 6, 400, REQUESTED));
+        device.deadChannel = 5;
+        commit(5_000, gone(1));
+        rig.world.runFor(ofSeconds(4));
+        play(0, place(1, 7, 4_500, REQUESTED));
+        device.mutedFromMs = rig.world.nowMs();
+        device.mutedUntilMs = device.mutedFromMs + 900;
+        commit(5_000, place(1, 8, 2_500, REQUESTED));
+        rig.world.runFor(ofSeconds(4));
+
+        assertThat(device.gets("p1")).containsExactly(2_500);
+        OpenBug.breaks(
+                "A stream that stalls all through a leave makes the switch pass for one with fast leave.",
+                () -> assertThat(device.peakKbps).isLessThanOrEqualTo(5_000));
+    }
+
+    /** The first swap waits out the standard 3 s, less what the switch goes on sending. The second knows the switch. */
+    @ParameterizedTest
+    @CsvSource({"2, 0, 3020, 20", "2, 300, 3020, 20", "2, 950, 3020, 20", "2000, 0, 1020, 80", "2000, 300, 1020, 80", "2000, 950, 1020, 80"})
+    void byDefaultASwapAtAFullSiteIsDarkOnlyUntilALeaveIsMeasured(long leaveMs, long phaseMs, int firstMs, int laterMs) {
+        loseFastLeave(MEASURED);
+        device.leaveMs = leaveMs;
+        play(phaseMs, place(1, 7, 1_500, REQUESTED), place(2, 6, 400, REQUESTED));
+
+        assertThat(darkMsOfARaiseTo(2_500)).isLessThan(firstMs);
+        assertThat(darkMsOfARaiseTo(4_500)).isLessThan(laterMs);
+    }
+
+    private long darkMsOfARaiseTo(int kbps) {
+        List<Moment> moments = device.record("p1");
+        commit(kbps + 400, place(1, 7, kbps, RECOVERY));
+        rig.world.runFor(ofSeconds(8));
+
+        assertThat(device.gets("p1")).containsExactly(kbps);
+        assertThat(device.peakKbps).isEqualTo(kbps + 400);
+        assertThat(Math.floorMod(-firstWith(kbps, moments), device.keyFrameMs)).isBetween(5L, 150L);
+        return moments.stream().filter(moment -> moment.kbps().isEmpty()).count();
+    }
+
+    @Test
     void aFullSiteWithOneGroupWaitsAtItsFirstTwoLeavesOnly() {
         loseFastLeave(MEASURED);
         device.leaveMs = 0;
