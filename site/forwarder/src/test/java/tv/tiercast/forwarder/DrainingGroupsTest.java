@@ -306,10 +306,18 @@ class DrainingGroupsTest extends MulticastPlaneRig {
                 () -> assertThat(device.peakKbps).isLessThanOrEqualTo(5_000));
     }
 
-    /** The first swap waits out the standard 3 s, less what the switch goes on sending. The second knows the switch. */
+    /** The first swap waits out the standard 3 s, less what the switch goes on sending, and two datagrams. The second knows the switch. */
     @ParameterizedTest
-    @CsvSource({"2, 0, 3020, 20", "2, 300, 3020, 20", "2, 950, 3020, 20", "2000, 0, 1020, 80", "2000, 300, 1020, 80", "2000, 950, 1020, 80"})
-    void byDefaultASwapAtAFullSiteIsDarkOnlyUntilALeaveIsMeasured(long leaveMs, long phaseMs, int firstMs, int laterMs) {
+    @CsvSource({
+        "2, 0, 3030, 20",
+        "2, 300, 3030, 20",
+        "2, 950, 3030, 20",
+        "2000, 0, 1030, 80",
+        "2000, 300, 1030, 80",
+        "2000, 950, 1030, 80"
+    })
+    void byDefaultASwapAtAFullSiteIsDarkOnlyUntilALeaveIsMeasured(
+            long leaveMs, long phaseMs, int firstMs, int laterMs) {
         loseFastLeave(MEASURED);
         device.leaveMs = leaveMs;
         play(phaseMs, place(1, 7, 1_500, REQUESTED), place(2, 6, 400, REQUESTED));

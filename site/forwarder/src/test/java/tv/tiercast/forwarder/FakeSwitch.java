@@ -1,10 +1,9 @@
 package tv.tiercast.forwarder;
 
+import static java.time.Duration.ofMillis;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
-import static java.time.Duration.ofMillis;
-import static java.util.stream.Collectors.toSet;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,8 +1,5 @@
 package tv.tiercast.forwarder;
 
-import tv.tiercast.protocol.forwarder.ForwarderCall;
-import tv.tiercast.protocol.forwarder.ToForwarder;
-import tv.tiercast.protocol.standby.Attendance;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
@@ -14,8 +11,11 @@ import java.util.Map;
 import tv.tiercast.forwarder.FakeSwitch.Moment;
 import tv.tiercast.forwarder.plane.DataPlane;
 import tv.tiercast.forwarder.plane.MulticastPlane;
+import tv.tiercast.protocol.forwarder.ForwarderCall;
+import tv.tiercast.protocol.forwarder.ToForwarder;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Reason;
+import tv.tiercast.protocol.standby.Attendance;
 import tv.tiercast.runtime.Identity.Role;
 
 /** A forwarder that steers a simulated switch, and an agent that installs what a test says. */

@@ -1,20 +1,17 @@
 package tv.tiercast.forwarder;
 
-import java.util.Set;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tv.tiercast.protocol.ledger.Reason.BUDGET;
 import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.forwarder.plane.Feed;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
-import tv.tiercast.protocol.forwarder.ForwarderCall;
-import tv.tiercast.protocol.forwarder.ToForwarder;
-import tv.tiercast.protocol.standby.Attendance;
 import tv.tiercast.runtime.Identity.Role;
 
 /** A forwarder is about to start on a disk from before a cut from 4,500 to 800 kbit/s. Its only agent is cut off. */

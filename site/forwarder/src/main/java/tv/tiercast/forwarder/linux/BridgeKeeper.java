@@ -1,10 +1,7 @@
 package tv.tiercast.forwarder.linux;
 
-import static tv.tiercast.forwarder.plane.FlowNotes.flowsOf;
-import java.util.function.Predicate;
-import tv.tiercast.forwarder.plane.FlowNotes;
-import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 import static java.util.stream.Collectors.toSet;
+import static tv.tiercast.forwarder.plane.FlowNotes.flowsOf;
 
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -15,11 +12,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.forwarder.plane.Flow;
+import tv.tiercast.forwarder.plane.FlowNotes;
 import tv.tiercast.forwarder.plane.MulticastSwitch;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 import tv.tiercast.runtime.OperationFailedException;
 
 /** Puts a bridge's rules and settings in place, keeps them there, and finds what is wrong. One thread uses it. */
@@ -63,7 +63,8 @@ final class BridgeKeeper implements AutoCloseable {
         if (sets.isMissing()) {
             return Set.of();
         }
-        Set<Flow> arriving = standing(now, flow -> true).equals(standing(now, flow -> false)) ? Set.of() : arrivingFlows();
+        Set<Flow> arriving =
+                standing(now, flow -> true).equals(standing(now, flow -> false)) ? Set.of() : arrivingFlows();
         return standing(now, arriving::contains);
     }
 

@@ -1,7 +1,5 @@
 package tv.tiercast.forwarder.linux;
 
-import java.util.Locale;
-import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tv.tiercast.forwarder.linux.NftSets.DATA_VALUE;
 import static tv.tiercast.forwarder.linux.NftSets.ELEMENT_KEY;
@@ -14,8 +12,10 @@ import static tv.tiercast.forwarder.linux.NftSets.TABLE_NAME;
 import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.Locale;
 import java.util.Map;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 
 /**
  * Writes the sets of an {@link NftTable} that must outlive the forwarder: those by which its rules end handoffs, and the

@@ -1,7 +1,5 @@
 package tv.tiercast.forwarder.linux;
 
-import tv.tiercast.forwarder.plane.FlowNotes;
-import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 import static java.util.stream.Collectors.toSet;
 
 import java.nio.ByteBuffer;
@@ -12,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import tv.tiercast.forwarder.plane.Flow;
+import tv.tiercast.forwarder.plane.FlowNotes;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 import tv.tiercast.protocol.WireBytes;
 
 /** Reads an {@link NftTable}, and what its rules have seen. A table that is missing has seen nothing. One thread uses it. */

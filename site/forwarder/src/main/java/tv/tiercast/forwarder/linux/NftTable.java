@@ -1,7 +1,5 @@
 package tv.tiercast.forwarder.linux;
 
-import java.util.stream.Stream;
-import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -13,10 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 import tv.tiercast.protocol.GroupAddress;
 import tv.tiercast.runtime.OperationFailedException;
 

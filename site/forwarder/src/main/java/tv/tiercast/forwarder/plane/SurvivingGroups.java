@@ -2,10 +2,6 @@ package tv.tiercast.forwarder.plane;
 
 import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.toMap;
-import java.util.function.BinaryOperator;
-import java.util.stream.Stream;
-import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
-import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -13,7 +9,11 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 
 /**
  * The groups that a new forwarder finds on its switch. They outlive its disk, so they can show a cut that an old disk lacks.

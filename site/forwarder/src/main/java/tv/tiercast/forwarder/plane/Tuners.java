@@ -1,6 +1,5 @@
 package tv.tiercast.forwarder.plane;
 
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.toSet;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -9,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.protocol.Concerns;

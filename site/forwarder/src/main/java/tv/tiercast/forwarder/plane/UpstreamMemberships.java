@@ -1,6 +1,5 @@
 package tv.tiercast.forwarder.plane;
 
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.forwarder.plane.UplinkLossMeter.Membership;
 
