@@ -8,6 +8,6 @@
 
 **Fix.** The reader has no limit for one string, since every caller bounds the whole text. `JsonFiles.write` leaves the old file alone if the new one would be too large to read. Backups that were already written can now be restored.
 
-**Test.** `JsonTest.aLargeBackupReadsBackAndOneThatWouldNotReplacesNothing` was seen to fail without the fix.
+**Test.** `JsonTest.aLargeBackupReadsBackAndOneThatWouldNotReplacesNothing` was seen to fail without the fix. On real processes, the tester's backup of 29 MB was restored, and the site that was looked at had all 40 budgets.
 
 **Cost.** None.

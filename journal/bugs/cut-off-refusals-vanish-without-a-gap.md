@@ -12,6 +12,8 @@
 
 **Test.** `LoggedNewsTest.soAreThoseOfAnOwnerThatIsReplacedWhileCutOff` was seen to fail without the fix.
 
-**Only a part is fixed.** On real processes the tester's script found the gap in the one run with a standby, and in one of three runs with a restart. In the failed run that was looked at, the alarm ended 0.3 s before the opening. Probably the old owner's last messages, which the proxy had held, ended it before the grant.
+**A first fix that raced.** It looked only at whether the alarm stood. On real processes the tester's script with a restart then found the gap in one run of three. In the failed run that was looked at, the alarm ended 0.3 s before the opening, probably on the old owner's last messages, which the proxy had held. So a grant within 5 s of a cut-off's end counts too (`soTheyAreIfItsLastWordHasJustEndedTheAlarm`, which fails with the first fix). The script then passed in both runs with a restart, and in the one with a standby.
 
-**Cost.** An agent that was dead for long enough to raise the alarm leaves a gap too, though it refused nobody. The refusals themselves stay lost, and so do those of an owner that is replaced before the alarm is logged, which leave no gap.
+**Cost.** An agent that was dead for long enough to raise the alarm leaves a gap too, though it refused nobody. The refusals themselves stay lost.
+
+**Still open.** An owner that is replaced before the alarm is logged leaves no gap for its last 2 s or so (`soTheyAreIfItIsReplacedBeforeAnyAlarm`). A gap at every takeover would close that, and was not tried. Gaps are kept by shard and minute, so each restart of one agent would mark all of its shard's sites. It needs gaps by site first.

@@ -8,6 +8,6 @@
 
 **Fix.** It shows the present load only if the plans with and without the change also have the same load, and the present one fits.
 
-**Test.** `SiteReplanTest.aReserveThatMovesNobodyStillAddsToTheUplink` was seen to fail without the fix.
+**Test.** `SiteReplanTest.aReserveThatMovesNobodyStillAddsToTheUplink` was seen to fail without the fix. The tester's script passes on real processes.
 
 **Cost.** None.

@@ -11,6 +11,7 @@ import tv.tiercast.controller.operator.Chronicler;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.Refusal;
 import tv.tiercast.protocol.site.SiteSummary;
+import tv.tiercast.testing.OpenBug;
 
 /** Every controller's history hears of an alarm, or of an agent's own refusal, once and under the same date. */
 class LoggedNewsTest {
@@ -63,11 +64,39 @@ class LoggedNewsTest {
     void soAreThoseOfAnOwnerThatIsReplacedWhileCutOff() {
         cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
         cluster.run(5_000);
-        agent.machine.kill();
-        cluster.await("a new owner", cluster.agent(0)::owns);
-        cluster.run(3_000);
+        replaceTheOwner();
 
         assertThat(agreed("refus")).containsExactly("refusals missed");
+    }
+
+    @Test
+    void soTheyAreIfItsLastWordHasJustEndedTheAlarm() {
+        cluster.world.network().partition(List.of(agent.machine), cluster.controllers);
+        cluster.run(5_000);
+        cluster.world.network().healAll();
+        cluster.await(
+                "the alarm's end",
+                () -> histories.get(0).heard.stream().anyMatch(item -> item.what.equals("site_cut_off ended")));
+        replaceTheOwner();
+
+        assertThat(agreed("refus")).containsExactly("refusals missed");
+    }
+
+    @Test
+    void soTheyAreIfItIsReplacedBeforeAnyAlarm() {
+        replaceTheOwner();
+
+        assertThat(agreed("site_cut_off")).isEmpty();
+        OpenBug.breaks(
+                "An owner that is replaced at once leaves no gap for the refusals since its last summary.",
+                () -> assertThat(agreed("refus")).containsExactly("refusals missed"));
+    }
+
+    private void replaceTheOwner() {
+        TestAgent next = agent.restarted();
+        cluster.world.network().healAll();
+        cluster.await("a new owner", next::owns);
+        cluster.run(3_000);
     }
 
     private void restartInTurn() {

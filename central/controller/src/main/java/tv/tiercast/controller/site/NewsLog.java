@@ -12,6 +12,11 @@ final class NewsLog {
     /** An agent that gets its site back repeats its refusals, so those of a few former owners are remembered. */
     private static final int KEPT_SERIES = 8;
 
+    /** Messages that were held up can end a cut-off though their sender is gone. By then it has reported, or is cut off again. */
+    private static final long REPORTED_WITHIN_MS = 5_000;
+
+    private static final String CUT_OFF = SiteAlarm.SITE_CUT_OFF.label();
+
     private NotedNews noted = NotedNews.getDefaultInstance();
 
     NotedNews noted() {
@@ -32,7 +37,7 @@ final class NewsLog {
 
     /** Only an owner reports its refusals, so one that is replaced while cut off never does. */
     void onNewOwner(int site, long wallMs, Chronicler chronicler) {
-        if (noted.getAlarmsList().contains(SiteAlarm.SITE_CUT_OFF.label())) {
+        if (noted.getAlarmsList().contains(CUT_OFF) || wallMs - noted.getBackWallMs() < REPORTED_WITHIN_MS) {
             chronicler.onRefusalsMissed(site, wallMs);
         }
     }
@@ -55,7 +60,9 @@ final class NewsLog {
             last = refusal.getNumber();
         }
 
-        NotedNews.Builder next = NotedNews.newBuilder().addAllAlarms(news.getAlarmsList());
+        NotedNews.Builder next = NotedNews.newBuilder()
+                .addAllAlarms(news.getAlarmsList())
+                .setBackWallMs(before.contains(CUT_OFF) ? wallMs : noted.getBackWallMs());
         if (last != 0) {
             next.addSeriesBuilder().setId(news.getRefusalSeries()).setLastNumber(last);
         }
