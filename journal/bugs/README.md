@@ -267,6 +267,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [name-of-two-agents-strands-viewers](name-of-two-agents-strands-viewers.md): A look-up took viewers away from a healthy owner.
 - [narrow-link-starves-a-cmcd-player](narrow-link-starves-a-cmcd-player.md): A CMCD player on a link a little too narrow was lowered only once it starved.
 - [nat-hides-the-new-owner](nat-hides-the-new-owner.md): A viewer behind a NAT does not hear a new owner.
+- [new-agent-forgets-relayed-copies](new-agent-forgets-relayed-copies.md): a new agent counted relayed screens on one channel once, and overfilled their port.
 - [new-agent-prolongs-a-claim](new-agent-prolongs-a-claim.md): A change of agent prolongs a silent viewer's claim.
 - [new-key-ticket-is-not-genuine](new-key-ticket-is-not-genuine.md): A cut-off agent called a ticket under a new key not genuine.
 - [new-keys-ticket-is-called-forged](new-keys-ticket-is-called-forged.md): The relay called a ticket forged whose key its site had not heard of.

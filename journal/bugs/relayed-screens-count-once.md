@@ -10,6 +10,6 @@
 
 Two ways inside the relay lost, on reading. Reporting a line's rate divided by its copies ignores priorities, and is wrong for its other channels. Refusing a second address does nothing for phones, and the relay does not know a port's rate.
 
-**Cost.** A new owner learns who is relayed from each Hello, which comes before that viewer's first report. A Tiercast client on the same port could be raised in that moment, and is lowered at the next survey. The forwarder's room for such a client's handoff still counts relayed mates once.
+**Cost.** A new owner at first learned who is relayed only from each Hello, which was [another bug](new-agent-forgets-relayed-copies.md). The forwarder's room for such a client's handoff still counts relayed mates once.
 
 **Test.** `RelayedScreensTest`.

@@ -18,8 +18,11 @@ final class TicketTerms {
     private static final int KEY_ID = 2;
     private static final int WIDTH = 3;
 
-    /** The priority shares the cell of the key, above it. */
+    /** The priority's byte shares the cell of the key, above it. */
     private static final int PRIORITY_SHIFT = Integer.SIZE;
+
+    /** A bit of that byte, so that snapshots grow no larger. */
+    private static final int RELAYED = 0x80;
 
     /** With these, the largest site's opening still fits a log entry. */
     private static final int MOST_PORT_BYTES = 924 << 10;
@@ -42,7 +45,8 @@ final class TicketTerms {
                 .setIssuedUs(at(slot, ISSUED_US))
                 .setExpiresS(at(slot, EXPIRES_S))
                 .setKeyId((int) at(slot, KEY_ID))
-                .setPriorityValue(priorityAt(slot))
+                .setPriorityValue(priorityAt(slot) & ~RELAYED)
+                .setRelayed((priorityAt(slot) & RELAYED) != 0)
                 .setPort(portAt(slot))
                 .build();
     }
@@ -52,7 +56,7 @@ final class TicketTerms {
                 slot,
                 term.getIssuedUs(),
                 term.getExpiresS(),
-                keyCell(term.getKeyId(), term.getPriorityValue()),
+                keyCell(term.getKeyId(), (term.getPriorityValue() & ~RELAYED) | (term.getRelayed() ? RELAYED : 0)),
                 term.getPort());
     }
 

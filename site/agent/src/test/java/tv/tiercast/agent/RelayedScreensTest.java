@@ -8,9 +8,11 @@ import static tv.tiercast.agent.ScriptedControllers.SITE;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.TicketTerm;
+import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.ticket.SiteKey;
 
 /** Two screens watch one channel on a line of 6,500 kbit/s. */
@@ -46,11 +48,41 @@ class RelayedScreensTest {
         assertThat(second.assignment.getKbps()).isBetween(1, 6_500 - RAISED_KBPS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false"})
+    void aNewAgentKnowsWhichSilentScreensHaveCopies(boolean relayed, boolean reranked) {
+        rig.controllers.ratePorts("pon", 2 * JOIN_KBPS + RAISED_KBPS - 1);
+        for (long viewer = 1; viewer <= 2; viewer++) {
+            Player mate = screen(viewer, relayed, "pon/home" + viewer);
+            mate.tune(1);
+            mate.mute = true;
+        }
+        if (reranked) {
+            rig.controllers.overrides = PriorityOverrides.NONE.with(1, Priority.PREMIUM).with(2, Priority.PREMIUM).columns();
+            rig.agent.restart();
+            rig.run(3_000);
+            assertThat(rig.holdings.get(1L).getPriority()).isEqualTo(Priority.PREMIUM);
+        }
+        rig.agent.restart();
+        rig.run(2_000);
+        Player neighbour = screen(3, false, "pon/home3");
+        neighbour.tune(2);
+        rig.run(5_000);
+        rig.controllers.raiseGoals();
+        rig.run(5_000);
+
+        assertThat(neighbour.assignment.getKbps()).isEqualTo(relayed ? JOIN_KBPS : RAISED_KBPS);
+    }
+
     private Player screen(long viewer, boolean relayed) {
+        return screen(viewer, relayed, "line1");
+    }
+
+    private Player screen(long viewer, boolean relayed, String port) {
         Player screen = new Player(
                 rig,
                 SiteKey.derive(rig.master, SITE)
-                        .issue(viewer, Priority.STANDARD, TicketTerm.getDefaultInstance(), "line1"));
+                        .issue(viewer, Priority.STANDARD, TicketTerm.getDefaultInstance(), port));
         screen.relayed = relayed;
         screen.bandwidthKbps = 6_500;
         return screen;

@@ -26,6 +26,11 @@ record Entitlement(TicketTerm term) {
         return term.getPriority();
     }
 
+    /** As the ledger is to keep it. */
+    TicketTerm term(boolean relayed) {
+        return relayed ? term.toBuilder().setRelayed(true).build() : term;
+    }
+
     static Entitlement of(Credential ticket) {
         String port = ticket.port().length() <= StepLimits.MAX_PORT_CHARS ? ticket.port() : "";
         return of(ticket.priority(), ticket.issuedUs(), ticket.expiresS(), ticket.keyId(), port);

@@ -36,8 +36,8 @@ public final class PortGuard {
                 ? List.of()
                 : sessions.all().stream()
                         .filter(session -> session.isMember()
-                                && (refuses(session)
-                                        || (session.port != null && !session.relayed && lacksPort(session.viewer))))
+                                && !session.hasOwnCopy()
+                                && (refuses(session) || (session.port != null && lacksPort(session.viewer))))
                         .map(session -> session.viewer)
                         .toList();
     }

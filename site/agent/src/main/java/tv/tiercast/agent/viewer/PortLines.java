@@ -55,7 +55,7 @@ final class PortLines {
         LineLimit describe(LineLimit.Builder limit) {
             for (Member member : members) {
                 limit.addViewer(member.session.viewer);
-                if (member.session.relayed) {
+                if (member.session.hasOwnCopy()) {
                     limit.addRelayed(member.session.viewer);
                 }
             }
@@ -200,7 +200,7 @@ final class PortLines {
                 if (session.mayHoldUndated()) {
                     screen.doubtReports();
                 }
-                if (session.relayed) {
+                if (session.hasOwnCopy()) {
                     screen.sendOwnCopy(screens.size());
                 }
                 screens.put(member, screen);

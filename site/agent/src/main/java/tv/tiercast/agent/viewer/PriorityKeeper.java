@@ -129,7 +129,7 @@ final class PriorityKeeper {
         }
         Priority held = ledger.priority(slot);
         Priority wanted = requireNonNullElse(keyring.overrideOf(session.viewer), own.priority());
-        TicketTerm term = own.term();
+        TicketTerm term = own.term(session.hasOwnCopy());
         // A table from a forwarder that keeps no terms must not make every viewer ask at once.
         boolean renewed = session.hasRecordedTicket()
                 && !session.isRecorded(term.getIssuedUs(), term.getExpiresS(), term.getKeyId());

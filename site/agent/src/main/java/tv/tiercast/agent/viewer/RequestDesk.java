@@ -69,7 +69,7 @@ final class RequestDesk {
 
     void onNew(Session session, Credential ticket, Request request, long nowMs) {
         Entitlement own = Entitlement.forRequest(session, ticket, keyring);
-        PendingRequest ask = new PendingRequest(session, request, own.priority(), own.term(), nowMs);
+        PendingRequest ask = new PendingRequest(session, request, own.priority(), own.term(session.relayed), nowMs);
         ask.credential = ticket;
         Reason lapse = ask.lapse();
         session.requests.newestId = ask.id;

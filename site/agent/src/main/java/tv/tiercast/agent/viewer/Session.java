@@ -61,6 +61,7 @@ public final class Session extends SessionRow {
     long ticketExpiresS;
     int ticketKeyId;
     String ticketPort = "";
+    private boolean ticketRelayed;
     /** Null if an earlier release admitted it. */
     @Nullable
     Priority ticketPriority;
@@ -180,6 +181,11 @@ public final class Session extends SessionRow {
         return issuedUs == ticketIssuedUs && expiresS == ticketExpiresS && keyId == ticketKeyId;
     }
 
+    /** Whether a relay sends it its pictures. The ledger's word holds while that relay is silent, or another player says Hello. */
+    boolean hasOwnCopy() {
+        return relayed || ticketRelayed;
+    }
+
     void noteTicket(TicketTerm recorded) {
         boolean isNew = !isRecorded(recorded.getIssuedUs(), recorded.getExpiresS(), recorded.getKeyId());
         if (isNew && hasRecordedTicket()) {
@@ -192,6 +198,7 @@ public final class Session extends SessionRow {
         ticketExpiresS = recorded.getExpiresS();
         ticketKeyId = recorded.getKeyId();
         ticketPort = recorded.getPort();
+        ticketRelayed = recorded.getRelayed();
         ticketPriority = Priorities.isValid(recorded.getPriority()) ? recorded.getPriority() : null;
         reviewTickets();
     }
