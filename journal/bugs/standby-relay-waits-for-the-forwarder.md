@@ -13,5 +13,7 @@ The stand-in needs the phones' tickets. The draft sent them with the answer to t
 
 **Cost and what is left.** The takeover needs 1 s, and boxes' streams start afresh, since their positions are only in the forwarder's memory. A relay that starts during the outage has no tickets and waits. Only the forwarder names a hung relay for ending, so that one keeps its phones' connections until then.
 
+Both are expected failures in `UnusualBoxesTest`, and no fix was built for either. On reading, the first needs the boxes' tickets and the phones' notes from somewhere else. A relay has no disk, and the signs are neither sealed nor private, so they cannot carry secrets. For the second, a sign could name its process. But then whoever can send a frame on the loopback could have the relay kill any process of its user, and a relay that wakes and gives way would need a sign of its own, or it would be ended too. Either fix first needs an authenticated link between the relays. Both cost pictures while two things have failed, and neither changes a session.
+
 **Tests.** Three cases of `UnusualBoxesTest`, of which `aStandbyTakesOverWhileTheForwarderIsSilent` was the expected failure, and `SiteRelaysTest`. `BoxesIT` plays it with real players.
 `PhonesTest.aRelayThatStandsInKnowsThePhones` covers phones, in simulation only. Only the expected failure was seen failing without the fix.

@@ -97,6 +97,7 @@ final class RelayRig {
     List<Long> dark = List.of();
     String sendFailure;
     int streamsOpened;
+    int evictions;
     /** Of the boxes that join from now on. One of version 2 ignores later queries, and one of version 1 takes 9 s to answer. */
     int igmpVersion = 3;
     /** One for each time that a stream has sent. */
@@ -337,7 +338,9 @@ final class RelayRig {
         }
 
         @Override
-        public void evict(RelayProcess hung) {}
+        public void evict(RelayProcess hung) {
+            evictions++;
+        }
 
         @Override
         public void close() {}

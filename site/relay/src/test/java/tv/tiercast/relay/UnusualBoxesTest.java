@@ -200,6 +200,38 @@ class UnusualBoxesTest {
     }
 
     @Test
+    void soDoesARelayThatStartsMeanwhile() {
+        rig.join(LINE, BOX, 1);
+        rig.run(1_000);
+        rig.answersBeats = false;
+        rig.startRelay("second");
+        first.kill();
+        rig.run(10_000);
+
+        OpenBug.breaks(
+                "Only the forwarder can give a relay the boxes' tickets.",
+                () -> assertThat(rig.seenOn(LINE)).containsExactly(1));
+        rig.serving = "second";
+        rig.answersBeats = true;
+        rig.run(4_000);
+        assertThat(rig.seenOn(LINE)).containsExactly(1);
+    }
+
+    @Test
+    void andAStandInEndsTheRelayThatHangs() {
+        rig.join(LINE, BOX, 1);
+        rig.startRelay("second");
+        rig.answersBeats = false;
+        first.pause();
+        rig.run(10_000);
+
+        assertThat(rig.seenOn(LINE)).containsExactly(1);
+        OpenBug.breaks(
+                "Only the forwarder names a hung relay, so it keeps its phones' connections.",
+                () -> assertThat(rig.evictions).isOne());
+    }
+
+    @Test
     void butNotFromARelayThatLivesNorAfterItsOwnPause() {
         rig.join(LINE, BOX, 1);
         Machine second = rig.startRelay("second");
