@@ -58,7 +58,10 @@ class RelayedScreensTest {
             mate.mute = true;
         }
         if (reranked) {
-            rig.controllers.overrides = PriorityOverrides.NONE.with(1, Priority.PREMIUM).with(2, Priority.PREMIUM).columns();
+            rig.controllers.overrides = PriorityOverrides.NONE
+                    .with(1, Priority.PREMIUM)
+                    .with(2, Priority.PREMIUM)
+                    .columns();
             rig.agent.restart();
             rig.run(3_000);
             assertThat(rig.holdings.get(1L).getPriority()).isEqualTo(Priority.PREMIUM);
