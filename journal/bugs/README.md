@@ -258,6 +258,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [monitor-two-overwrite-each-other](monitor-two-overwrite-each-other.md): With two monitors at a site, the last to speak counted.
 - [monitors-name-read-as-no-link](monitors-name-read-as-no-link.md): A monitor's name without a reading counted as a link of 0.
 - [mounted-cursor-repeats-events](mounted-cursor-repeats-events.md): With a mounted cursor file, every run printed the same events.
+- [move-back-revives-old-reading](move-back-revives-old-reading.md): A site that was moved back to its former forwarder got that forwarder's old reading.
 - [move-for-a-line-dies-with-its-owner](move-for-a-line-dies-with-its-owner.md): A stored move down for a viewer's line dies with its owner.
 - [move-in-flight-passes-for-an-old-disk](move-in-flight-passes-for-an-old-disk.md): A cut-off site took a good disk for an old one if a move was under way.
 - [move-to-another-forwarder-never-settles](move-to-another-forwarder-never-settles.md): Agents with two forwarders took a site from each other for ever.

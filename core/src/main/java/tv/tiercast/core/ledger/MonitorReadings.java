@@ -1,6 +1,7 @@
 package tv.tiercast.core.ledger;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.MonitorReading;
@@ -45,6 +46,34 @@ public final class MonitorReadings {
         MonitorReading reading =
                 MonitorReading.newBuilder().setMonitor(monitor).setKbps(kbps).build();
         return budget.getHigherReadingsList().stream().anyMatch(kept -> standsFor(kept, reading));
+    }
+
+    /**
+     * The monitors whose last word to a forwarder is older than what this budget knows, as when the site has been elsewhere.
+     *
+     * @param unheardWallMs when that forwarder last heard each monitor that it hears no more
+     * @param stamp of that forwarder's readings
+     */
+    public static List<String> outdatedBy(Budget budget, Map<String, Long> unheardWallMs, long stamp) {
+        return unheardWallMs.entrySet().stream()
+                .filter(heard -> outdates(budget, heard.getKey(), heard.getValue(), stamp))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    public static boolean outdates(Budget budget, String monitor, long heardWallMs, long stamp) {
+        return budget.getLinkStamp() > Math.max(stamp, heardWallMs) || wallMsOf(budget, monitor) > heardWallMs;
+    }
+
+    /** 0 unless the budget has a dated reading of that monitor. */
+    private static long wallMsOf(Budget budget, String monitor) {
+        return budget.hasLinkKbps() && budget.getLinkMonitor().equals(monitor)
+                ? budget.getLinkWallMs()
+                : budget.getHigherReadingsList().stream()
+                        .filter(kept -> kept.getMonitor().equals(monitor))
+                        .mapToLong(MonitorReading::getWallMs)
+                        .max()
+                        .orElse(0);
     }
 
     private static boolean standsFor(MonitorReading kept, MonitorReading next) {

@@ -51,6 +51,7 @@ final class AgentRig {
     static final Address AGENT = Address.loopback(7500);
     static final SiteSet SITES = SiteSet.parse("" + SITE);
     static final Address FORWARDER = Address.loopback(7400);
+    static final Address OTHER_FORWARDER = Address.loopback(7401);
 
     final World world;
     final TicketKey master;
@@ -121,9 +122,9 @@ final class AgentRig {
 
     /** An agent that takes the site over, with a forwarder of its own. */
     Machine startElsewhere(Address listen) {
-        ForwarderSettings own = new ForwarderSettings(Address.loopback(7401), Path.of("f"), SITES);
+        ForwarderSettings own = new ForwarderSettings(OTHER_FORWARDER, Path.of("f"), SITES);
         machine("other", Role.FORWARDER).start(platform -> new ForwarderNode(platform, own, ByteCounters.FACTORY));
-        return startAgent("rival", new LaneSettings(SITES, listen, Address.loopback(7401)), StartingRole.TAKE_OVER);
+        return startAgent("rival", new LaneSettings(SITES, listen, OTHER_FORWARDER), StartingRole.TAKE_OVER);
     }
 
     Machine startAgent(String name, Address listen, StartingRole role) {
@@ -211,14 +212,15 @@ final class AgentRig {
 
     /** A second monitor gives one reading, and stops. */
     void setCapacityOnce(String name, long kbps) {
+        sayOnce(name, FORWARDER, LinkCapacity.newBuilder().setKbps(kbps));
+    }
+
+    void sayOnce(String name, Address to, LinkCapacity.Builder reading) {
         Machine machine = machine(name, Role.MONITOR);
         Platform platform = machine.boot();
-        Redialer dialer = new Redialer(platform.network(), FORWARDER, platform.newLoop(name), 60_000, new Monitor());
+        Redialer dialer = new Redialer(platform.network(), to, platform.newLoop(name), 60_000, new Monitor());
         await("its link", 1_000, () -> dialer.link() != null);
-        send(
-                dialer,
-                ForwarderCall.newBuilder()
-                        .setSetCapacity(LinkCapacity.newBuilder().setKbps(kbps)));
+        send(dialer, ForwarderCall.newBuilder().setSetCapacity(reading));
         run(100);
         machine.kill();
     }

@@ -309,11 +309,13 @@ final class ForwardedSite {
         agents.remove(closed);
         colleagues.forget(closed);
         watchers.removeIf(watcher -> watcher.link == closed);
+        followReadings(nowUs);
     }
 
-    void onQuiet(Link link, boolean quiet) {
+    void onQuiet(Link link, boolean quiet, long nowUs) {
         monitors.onQuiet(link, quiet);
         readings.onHeard(link, !quiet);
+        followReadings(nowUs);
     }
 
     /** Returns whether the reading came in time. It takes effect in {@link #followReadings}. */

@@ -179,7 +179,7 @@ final class ForwarderLane {
     }
 
     void onQuiet(Link link, boolean quiet) {
-        sites.forEach(site -> site.onQuiet(link, quiet));
+        sites.forEach(site -> site.onQuiet(link, quiet, clockUs.getAsLong()));
     }
 
     void onClose(Link link) {

@@ -3,9 +3,9 @@ package tv.tiercast.forwarder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.MonitorReadings;
@@ -45,11 +45,14 @@ final class SiteReadings {
         }
     }
 
+    /** A monitor's last word since the start, with a figure or without. */
+    private record Word(Object link, long wallMs, boolean heard) {}
+
     private final List<Source> sources = new ArrayList<>(1);
     /** Lowest readings that the controllers may have committed, though the table has not had them yet. */
     private final List<Long> uncommitted;
 
-    private final Set<String> spoken = new TreeSet<>();
+    private final Map<String, Word> spoken = new TreeMap<>();
     private OptionalLong tableKbps;
     private List<MonitorReading> tablesHigher = List.of();
     private double share;
@@ -96,7 +99,7 @@ final class SiteReadings {
         sources.removeIf(source -> source.link == null);
         for (int i = 0; i < Math.min(earlier.getMonitorCount(), earlier.getReadingCount()); i++) {
             String name = earlier.getMonitor(i);
-            boolean replaced = name.equals(TABLE) ? !spoken.isEmpty() : spoken.contains(name);
+            boolean replaced = name.equals(TABLE) ? !spoken.isEmpty() : spoken.containsKey(name);
             if (!replaced && earlier.getReading(i).getKbps() >= 0) {
                 sources.add(new Source(name, earlier.getReading(i), null));
             }
@@ -109,13 +112,14 @@ final class SiteReadings {
      */
     void onTable(Budget table) {
         OptionalLong before = kbpsOf(lowest());
+        boolean gaveWay = giveWayTo(table);
         changedWallMs = Math.max(changedWallMs, table.getLinkStamp());
         share = Budgets.tvShare(table);
         tablesHigher = table.getHigherReadingsList();
         if (changedWallMs != 0 && !kbpsOf(lowest()).equals(before)) {
             changedWallMs++; // so that an agent prefers it to the figure that it heard before a restart
         }
-        if (!Budgets.link(table).equals(tableKbps)) {
+        if (gaveWay || !Budgets.link(table).equals(tableKbps)) {
             tableKbps = Budgets.link(table);
             int committed = uncommitted.indexOf(tableKbps.orElse(NO_READING));
             if (committed >= 0) {
@@ -145,6 +149,32 @@ final class SiteReadings {
         }
     }
 
+    /** Forgets the monitors that are not heard, if another forwarder has had later news of them. Returns whether it has. */
+    private boolean giveWayTo(Budget table) {
+        List<String> outdated = MonitorReadings.outdatedBy(table, unheardWallMs(), changedWallMs);
+        boolean dropped = sources.removeIf(
+                source -> source.link == null ? isReplacedIn(table, source) : outdated.contains(source.name));
+        if (!dropped && outdated.isEmpty()) {
+            return false;
+        }
+        outdated.forEach(spoken::remove);
+        uncommitted.clear();
+        inheritedWallMs = table.getLinkStamp();
+        return true;
+    }
+
+    private boolean isReplacedIn(Budget table, Source inherited) {
+        long wallMs = Math.max(inherited.reading.getChangedWallMs(), inheritedWallMs);
+        return !inherited.name.equals(TABLE)
+                && !isIn(table, inherited)
+                && MonitorReadings.outdates(table, inherited.name, wallMs, changedWallMs);
+    }
+
+    private boolean isIn(Budget table, Source source) {
+        return Budgets.link(table).equals(OptionalLong.of(tvKbps(source.reading)))
+                || MonitorReadings.keepsAsHigher(table, source.name, source.reading.getKbps());
+    }
+
     /** One from before the last withdrawal is missing here only because that has ended it. */
     private void takeHigherReadings(Budget table) {
         for (MonitorReading higher : table.getHigherReadingsList()) {
@@ -162,7 +192,7 @@ final class SiteReadings {
     /** Whether nothing is known of this monitor, not even that its reading has been withdrawn since the start. */
     private boolean isForgotten(String monitor) {
         return !monitor.equals(TABLE)
-                && !spoken.contains(monitor)
+                && !spoken.containsKey(monitor)
                 && inheritedWallMs != Long.MAX_VALUE
                 && !has(monitor);
     }
@@ -208,8 +238,7 @@ final class SiteReadings {
         }
         sources.removeIf(source -> source.link == null
                 && !source.name.equals(TABLE)
-                && !Budgets.link(table).equals(OptionalLong.of(tvKbps(source.reading)))
-                && !MonitorReadings.keepsAsHigher(table, source.name, source.reading.getKbps())
+                && !isIn(table, source)
                 && (table.getLinkStamp() > inheritedWallMs || !isLaterThanIn(table, source)));
         takeHigherReadings(table);
     }
@@ -253,11 +282,12 @@ final class SiteReadings {
                     monitor));
         }
         withdrawnWallMs = sources.size() < standing ? wallMs : withdrawnWallMs;
-        spoken.add(name);
         OptionalLong after = kbpsOf(lowest());
         if (ends || (news && has(name)) || sources.size() != standing || !after.equals(before)) {
             changedWallMs = Math.max(changedWallMs + 1, wallMs);
         }
+        // Never before the stamp, so that a clock which is behind cannot make it look older than the table.
+        spoken.put(name, new Word(monitor, Math.max(wallMs, changedWallMs), true));
         if (!after.equals(before)
                 && uncommitted.size() < MOST_UNCOMMITTED
                 && !uncommitted.contains(after.orElse(NO_READING))) {
@@ -280,15 +310,28 @@ final class SiteReadings {
         for (Source source : sources) {
             source.heard = link.equals(source.link) ? heard : source.heard;
         }
+        spoken.replaceAll((name, word) -> link.equals(word.link) ? new Word(link, word.wallMs, heard) : word);
+    }
+
+    private Map<String, Long> unheardWallMs() {
+        Map<String, Long> unheard = new TreeMap<>();
+        spoken.forEach((name, word) -> {
+            if (!word.heard) {
+                unheard.put(name, word.wallMs);
+            }
+        });
+        return unheard;
     }
 
     /** What agents are told. */
     LinkCapacity capacity() {
-        LinkCapacity.Builder capacity = lowest().toBuilder().setAll(standing());
+        LinkCapacity.Builder capacity = lowest().toBuilder().setAll(standing()).putAllUnheardWallMs(unheardWallMs());
         if (sources.stream().anyMatch(source -> source.link == null)) {
             capacity.setInheritedStamp(inheritedWallMs);
         }
-        return (capacity.getAssumed() || capacity.hasInheritedStamp() ? capacity.addAllSpoken(spoken) : capacity)
+        return (capacity.getAssumed() || capacity.hasInheritedStamp()
+                        ? capacity.addAllSpoken(spoken.keySet())
+                        : capacity)
                 .build();
     }
 

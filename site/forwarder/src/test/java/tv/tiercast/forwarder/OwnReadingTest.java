@@ -136,7 +136,7 @@ class OwnReadingTest {
 
         monitor(LinkCapacity.newBuilder().setWithdraws(true)).link.close();
         pass(12);
-        assertThat(told()).containsExactly(940L, 1_000L, NONE, 940L);
+        assertThat(told()).as("a monitor's going is told too").containsExactly(940L, 1_000L, 1_000L, NONE, NONE, 940L);
         assertThat(alarms()).isEmpty();
     }
 

@@ -32,6 +32,9 @@ final class KnownReading {
 
     private Budget unseen = Budget.getDefaultInstance();
 
+    /** The last budget that had later news of a monitor than the forwarder, which says the same until it gets that budget. */
+    private Budget outdating = Budget.getDefaultInstance();
+
     /**
      * The ledger's reading stands in for a monitor that the forwarder has lost with its disk, until it gets the ledger.
      *
@@ -48,7 +51,8 @@ final class KnownReading {
      * An assumed reading replaces a measured one only if it is later. If it is no lower, it only says how far a dip has ended,
      * and so counts as measured too.
      */
-    void take(LinkCapacity next) {
+    void take(LinkCapacity said) {
+        LinkCapacity next = judgedBy(outdating, said);
         told = next;
         if (!next.getAssumed() || assumed || supersedes(next)) {
             assumed = next.getAssumed() && (assumed || (next.hasKbps() && next.getKbps() < ownKbps()));
@@ -59,15 +63,42 @@ final class KnownReading {
 
     /**
      * Forgets what was measured before the forwarder's restart, if this budget has later readings. The agent has then missed
-     * them, and knows no more than a new one. Returns whether it has forgotten anything.
+     * them, and knows no more than a new one. The same goes for what was measured before the site was at another forwarder.
+     * Returns whether it has forgotten anything.
      */
     boolean giveWayTo(Budget budget) {
-        if (assumed || !told.getAssumed() || budget.getLinkStamp() <= wholeStamp) {
+        LinkCapacity judged = judgedBy(budget, told);
+        if (!judged.equals(told)) {
+            outdating = budget;
+            told = judged;
+        } else if (assumed || !told.getAssumed() || budget.getLinkStamp() <= wholeStamp) {
             return false;
         }
-        assumed = true;
+        assumed = told.getAssumed();
         reading = told;
         return true;
+    }
+
+    /** What the forwarder would say if it had the words that this budget outdates only from an old disk. */
+    private static LinkCapacity judgedBy(Budget budget, LinkCapacity said) {
+        if (said.getUnheardWallMsCount() == 0) {
+            return said;
+        }
+        List<String> outdated = MonitorReadings.outdatedBy(budget, said.getUnheardWallMsMap(), said.getChangedWallMs());
+        if (outdated.isEmpty()) {
+            return said;
+        }
+        List<String> spoken = said.getAssumed() || said.hasInheritedStamp()
+                ? said.getSpokenList()
+                : said.getAll().getMonitorList();
+        LinkCapacity.Builder judged = said.toBuilder()
+                .setAssumed(said.getAssumed() || !said.hasKbps() || outdated.contains(said.getMonitor()))
+                .setInheritedStamp(0)
+                .clearReplaces()
+                .clearSpoken();
+        spoken.stream().filter(monitor -> !outdated.contains(monitor)).forEach(judged::addSpoken);
+        outdated.forEach(judged::removeUnheardWallMs);
+        return judged.build();
     }
 
     /** A restarted forwarder may never have had the measured reading, so its stamp alone cannot tell. */
