@@ -158,6 +158,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [full-line-overfills-at-takeover](full-line-overfills-at-takeover.md): Joins that reached a new owner before its opening passed a line's limit.
 - [full-site-calls-new-joins-too-old](full-site-calls-new-joins-too-old.md): A full site called new joins `TOO_OLD`.
 - [full-site-keeps-reading](full-site-keeps-reading.md): At a full site, a link reading could not be withdrawn.
+- [full-site-never-tries-a-dearer-tier](full-site-never-tries-a-dearer-tier.md): A full site never found that a lowest tier was dead.
 - [full-site-stays-on-a-dead-tier](full-site-stays-on-a-dead-tier.md): A full site left its viewers on a dead tier for a minute.
 - [giving-way-starts-a-hold-down](giving-way-starts-a-hold-down.md): Giving way to a mate started a hold-down.
 - [gone-stops-a-serving-controller](gone-stops-a-serving-controller.md): `gone` put out controllers that were serving.

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,10 +24,12 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.ledger.SiteTiers;
 import tv.tiercast.runtime.Identity.Role;
+import tv.tiercast.testing.OpenBug;
 
 /** Viewer 1 watches channel 7 at 4,500 kbit/s. With a budget of 4,500, the site has no room to spare. */
 class DeadTiersTest {
     private static final DeadTier HD = TierFacts.dead(7, 4_500);
+    private static final DeadTier LOWEST = TierFacts.dead(7, 800);
 
     private Duration leaveTime = Duration.ZERO;
     private final ForwarderRig rig = new ForwarderRig(
@@ -308,6 +311,102 @@ class DeadTiersTest {
         assertThat(dead()).containsExactly(HD);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSiteWithNoRoomForAnyOtherTierAsksThePlannerForIt(boolean slowSwitch) {
+        if (slowSwitch) {
+            leaveTime = null;
+            device.leaveMs = 2_000;
+            restart();
+        }
+        fillTheSite();
+        device.deadKbps = 800;
+        assertThat(planFor(50_000)).as("the seconds of each move").containsExactly(5L);
+
+        assertThat(dead()).containsExactly(LOWEST);
+        assertThat(device.gets("p1")).containsExactly(2_500);
+        assertThat(alarms()).containsExactly("tier_dead");
+
+        assertThat(planFor(60_000)).as("back for the retry, and away again").hasSize(2);
+        assertThat(device.gets("p1")).containsExactly(2_500);
+        assertThat(device.peakKbps).isEqualTo(5_300);
+    }
+
+    @Test
+    void itGivesThatRoomBackIfTheChannelIsOffTheAirAndAsksEverMoreRarely() {
+        fillTheSite();
+        device.deadChannel = 7;
+        run(1_000);
+        device.forgetCountsOf(7);
+        assertThat(planFor(200_000)).containsExactly(4L, 6L, 66L, 68L, 188L, 191L);
+        assertThat(alarms()).containsExactly("channel_dead, critical");
+
+        device.deadChannel = 0;
+        assertThat(planFor(10_000)).isEmpty();
+        assertThat(device.gets("p1")).containsExactly(800);
+        assertThat(alarms()).isEmpty();
+        assertThat(device.peakKbps).isEqualTo(5_300);
+    }
+
+    @Test
+    void itAsksForNoneForAStallOrWhileItsUplinkIsSilent() {
+        fillTheSite();
+        device.deadKbps = 800;
+        run(4_900);
+        device.deadKbps = 0;
+        run(1_000);
+        device.mutedUntilMs = rig.world.nowMs() + 20_000;
+        run(30_000);
+
+        assertThat(findings()).isEmpty();
+    }
+
+    @Test
+    void viewersThatItParkedInsteadResumeAsSoonAsTheirTierIsBack() {
+        fillTheSite();
+        device.deadChannel = 7;
+        run(5_500);
+        assertThat(dead()).containsExactly(LOWEST);
+        commit(5_300, MulticastPlaneRig.gone(1));
+        run(2_000);
+        device.deadChannel = 0;
+        run(200);
+
+        assertThat(dead()).isEmpty();
+    }
+
+    @Test
+    void twoLowestTiersThatDieTogetherAreLeftAtAFullSite() {
+        commit(7_000, place(1, 7, 800), place(2, 8, 4_500));
+        run(4_000);
+        device.deadKbps = 800;
+        device.alsoDeadKbps = 2_500;
+        run(70_000);
+
+        OpenBug.breaks(
+                "Two silent tiers pass for a channel that is off the air, if no third one fits.",
+                () -> assertThat(findings()).isNotEmpty());
+    }
+
+    private void fillTheSite() {
+        commit(5_300, place(1, 7, 800), place(2, 8, 4_500));
+        run(4_000);
+    }
+
+    /** Does what a planner does for that site, where viewer 1 has the higher priority. Returns the second of each move. */
+    private List<Long> planFor(long ms) {
+        List<Long> seconds = new ArrayList<>();
+        for (long atMs = 0; atMs < ms; atMs += 50) {
+            boolean wasDead = dead().contains(LOWEST);
+            run(50);
+            if (dead().contains(LOWEST) != wasDead) {
+                commit(5_300, place(1, 7, wasDead ? 800 : 2_500), place(2, 8, wasDead ? 4_500 : 2_500));
+                seconds.add(atMs / 1_000);
+            }
+        }
+        return seconds;
+    }
+
     private void restart() {
         rig.restart();
         agent = rig.connect(Role.AGENT, "0");
@@ -328,8 +427,8 @@ class DeadTiersTest {
     }
 
     /** As a planner does, it writes the forwarder's findings into the ledger. */
-    private void commit(long budgetKbps, Change change) {
-        SiteRecord.Builder record = ForwarderRig.record(0, ++version, budgetKbps, change).toBuilder();
+    private void commit(long budgetKbps, Change... changes) {
+        SiteRecord.Builder record = ForwarderRig.record(0, ++version, budgetKbps, changes).toBuilder();
         record.getBudgetBuilder().setTiers(told());
         assertThat(agent.install(ForwarderRig.install(1, record.build()))
                         .getInstalled()

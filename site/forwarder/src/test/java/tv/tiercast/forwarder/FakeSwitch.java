@@ -53,6 +53,8 @@ final class FakeSwitch implements MulticastSwitch {
     /** The tiers of this rate have no encoder. */
     int deadKbps;
 
+    int alsoDeadKbps;
+
     /** Nor has any tier of this channel. */
     int deadChannel;
     /** How far apart a flow's packets come. */
@@ -96,6 +98,11 @@ final class FakeSwitch implements MulticastSwitch {
 
     static long address(int channel, int kbps) {
         return (239L << 24 | (long) channel << 16 | kbps) << 16 | 5_000;
+    }
+
+    /** A real switch does so by itself for a flow that is idle. */
+    void forgetCountsOf(int channel) {
+        bytes.keySet().removeIf(flow -> (flow.group() >> 16 & 0xFF) == channel);
     }
 
     /** Starts a new record of what the port gets. */
@@ -153,6 +160,7 @@ final class FakeSwitch implements MulticastSwitch {
             boolean sends =
                     world.nowMs() % gapMs < lastsMs && (world.nowMs() < mutedFromMs || world.nowMs() >= mutedUntilMs);
             sends &= kbps(flow) != deadKbps && (flow.group() >> 16 & 0xFF) != deadChannel;
+            sends &= kbps(flow) != alsoDeadKbps;
             arrivingKbps += sends ? kbps(flow) : 0;
             bytes.merge(real, sends ? gapMs * (kbps(flow) / 8L) / lastsMs : 0, Long::sum);
             if (listener != null && isKeyFrame(world.nowMs() - lateMs(flow))) {

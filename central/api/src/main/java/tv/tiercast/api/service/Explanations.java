@@ -91,7 +91,7 @@ final class Explanations {
                         silence + ", though other groups arrive. The tier's encoder is dead, or its address is wrong.";
                     case Concerns.CHANNEL_DEAD ->
                         silence
-                                + ", nor of any other tier of its channel, though other channels arrive. The channel's encoders are dead, or its addresses are wrong.";
+                                + ", nor of any other tier of its channel that the site has room to try, though other channels arrive. The channel's encoders are dead, or its addresses are wrong.";
                     case Concerns.UPLINK_SILENT ->
                         silence
                                 + ", and no other group arrives to show that the uplink works. The fault is in the uplink, or in"

@@ -312,7 +312,7 @@ public final class MulticastPlane implements DataPlane {
         meter.read(nowUs);
         leaveTime.look(nowUs);
         upstream.repeatLeaves(nowUs);
-        if (tiers.look(table.limitKbps(), nowUs)) {
+        if (tiers.look(table, nowUs)) {
             step();
         }
         tierReport.accept(tiers.findings());

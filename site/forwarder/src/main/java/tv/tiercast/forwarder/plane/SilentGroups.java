@@ -23,7 +23,7 @@ final class SilentGroups {
     private static final long FIRST_PATIENCE_US = 1_500_000;
 
     /** Another tier must have arrived at so many looks, so that one burst of it proves nothing. */
-    private static final int LOOKS_OUTLIVED = 4;
+    static final int LOOKS_OUTLIVED = 4;
 
     /** An uplink that has brought nothing for this long was cut, and its groups may return one by one. */
     private static final long CUT_US = 1_000_000;
@@ -40,6 +40,8 @@ final class SilentGroups {
         long uplinkLivedUs;
         /** For how long its room has been lent to {@link TierProbes}. */
         long lentUs;
+        /** For how long that room has been too small for every other tier in service. */
+        long crampedUs;
         /** A tier that has arrived in that room. */
         @Nullable
         Feed borrower;
@@ -80,6 +82,7 @@ final class SilentGroups {
             lastedUs = 0;
             uplinkLivedUs = 0;
             lentUs = 0;
+            crampedUs = 0;
             borrower = null;
             looksOutlived = 0;
             doubtful = false;

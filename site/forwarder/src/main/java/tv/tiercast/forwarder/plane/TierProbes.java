@@ -7,6 +7,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.forwarder.plane.SilentGroups.Silence;
 
@@ -26,31 +28,53 @@ final class TierProbes {
 
     private static final long LOANS_AGAIN_US = 30_000_000;
 
+    /** A group that has long been silent while the uplink works, and the other tiers in service, none of which fits. */
+    record Untried(Feed silent, List<Feed> dearer) {}
+
     private record Loan(Silence lender, Feed borrower) {}
 
     private final UpstreamMemberships upstream;
     private final Set<Feed> wished = new LinkedHashSet<>();
     private final Set<Feed> held = new LinkedHashSet<>();
+    private final List<Untried> untried = new ArrayList<>();
     private @Nullable Loan loan;
+    private long spareKbps;
 
     TierProbes(UpstreamMemberships upstream) {
         this.upstream = upstream;
     }
 
     /** Call it after each look. Returns whether there is anything to join or leave. */
-    boolean choose(SilentGroups silences, DeadTiers dead, IntFunction<List<Feed>> catalog) {
+    boolean choose(
+            SilentGroups silences,
+            DeadTiers dead,
+            List<Feed> presumedDead,
+            IntFunction<List<Feed>> catalog,
+            Predicate<Feed> isDisabled) {
         wished.clear();
+        untried.clear();
         loan = null;
         for (Silence silence : unexplained(silences, dead)) {
             List<Feed> others = new ArrayList<>(catalog.apply(silence.feed.channel()));
+            noteIfCramped(
+                    silence,
+                    others.stream()
+                            .filter(feed -> !feed.equals(silence.feed) && !dead.isDead(feed) && !isDisabled.test(feed))
+                            .toList());
             others.removeIf(this::isWatched);
             wished.addAll(others);
             loan = loan == null ? lend(silence, others, silences) : loan;
         }
-        dead.all().stream()
+        Stream.concat(presumedDead.stream(), dead.all().stream())
                 .filter(feed -> catalog.apply(feed.channel()).contains(feed))
                 .forEach(wished::add);
         return !wished.isEmpty() || !held.isEmpty();
+    }
+
+    /** As of the last choice, with the highest priority first. */
+    List<Untried> untried() {
+        untried.sort(Comparator.comparingInt(each -> upstream.rank(each.silent.flow())));
+        return untried;
     }
 
     /** Call it before viewers' needs are weighed. Nothing is left upstream if {@link #takeRoom} takes it again. */
@@ -61,6 +85,7 @@ final class TierProbes {
 
     /** Returns how much they have borrowed beyond that room. */
     long takeRoom(long roomKbps) {
+        spareKbps = Math.max(0, roomKbps - upstream.wantedKbps());
         Flow lender = null;
         if (loan != null && upstream.viewers(loan.lender.feed.flow()) > 0) {
             take(loan.borrower, roomKbps + loan.lender.feed.kbps());
@@ -94,6 +119,17 @@ final class TierProbes {
                 .filter(silence -> settled.add(silence.feed.channel()))
                 .limit(most)
                 .toList();
+    }
+
+    private void noteIfCramped(Silence silence, List<Feed> others) {
+        boolean cramped = !others.isEmpty()
+                && others.stream()
+                        .allMatch(feed ->
+                                upstream.viewers(feed.flow()) == 0 && feed.kbps() > spareKbps + silence.feed.kbps());
+        silence.crampedUs = cramped ? silence.crampedUs + UplinkMeter.EVERY_US : 0;
+        if (Math.min(silence.crampedUs, silence.uplinkLivedUs) >= Pauses.OUTAGE_US && !silence.isOutlived()) {
+            untried.add(new Untried(silence.feed, others));
+        }
     }
 
     /** The next lower tier borrows first, since the lender's viewers are likeliest to go there. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.forwarder.plane.SilentGroups.Silence;
 import tv.tiercast.forwarder.plane.UplinkLossMeter.Membership;
@@ -19,6 +20,7 @@ import tv.tiercast.protocol.vitals.Concern;
 final class TierWatch {
     final TierProbes probes;
     final DeadTiers dead = new DeadTiers();
+    private final PresumedDeath presumed = new PresumedDeath();
     private final UpstreamMemberships upstream;
     private final UplinkLossMeter loss;
     private final SilentGroups silences;
@@ -54,22 +56,29 @@ final class TierWatch {
     }
 
     /** Call it just after each regular reading of the meter. Returns whether the probes may have changed. */
-    boolean look(long limitKbps, long nowUs) {
+    boolean look(Holdings table, long nowUs) {
         List<Membership> joined = upstream.memberships();
-        rates.review(joined, limitKbps, catalog, nowUs);
+        rates.review(joined, table.limitKbps(), catalog, nowUs);
         silences.look(
                 joined,
                 feed -> upstream.viewers(feed.flow()) > 0 && !upstream.isJoined(feed.flow()),
                 loss.isOverfull(),
                 nowUs);
         dead.judge(silences);
+        presumed.review(silences, dead, probes.untried());
         dead.forget(feed -> feed.hasMovedIn(catalog.apply(feed.channel())));
-        return probes.choose(silences, dead, catalog);
+        return probes.choose(silences, dead, presumed.tiers(), catalog, feed -> isDisabled(feed, table.tiers()));
+    }
+
+    private static boolean isDisabled(Feed feed, SiteTiers table) {
+        return table.getDisabledList().stream()
+                .anyMatch(tier -> tier.getChannel() == feed.channel() && tier.getKbps() == feed.kbps());
     }
 
     SiteTiers findings() {
         SiteTiers.Builder found = SiteTiers.newBuilder();
-        dead.all().forEach(feed -> found.addDead(TierFacts.dead(feed.channel(), feed.kbps())));
+        Stream.concat(dead.all().stream(), presumed.tiers().stream())
+                .forEach(feed -> found.addDead(TierFacts.dead(feed.channel(), feed.kbps())));
         return found.addAllCharges(rates.charges()).build();
     }
 
@@ -77,12 +86,14 @@ final class TierWatch {
     List<Concern> concerns(Set<Feed> shown) {
         List<Feed> ofDeadChannels = new ArrayList<>();
         List<Feed> ofSilentUplink = new ArrayList<>();
+        boolean cramped = false;
         for (Silence silence : silences.all()) {
             if (silence.lastedUs >= Pauses.OUTAGE_US
                     && shown.contains(silence.feed)
                     && silence.borrower == null
                     && !arrives(silence.feed.channel())) {
                 (silence.uplinkLivedUs >= Pauses.OUTAGE_US ? ofDeadChannels : ofSilentUplink).add(silence.feed);
+                cramped |= silence.crampedUs > 0;
             }
         }
         boolean darkens = dead.all().stream().anyMatch(shown::contains);
@@ -98,7 +109,8 @@ final class TierWatch {
                 Concerns.CHANNEL_DEAD,
                 true,
                 ofDeadChannels,
-                "nor of any other tier, though other channels arrive");
+                (cramped ? "and the site has no room to listen to another tier" : "nor of any other tier")
+                        + ", though other channels arrive");
         add(concerns, Concerns.UPLINK_SILENT, true, ofSilentUplink, "and no other group shows that the uplink works");
         return concerns;
     }

@@ -140,6 +140,12 @@ final class UpstreamMemberships {
         return demand == null ? 0 : demand.viewers;
     }
 
+    /** The highest priority that has wanted this flow since it was last left. */
+    int rank(Flow flow) {
+        Demand demand = demands.get(flow);
+        return demand == null ? Integer.MAX_VALUE : demand.rank;
+    }
+
     boolean isJoined(Flow flow) {
         Demand demand = demands.get(flow);
         return demand != null && demand.joined;

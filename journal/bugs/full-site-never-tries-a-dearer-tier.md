@@ -1,0 +1,22 @@
+# A full site never found that a lowest tier was dead
+
+**Found by** the `tenant` tester, a model (`full-site-keeps-viewers-on-dead-lowest-tier.py`). A `critical` viewer stayed dark on a dead tier of 500 kbit/s, while a `basic` one kept 1,100 of another channel. The alarm said that no other tier came either, though the site had never listened.
+
+**Cause.** A probe gets only spare room and [the silent group's own](lent-room-is-overfilled.md). Every other tier is dearer than a lowest one, so none was joined, no death was found, and the planner freed nothing.
+
+**Why somebody must give way before the site knows.** A site receives only what it has joined. So a dead lowest tier and a channel that is off the air look the same until it joins a dearer tier. That tier may be sending, so the join needs room within the budget, and at a full site that room is some viewer's. Whatever the site does to find the dead tier, it therefore also does for the silent channel.
+
+| Way, on reading | Verdict |
+|---|---|
+| Join the dearer tier for a moment, above the budget | It moves nobody, but overfills the uplink for up to a leave time. |
+| The forwarder borrows a lower priority's group | Those viewers go dark, where a lower tier would have done, and no record says so. |
+| A reserve for the probe | A reserve parks nobody, so a `critical` viewer would stay dark where all have lowest tiers. |
+| **Tell the planner that the tier is dead, and take that back if the next is silent too** | Chosen. Priorities, budget and telling are the planner's as ever, and no format changes. |
+
+**Fix.** `PresumedDeath` does that after 5 s in which other channels arrive and no other tier in service fits. It takes one channel at a time, the highest priority first. A site that can hear any other tier behaves as before. The alarm now says when the site has no room to listen.
+
+**Cost.** At such a site, a channel that is off the air has its viewers moved, and others lowered or even parked, for about 2 s and for 10 s at most. Those that were lowered then wait for an ordinary raise. It happens after 5 s, and again after waits of 1, 2, 4, 8 and then 16 minutes, since the channel may come back without its lowest tier. A channel that returns during such a try has a live tier taken for dead, for up to a minute, while its viewers have the next one.
+
+**What is still open.** Two silent tiers pass for a silent channel, though a third that does not fit may live. Presuming on up the ladder would find it. But every watched channel that is off the air at a full site would then take its dearest tier's room from the others, so that was not built. `DeadTiersTest.twoLowestTiersThatDieTogetherAreLeftAtAFullSite` is its expected failure.
+
+**Tests.** `DeadTiersTest.aSiteWithNoRoomForAnyOtherTierAsksThePlannerForIt` and the three after it.
