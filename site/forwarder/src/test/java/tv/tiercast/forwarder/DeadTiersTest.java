@@ -141,11 +141,14 @@ class DeadTiersTest {
     void aSilentChannelThatReturnsOverfillsNothingAndMissesLittle(long stallMs) {
         watch(4_500);
         device.deadChannel = 7;
+        List<FakeSwitch.Moment> stalled = device.record("p1");
         run(stallMs);
         device.deadChannel = 0;
         List<FakeSwitch.Moment> moments = device.record("p1");
         run(3_000);
 
+        assertThat(stalled).flatMap(FakeSwitch.Moment::kbps).containsOnly(4_500);
+        assertThat(moments).flatMap(FakeSwitch.Moment::kbps).containsOnly(4_500);
         assertThat(findings()).isEmpty();
         assertThat(moments.stream().filter(moment -> moment.kbps().isEmpty()).count())
                 .isLessThanOrEqualTo(stallMs < 1_500 ? 0 : 250);
