@@ -213,9 +213,9 @@ class DrainingGroupsTest extends MulticastPlaneRig {
     void norDoTheLeavesThatFlapsCause(long downMs) {
         loseFastLeave(MEASURED);
         for (int flap = 0; flap < 2; flap++) {
-            play(0, place(1, 5, 400, REQUESTED));
+            play(0, place(1, 3 + flap, 400, REQUESTED));
             device.leaveMs = 0;
-            commit(0, place(1, 5, 0, BUDGET));
+            commit(0, place(1, 3 + flap, 0, BUDGET));
             device.leaveMs = 2_000;
             rig.world.runFor(ofMillis(downMs));
         }
