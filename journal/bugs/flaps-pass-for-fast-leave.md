@@ -9,5 +9,6 @@
 **Fix.** Whenever the site has no room at all, `LeaveTime` drops its open trials. A leave that merely coincides with an outage is [still mistaken](stall-in-the-first-leave-overfills.md).
 
 **Test.** `DrainingGroupsTest.norDoTheLeavesThatFlapsCause`.
+Both its cases failed with the fix taken out. The tester's script passed once with it.
 
 **Cost.** An operator's budget of 0 measures no leave either.

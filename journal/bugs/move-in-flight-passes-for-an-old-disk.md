@@ -9,3 +9,4 @@
 **Fix.** The table's groups that are [noted](../flow-notes.md) as joined or awaited count as carried. Passing over the left groups, as the tester proposed, would have missed a raise that still waits for its key frame.
 
 **Tests.** `FlowNotesTest.aCutOffSiteFinishesARaiseThatWasUnderWay` and `andACutAtASiteWithBoxes`.
+Every case failed with the fix taken out. The tester's script passed once with it.

@@ -9,5 +9,6 @@
 **Fix.** Every leave is sent again after 0.5 s, unless the group has been joined since. It is not tied to what arrives, since the stream may pause. More repeats could hold a group for ever at a switch that starts its timer anew at each. If both are lost, the audit is still there, with its delay.
 
 **Test.** `DrainingGroupsTest.aLostLeaveIsRepeatedInTime`.
+It failed with the fix taken out. In the tester's script the old group now ended after 2.6 s.
 
 **Cost.** One more IGMP packet for each batch of leaves.

@@ -9,3 +9,4 @@
 **Fix.** A leave is [noted in the kernel](../flow-notes.md) before it is sent, and such an entry does not count. The cut's viewers are dark until the forwarder is back, as they were before.
 
 **Tests.** `RealNetworkIT`'s story `aCutGroupIsNotRejoinedForItsEntry`, and `FlowNotesTest.norIsAGroupThatACutHasLeft`.
+The second failed with the fix taken out, and the first was not run so. The tester's script passed once with it.

@@ -11,5 +11,6 @@
 **A wrong turn.** An inherited group used to take all room, since its rate was unknown. With more of them, `aGroupThatOnlyTheDiskRecallsIsNotDelivered` went dark for a moment at a site with room to spare. The rate now comes from the catalog or the disk's table, if either has it.
 
 **Tests.** `FlowNotesTest.aCutWaitsUntilABoxsOldGroupHasDrained` and `aJoinThatWaitedForADrainGoesOnWaiting`.
+Both failed with the fix taken out. The tester's script passed once in each of its three forms.
 
 **Cost.** A box's move that meets a restart and needs the room is dark for the leave time, as a port's is.

@@ -9,3 +9,4 @@
 **Fix.** It shares [one rule](../flow-notes.md) with `--rejoin`, and renews each second from its fifth on.
 
 **Tests.** `FlowNotesTest.aFloodIsNotJoinedWhileNoAgentComes` and `joinsThatTheUpstreamSwitchForgetsMeanwhileAreRepeated`. One case of `SurvivingGroupsTest` stood for a left group by an entry alone. It now leaves that group too, and asserts the same.
+Both new cases failed with the old rule put back. The tester's two scripts passed once each.
