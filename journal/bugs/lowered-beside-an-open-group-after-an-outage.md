@@ -4,6 +4,10 @@
 
 **How it showed.** All controllers had been down for 6 s. A quarter of a second after their return, record 1296 raised one viewer, and lowered a standard one from 800 to 400 kbit/s. Its channel had a group of 4,500 open, which its reports allowed. It got that group 0.3 s later.
 
-**Cause.** It is not traced, and no opening is involved. One guess is that the planner left its reports out, as it does after a record has expired.
+**Cause.** The `chain` fixer, a model, traced it. The viewer had renewed its ticket during the outage, and the agent made a request of its own to record that. A survey leaves out a viewer with a request under way, since its channel is in doubt. So this one counted as unmeasured, and could not be moved up to the open group when its own was closed.
+The first guess, that its reports were left out after a record had expired, was wrong. The expiry only brought on a survey at that moment.
 
-**No fix was tried, and no test shows it.** It was found in the round's last minutes.
+**Fix.** The agent's own request for a ticket or a priority changes neither channel nor device, so a survey no longer leaves its viewer out. It costs nothing.
+
+**Test.** `PriorityChangeTest.aViewerStaysMeasuredWhileItsNewPriorityWaitsToBeStored`, which was seen to fail without the fix. The seed passed with the fix, before other changes had altered its draws. It was not played on real processes.
+A first test waited for a move down while the request was unstored. That fails with the fix too, since a state from before an assignment is no ground for taking it away.

@@ -11,6 +11,7 @@ import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import tv.tiercast.core.link.LinkState;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.core.ledger.Ledger;
@@ -292,6 +293,19 @@ class PriorityChangeTest {
         version = 10_000;
         rule(PREMIUM);
         assertThat(held()).isEqualTo(PREMIUM);
+    }
+
+    @Test
+    void aViewerStaysMeasuredWhileItsNewPriorityWaitsToBeStored() {
+        rig.controllers.settlesRequests = false;
+        rule(CRITICAL);
+        rig.run(600);
+
+        viewer.bandwidthKbps = 1_000;
+        rig.run(4_000);
+
+        assertThat(held()).isEqualTo(STANDARD);
+        assertThat(LinkState.ceilingKbps(rig.controllers.measurements.link(1))).isEqualTo(800);
     }
 
     private void rule(Priority priority) {

@@ -356,7 +356,7 @@ final class AgentRequestQueue {
             ask.rank();
         }
         ask.session.requests.underWay = ask;
-        ask.session.onRequest(true);
+        ask.session.onRequest(!ask.keepsLadder());
         ask.seq = ++lastSeq;
         ask.joins = !ask.session.isMember();
         underWay.put(ask.seq, ask);

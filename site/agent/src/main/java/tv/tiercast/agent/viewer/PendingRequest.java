@@ -156,6 +156,11 @@ final class PendingRequest {
         return id == 0;
     }
 
+    /** Whether it only records a ticket or a priority, so that its viewer keeps its channel and device. */
+    boolean keepsLadder() {
+        return isOurs() && !isLeave();
+    }
+
     /** Why the session ends, if it does. */
     Reason end() {
         return end;

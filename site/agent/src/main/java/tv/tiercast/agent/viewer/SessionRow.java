@@ -154,6 +154,7 @@ class SessionRow extends PackedRow {
         set(KBPS, kbps);
     }
 
+    /** Only one that may change its ladder counts, since a survey must then leave it out. */
     final boolean requestUnderWay() {
         return is(REQUEST_UNDER_WAY);
     }
