@@ -309,6 +309,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [open-gop-h264-splice](open-gop-h264-splice.md): A move between open-GOP H.264 tiers showed wrong pictures.
 - [open-quote-drops-table-rows](open-quote-drops-table-rows.md): An open quotation mark dropped the rest of a table.
 - [opening-carries-out-what-nobody-was-told](opening-carries-out-what-nobody-was-told.md): An opening carried out what nobody had been told.
+- [opening-misses-web-players](opening-misses-web-players.md): An opening took web players that kept calling for silent.
 - [operators-cut-is-slow](operators-cut-is-slow.md): An operator's cut takes over a second while a controller fails.
 - [outdated-copy-delivers-a-refused-join](outdated-copy-delivers-a-refused-join.md): An old copy of the table brought a refused join back.
 - [overdue-handoff-is-armed-again](overdue-handoff-is-armed-again.md): A line got its old group 5 s into a handoff.

@@ -13,6 +13,7 @@ import tv.tiercast.protocol.ledger.Refusal;
  * What an opening takes back of records that a lost disk may have delivered. None of their requests has been admitted, since
  * that waits until the controllers know of the delivery. But a member is told of its move at once, so its own word decides.
  * One that says nothing keeps its move, unless that is a raise and the disk may be the one that never got it.
+ * One that only asks will hear whatever is decided, so it goes by the disk unless that is known to be lost.
  */
 final class RecordsInDoubt {
     private final Ledger sure;
@@ -41,8 +42,9 @@ final class RecordsInDoubt {
                         slot, Change.newBuilder().setViewer(newest.viewer(slot)).setGone(true));
                 continue;
             }
-            guesses |= held == 0;
-            if (held == 0 ? !diskWasLost && isRaised(sure, was, newest, slot) : held <= sure.version()) {
+            guesses |= held <= 0;
+            boolean goesByDisk = held == SiteWorld.ASKS_WHAT_IT_HOLDS || isRaised(sure, was, newest, slot);
+            if (held > 0 ? held <= sure.version() : goesByDisk && !diskWasLost) {
                 putBack(was, slot);
             }
         }
@@ -77,7 +79,7 @@ final class RecordsInDoubt {
         return withdrawals;
     }
 
-    /** Whether a viewer with a move in doubt has said nothing. */
+    /** Whether a viewer with a move in doubt has named no number. */
     boolean guesses() {
         return guesses;
     }

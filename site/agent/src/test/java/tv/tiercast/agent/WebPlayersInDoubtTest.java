@@ -1,0 +1,116 @@
+package tv.tiercast.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tv.tiercast.agent.ScriptedControllers.BUDGET_KBPS;
+import static tv.tiercast.agent.ScriptedControllers.JOIN_KBPS;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.agent.web.SimulatedBrowser;
+import tv.tiercast.agent.web.SimulatedWebPort;
+import tv.tiercast.simulator.SimDisk;
+import tv.tiercast.testing.OpenBug;
+
+/** A site's machine dies with a cut stored, and the cut ends. An HTTP player calls twice a second during the opening. */
+class WebPlayersInDoubtTest {
+    private static final String REPORT = "{'bandwidth_kbps': 20000}";
+
+    private final AgentRig rig = new AgentRig();
+    private final ScriptedControllers controllers = rig.controllers;
+    private final SimDisk.Copy diskBeforeTheCut;
+
+    WebPlayersInDoubtTest() {
+        post("/v1/tune", "{'channel': 5, 'device': 'tv', 'bandwidth_kbps': 20000}");
+        rig.run(1_000);
+        assertThat(rig.holdings.get(1L).getKbps()).isEqualTo(JOIN_KBPS);
+        diskBeforeTheCut = rig.forwarder.disk().copy();
+    }
+
+    @Test
+    void aCutThatWasNeverDeliveredDoesNotMoveAPlayerThatOnlyReports() {
+        storeACutThatIsNotDelivered();
+
+        assertThat(kbpsAfterOpening("/v1/report", REPORT)).isEqualTo(JOIN_KBPS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOneThatPolls(boolean emptyDisk) {
+        String poll = poll();
+        storeACutThatIsNotDelivered();
+        if (emptyDisk) {
+            rig.forwarder.disk().erase();
+        }
+
+        assertThat(kbpsAfterOpening(poll, "")).isEqualTo(JOIN_KBPS);
+    }
+
+    @Test
+    void aCutThatAPlayerSaysItHasHeardOutlastsTheDisk() {
+        String poll = deliverACutAndLoseTheDisk();
+
+        assertThat(kbpsAfterOpening(poll, "")).isEqualTo(800);
+    }
+
+    @Test
+    void aPlayerThatOnlyReportsCannotSaySo() {
+        deliverACutAndLoseTheDisk();
+
+        int kbps = kbpsAfterOpening("/v1/report", REPORT);
+
+        assertThat(kbps).isIn(800, JOIN_KBPS);
+        OpenBug.breaks(
+                "The last move of a player that names no number is lost with a disk from just before it.",
+                () -> assertThat(kbps).isEqualTo(800));
+    }
+
+    private void storeACutThatIsNotDelivered() {
+        rig.forwarder.pause();
+        controllers.declare(800);
+        rig.await("the cut to be stored", 500, () -> controllers.kbpsOf(1) == 800);
+        killTheSite();
+    }
+
+    /** Returns the poll of a player that has heard of the cut. */
+    private String deliverACutAndLoseTheDisk() {
+        controllers.declare(800);
+        rig.await("the cut to be stored", 500, () -> controllers.kbpsOf(1) == 800);
+        controllers.settlesRequests = false;
+        rig.await("its delivery", 500, () -> rig.holdings.get(1L).getKbps() == 800);
+        String poll = poll();
+        killTheSite();
+        rig.forwarder.disk().restore(diskBeforeTheCut);
+        return poll;
+    }
+
+    private String poll() {
+        return "/v1/assignment?after=" + rig.holdings.get(1L).getNumber();
+    }
+
+    private void killTheSite() {
+        rig.agent.kill();
+        rig.forwarder.kill();
+        rig.run(100);
+        controllers.settlesRequests = true;
+        controllers.declare(BUDGET_KBPS);
+    }
+
+    private int kbpsAfterOpening(String path, String body) {
+        rig.forwarder.restart();
+        rig.agent.restart();
+        for (int ms = 0; ms < 10_000 && controllers.ledger.owner().getEpoch() < 2; ms++) {
+            if (ms % 500 == 0) {
+                post(path, body);
+            }
+            rig.run(1);
+        }
+        assertThat(controllers.ledger.owner().getEpoch()).isEqualTo(2);
+        return controllers.kbpsOf(1);
+    }
+
+    private void post(String path, String body) {
+        SimulatedBrowser browser = new SimulatedWebPort(rig.agent.program(AgentNode.class).entrances().get(0)).browser();
+        browser.post(path, body, "Authorization", "Bearer " + rig.ticket(1).toText());
+    }
+}
