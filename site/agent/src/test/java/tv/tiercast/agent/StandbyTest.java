@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -19,6 +20,7 @@ import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.OpenBug;
 import tv.tiercast.simulator.SimNetwork;
 
 class StandbyTest {
@@ -420,6 +422,52 @@ class StandbyTest {
     }
 
     @Test
+    void butNotIfTheStandbyCannotReachTheForwarder() {
+        rig.run(2_500);
+        rig.narrowLine(viewer, 800);
+        rig.run(300);
+        rig.world.network().partition(standby, rig.forwarder);
+        rig.agent.kill();
+        rig.forwarder.kill();
+        rig.forwarder.restart();
+        rig.agent.restart();
+        rig.run(10_000);
+
+        assertThat(rig.controllers.ledger.owner().getViewerAddress()).isEqualTo(AgentRig.AGENT.toString());
+        assertThat(viewer.assignment.getKbps()).isGreaterThanOrEqualTo(800);
+        OpenBug.breaks(
+                "A restarted owner does not wait for its standby's hold-downs.",
+                () -> assertThat(viewer.assignment.getKbps()).isEqualTo(800));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStandbyThatStartsWithTheForwarderKeepsAHoldDownForLoss(boolean emptyDisk) {
+        viewer.lossPpm = 20_000;
+        rig.await("a move for loss", 30_000, () -> viewer.assignment.getReason() == Reason.LOSS);
+        viewer.lossPpm = 100;
+        rig.run(8_000);
+        int heldKbps = viewer.assignment.getKbps();
+        standby.kill();
+        rig.forwarder.kill();
+        if (emptyDisk) {
+            rig.forwarder.disk().erase();
+        }
+        rig.agent.pause();
+        rig.forwarder.restart();
+        standby.restart();
+        rig.run(200);
+        rig.agent.resume();
+        rig.run(15_000);
+        assertThat(rig.controllers.owner().getViewerAddress()).isEqualTo(AgentRig.AGENT.toString());
+
+        rig.agent.kill();
+        rig.run(40_000);
+
+        assertThat(viewer.assignment.getKbps()).isEqualTo(heldKbps);
+    }
+
+    @Test
     void aPlaceThatAStartingAgentFindsIsNoTryThatCouldFail() {
         rig.controllers.declare(1_500);
         rig.run(1_000);
@@ -519,6 +567,28 @@ class StandbyTest {
         assertThat(rig.controllers.endedCut.getPlacesList())
                 .singleElement()
                 .matches(place -> place.getViewer() == viewer.id && place.getKbps() == 0);
+    }
+
+    @Test
+    void ofSeveralSuchCutsTheyHearOnlyTheLast() {
+        rig.setCapacity(100_000);
+        rig.run(10_000);
+        rig.controllers.grantsClaims = false;
+        rig.agent.kill();
+        rig.setCapacity(1_000);
+        rig.await("the first cut", 1_000, () -> viewer.assignment.getKbps() == 800);
+        rig.setCapacity(100);
+        rig.await("the second", 1_000, () -> viewer.assignment.getKbps() == 0);
+        rig.setCapacity(100_000);
+        rig.run(100);
+        rig.controllers.grantsClaims = true;
+        rig.run(3_000);
+
+        List<Integer> toldKbps = rig.controllers.endedCut.getPlacesList().stream()
+                .map(place -> place.getKbps())
+                .toList();
+        assertThat(toldKbps).contains(0);
+        OpenBug.breaks("A standby's cuts reach the history as one.", () -> assertThat(toldKbps).contains(800));
     }
 
     private long epoch() {
