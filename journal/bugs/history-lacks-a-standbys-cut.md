@@ -15,3 +15,4 @@
 **Cost.** Such an opening has a row more for each viewer that was moved. One that is made while the cut still stands is no larger.
 
 **What remains.** Several cuts of a standby show as one, and it is dated by the takeover, as one that still stands always was. A cut is left out, with no gap, if it would take the step over its 7 MiB, or if both the forwarder and the standby have lost it.
+`StandbyTest.ofSeveralSuchCutsTheyHearOnlyTheLast` expects the first of these failures. No further fix was tried.

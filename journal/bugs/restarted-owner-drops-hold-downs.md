@@ -15,4 +15,8 @@
 
 **Cost.** About 30 bytes for each viewer that has been lowered, once after such a restart.
 
-**What is left,** by reading. The owner does not wait for the standby, so one that cannot reach the forwarder hands nothing back in time. A new standby that is briefed before it has any table, as at an empty disk, keeps only the short hold-down.
+**A standby beside an empty disk** kept only the short hold-down, and raised a lossy viewer within 40 s where 200 s were due. It was briefed before it had any table, and then took each viewer's first place for a channel change, which ends the long hold.
+The `chain` fixer, a model, made a first place from a whole table count as no change. `StandbyTest.aStandbyThatStartsWithTheForwarderKeepsAHoldDownForLoss` was seen to fail without that. It was not played on real processes.
+
+**What is left.** The owner does not wait for the standby, so one that cannot reach the forwarder hands nothing back in time. `StandbyTest.butNotIfTheStandbyCannotReachTheForwarder` expects that failure. No fix was built.
+The owner cannot tell such a standby from a dead one. It would have to raise nobody for the longest hold-down, which is over 26 minutes, or the hold-downs would have to be stored with the records.

@@ -11,10 +11,10 @@ import static tv.tiercast.protocol.viewer.Answer.Outcome.ADMITTED;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import tv.tiercast.core.link.LinkState;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;

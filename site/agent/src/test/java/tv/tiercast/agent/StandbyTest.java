@@ -11,17 +11,17 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.vitals.Concern;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
-import tv.tiercast.testing.OpenBug;
 import tv.tiercast.simulator.SimNetwork;
+import tv.tiercast.testing.OpenBug;
 
 class StandbyTest {
     private static final Address STANDBY = Address.loopback(7501);
@@ -588,7 +588,9 @@ class StandbyTest {
                 .map(place -> place.getKbps())
                 .toList();
         assertThat(toldKbps).contains(0);
-        OpenBug.breaks("A standby's cuts reach the history as one.", () -> assertThat(toldKbps).contains(800));
+        OpenBug.breaks(
+                "A standby's cuts reach the history as one.",
+                () -> assertThat(toldKbps).contains(800));
     }
 
     private long epoch() {

@@ -110,7 +110,9 @@ class WebPlayersInDoubtTest {
     }
 
     private void post(String path, String body) {
-        SimulatedBrowser browser = new SimulatedWebPort(rig.agent.program(AgentNode.class).entrances().get(0)).browser();
+        SimulatedBrowser browser = new SimulatedWebPort(
+                        rig.agent.program(AgentNode.class).entrances().get(0))
+                .browser();
         browser.post(path, body, "Authorization", "Bearer " + rig.ticket(1).toText());
     }
 }

@@ -334,7 +334,8 @@ final class Sessions {
         boolean arrives = session.channel() != ledger.channel(slot);
         int heldKbps = hiddenKbps.getOrDefault(session.viewer, session.kbps());
         int fromKbps = arrives || fromDisk ? ledger.kbps(slot) : heldKbps;
-        if (arrives) {
+        // A brief may have come before the first table, and its hold-downs are for the channel which that shows.
+        if (arrives && !(whole && session.number() == 0)) {
             session.filter().changedChannel();
         }
         session.filter().moved(fromKbps, ledger.kbps(slot), arrives ? Reason.REQUESTED : ledger.reason(slot), nowMs);
