@@ -14,6 +14,8 @@
 
 **Behind a proxy** nothing bounds a call's age, and the first fix took such a call as new. A redirect does not serve there: the repeat would be just as undated, the proxy may have changed the path, and the released docs promise its players none. But they have always had to repeat a call that got 202 with the `id` that it gave. So the agent makes an id, answers 202 with it, and does nothing else. A player that has moved on never repeats the call, and a late repeat loses to any newer request by its id. A viewer of which the site knows no request has nothing to undo, so its first tune is taken at once. After a takeover the table says whether there was one.
 
+**After a takeover** a direct call still got through, as the tester `usher`, a model, found as usher-1. Only the proxy's branch asked the table, and a new owner knows no request's date. Both now use one bound: the viewer's last request here, or else the moment when this agent gained the site. `StaleWebAnswersTest.norANewOwnerThatGetsALeaveFromBeforeTheTune` failed without that, and its second case shows that a newer connection is served at once.
+
 **A socket that answers no ping** needed no new answer. Its message is no older than its opening, whatever lies between. That bound had been thrown away together with the date of the tune's report, and the two are now kept apart.
 
 **Tests.** `LateWebCallsTest`. Both sockets' cases and the proxy's were seen failing without their fixes, as were all of `ProxiedWebCallsTest`. The proxy's expected failure had asked for 307, and now asks for 202 and an unchanged session. The tester's script passes on real processes. Behind a real HAProxy, a late leave ended the session before the fix, and does not now. `AbandonedWebCallsTest` has the hang-up, with a pause and without.

@@ -3,9 +3,12 @@ package tv.tiercast.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tv.tiercast.agent.viewer.Entrance;
 import tv.tiercast.agent.web.SimulatedBrowser;
 import tv.tiercast.agent.web.SimulatedWebPort;
@@ -71,6 +74,26 @@ class StaleWebAnswersTest {
         cut.heal();
         rig.run(10_000);
         assertThat(answerTo(ask(rig.agent)).at("/assignment/channel").asInt()).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 2", "1, 1"})
+    void norANewOwnerThatGetsALeaveFromBeforeTheTune(int connectedAgoS, int members) {
+        join(rig.agent);
+        rig.agent.kill();
+        awaitTakeover();
+        rig.run(2_000);
+
+        new SimulatedWebPort(doorOf(standby))
+                .browserThatConnected(Duration.ofSeconds(connectedAgoS))
+                .post(
+                        "/v1/leave",
+                        "{}",
+                        "Authorization",
+                        "Bearer " + rig.ticket(2).toText());
+        rig.run(2_000);
+
+        assertThat(rig.controllers.ledger.size()).isEqualTo(members);
     }
 
     private void awaitTakeover() {

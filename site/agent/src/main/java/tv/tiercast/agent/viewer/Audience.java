@@ -172,6 +172,7 @@ public final class Audience {
     /** Calls the viewers over from the owner before us, which was at this address. Call it after {@link #onNewClock}. */
     public void onGained(String lastAgent, long nowMs) {
         gainedAtVersion = reception.installedVersion();
+        reception.onGained(nowMs);
         priorities.onGained();
         silence.onGained(lastAgent);
         standbyAnnouncer.onGained(nowMs);

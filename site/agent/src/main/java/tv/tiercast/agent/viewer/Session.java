@@ -291,9 +291,4 @@ public final class Session extends SessionRow {
                 .setPriority(Priorities.ofRank(rank()))
                 .build();
     }
-
-    /** The site time, in microseconds, at which it last asked this agent for something; 0 if it has not. */
-    public long newestRequestId() {
-        return requests.newestId;
-    }
 }

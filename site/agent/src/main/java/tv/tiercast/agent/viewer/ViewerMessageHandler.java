@@ -37,6 +37,7 @@ public final class ViewerMessageHandler {
     private final HeldNumbers heldNumbers = new HeldNumbers();
     private long firstVersion;
     private long installedVersion;
+    private long gainedUs = 1;
     private boolean hadRequests;
 
     ViewerMessageHandler(
@@ -92,9 +93,14 @@ public final class ViewerMessageHandler {
                 && (session == null || (!session.isMember() && session.requests.idle()));
     }
 
-    /** Whether the site's table shows a request of this viewer, or is not known well enough to rule one out. */
-    public boolean mayHaveAskedAnotherAgent(Session session) {
-        return !site.caughtUp() || session.isMember() || site.departures().keyOf(session.viewer) != 0;
+    /**
+     * The site time, in microseconds, by which the viewer had made its last request; 0 if it has made none. One that an earlier
+     * agent took was made before this one gained the site.
+     */
+    public long lastAskedByUs(Session session) {
+        boolean mayHaveAskedAnother =
+                !site.caughtUp() || session.isMember() || site.departures().keyOf(session.viewer) != 0;
+        return session.requests.newestId == 0 && mayHaveAskedAnother ? gainedUs : session.requests.newestId;
     }
 
     /** Whether it can say what a viewer holds, or whom to ask. Until it has read the site's table, it cannot. */
@@ -368,6 +374,10 @@ public final class ViewerMessageHandler {
 
     long installedVersion() {
         return installedVersion;
+    }
+
+    void onGained(long nowMs) {
+        gainedUs = nowMs * 1_000;
     }
 
     void onInstalled(long version) {

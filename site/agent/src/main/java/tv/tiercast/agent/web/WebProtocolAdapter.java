@@ -273,7 +273,7 @@ final class WebProtocolAdapter {
         if (mayMislead && call.wish() != null) {
             throw new Rejection(SERVICE_UNAVAILABLE, DOUBTED);
         }
-        if (mayBeOvertaken(visit, call.wish(), session, reception)) {
+        if (mayBeOvertaken(visit, call.wish(), reception.lastAskedByUs(session))) {
             RequestId offered = newId(reception.clockId(session), nowUs);
             visit.channel.eventLoop().execute(() -> visit.visitor.onOvertaken(offered));
             return;
@@ -295,18 +295,13 @@ final class WebProtocolAdapter {
     }
 
     /** One connection's calls keep their order. But TCP can deliver a call long after its player has gone on to another. */
-    private boolean mayBeOvertaken(
-            Visit visit, Call.@Nullable Wish wish, Session session, ViewerMessageHandler reception) {
-        if (wish == null || wish.id() != null) {
-            return false;
-        }
-        long newestId = session.newestRequestId();
-        if (wish.isOfAnyAge()) {
-            return newestId != 0 || reception.mayHaveAskedAnotherAgent(session);
-        }
-        return newestId != 0
-                && newestId != visit.lastRequestId
-                && wish.mayBeOlderThan(lane.siteTimeUs() - newestId, connectionNanos.getAsLong());
+    private boolean mayBeOvertaken(Visit visit, Call.@Nullable Wish wish, long lastAskedByUs) {
+        return wish != null
+                && wish.id() == null
+                && lastAskedByUs != 0
+                && lastAskedByUs != visit.lastRequestId
+                && (wish.isOfAnyAge()
+                        || wish.mayBeOlderThan(lane.siteTimeUs() - lastAskedByUs, connectionNanos.getAsLong()));
     }
 
     private RequestId newId(long clockId, long nowUs) {

@@ -20,11 +20,11 @@ import java.util.List;
 public final class SimulatedBrowser {
     private final EmbeddedChannel channel = new EmbeddedChannel();
 
-    SimulatedBrowser(WebProtocolAdapter adapter) {
+    SimulatedBrowser(WebProtocolAdapter adapter, long openedNanos) {
         channel.freezeTime();
         channel.pipeline()
                 .addLast(
-                        new HttpCalls(adapter, "http", System.nanoTime()),
+                        new HttpCalls(adapter, "http", openedNanos),
                         new SocketCalls(adapter, channel, new SocketPings(channel)));
     }
 

@@ -1,6 +1,7 @@
 package tv.tiercast.agent.web;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import tv.tiercast.agent.viewer.Entrance;
@@ -20,7 +21,11 @@ public final class SimulatedWebPort {
     }
 
     public SimulatedBrowser browser() {
-        return new SimulatedBrowser(adapter);
+        return new SimulatedBrowser(adapter, System.nanoTime());
+    }
+
+    public SimulatedBrowser browserThatConnected(Duration ago) {
+        return new SimulatedBrowser(adapter, frozenNanos - ago.toNanos());
     }
 
     public Connection connect(Ticket ticket) {
