@@ -68,3 +68,5 @@ The window is now a stated limit, by [the argument for any protocol](../what-no-
 **The second reader, a model, put it back among the known issues.** [The argument leaves fixes that only cost time](../what-no-opening-can-know.md#why-all-five-are-known-issues-again).
 
 **It was weighed again** when [viewers became witnesses](../asking-the-viewers.md#the-lost-fallback), and stays open.
+
+**Two more directions were judged on paper, and neither was built.** To tell viewers nothing that lacks a second copy leaves a lone site without a quorum in closed groups, which the fallback's own tests forbid. To have the opening take what viewers say they hold needs their tiers in each message, which released clients do not send, and the test's viewer is silent.

@@ -17,4 +17,4 @@ A silent viewer keeps a stored lowering because it may be listening to the new g
 
 **Cost, and what is left.** For a player that never names a number, one guess has turned. It is now right after a plain restart of the machine. It is wrong on a copy of the disk from just before a lowering or channel change that the player has heard of, which is then taken back, as a raise already was. The README lists that, and `aPlayerThatOnlyReportsCannotSaySo` expects the failure.
 
-**Tests.** `WebPlayersInDoubtTest`, on simulated time. Its cases of a player that only reports, and of an empty disk, were seen to fail without the fix.
+**Tests.** `WebPlayersInDoubtTest`, on simulated time. Its cases of a player that only reports, and of an empty disk, were seen to fail without the fix. On real processes, the tester's script passes in all three of its forms.

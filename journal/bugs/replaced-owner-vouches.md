@@ -12,4 +12,4 @@
 
 **Cost.** Without a bridge, or after a reboot, a forwarder's restart is dark for two more commits. Without a quorum it is dark until the agent has called itself cut off for 0.8 s. Behind controllers that answer but store nothing, it stays dark until they do, as it already did beside a new agent.
 
-**Test.** `OldForwarderDiskTest.anOwnerThatHasBeenReplacedDoesNotVouchForTheTableThatItLeft`, which was seen to fail without the fix.
+**Test.** `OldForwarderDiskTest.anOwnerThatHasBeenReplacedDoesNotVouchForTheTableThatItLeft`, which was seen to fail without the fix. On real processes, the same steps delivered tiers of 6,000 kbit/s under a budget of 4,000 before the fix, and none above 1,000 after it. That is one run of each.
