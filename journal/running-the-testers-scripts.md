@@ -12,3 +12,19 @@ The 273 listed scripts of the testers of 0.6.0 and before ran on `98b43b4c`, wit
 
 **Four of their libraries start three controllers without `--peer`,** which this release [refuses](bugs/founder-starts-without-its-peer.md). They are `desk/desklib.py` and the three copies of `crowd.py`. Their scripts fail to set up as they stand, and the results above are of copies that take that one upgrade step.
 I weighed exempting a cluster that was founded with three. Its folder cannot show that, and both released manuals ask for the option, so the rule stays.
+
+## The second run
+
+The 102 scripts of the six lists of open bugs ran again, on `c73970db` (`upkeep.txt`, `tickets.txt`) and `f6f38fb1` (the others), with two cores each on a busy machine. `fixed.txt` did not.
+
+| Result | Scripts |
+|---|---|
+| Passed | 90 |
+| Found [a regression](bugs/restored-log-outcounts-the-table.md#the-same-mistake-a-second-time), and passed after its fix | `upgrade-before-report-drops-viewers` |
+| Passed once the launcher had its manual beside it | `target-label-region-triples-alerts` |
+| Showed their bugs | `told-raise-is-taken-back`, `box-that-began-on-the-slate-has-no-sound`, `starved-controllers-break-priority` |
+| Failed on two cores, where they ask for six | `burst-collapses-a-lane`, `console-pages-choke-a-large-site`, `look-ups-hold-up-a-large-site` |
+| Did not set up, since their library gives no `--peer` | `large-site-on-a-thin-link-never-opens`, `restless-reading-chokes-a-large-site`, `forwarder-restart-costs-the-owner-its-sites` |
+| No longer sets up | `full-site-stays-on-dead-tier` |
+
+The last waits 10 s for a box to leave a dead tier at a full site. That now takes 12.7 s until the forwarder has seen its switch leave fast, and 4 s with `--leave-ms 0`. It is the cost of [lending no room that may still be in use](bugs/lent-room-is-overfilled.md). With a longer wait, the script's own bug did not show.
