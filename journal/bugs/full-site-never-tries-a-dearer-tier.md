@@ -15,8 +15,12 @@
 
 **Fix.** `PresumedDeath` does that after 5 s in which other channels arrive and no other tier in service fits. It takes one channel at a time, the highest priority first. A site that can hear any other tier behaves as before. The alarm now says when the site has no room to listen.
 
-**Cost.** At such a site, a channel that is off the air has its viewers moved, and others lowered or even parked, for about 2 s and for 10 s at most. Those that were lowered then wait for an ordinary raise. It happens after 5 s, and again after waits of 1, 2, 4, 8 and then 16 minutes, since the channel may come back without its lowest tier. A channel that returns during such a try has a live tier taken for dead, for up to a minute, while its viewers have the next one.
+**Cost.** At such a site, a channel that is off the air has its viewers moved, and others lowered or even parked, for about 2 s and for 10 s at most. A moved viewer whose reports show room keeps its new tier, as after any dead lowest tier, so a lower priority can stay lowered. The try comes after 5 s, and again after waits of 1, 2, 4, 8 and then 16 minutes, since the channel may come back without its lowest tier. A channel that returns during such a try has a live tier taken for dead, for up to a minute, while its viewers have the next one.
 
 **What is still open.** Two silent tiers pass for a silent channel, though a third that does not fit may live. Presuming on up the ladder would find it. But every watched channel that is off the air at a full site would then take its dearest tier's room from the others, so that was not built. `DeadTiersTest.twoLowestTiersThatDieTogetherAreLeftAtAFullSite` is its expected failure.
 
-**Tests.** `DeadTiersTest.aSiteWithNoRoomForAnyOtherTierAsksThePlannerForIt` and the three after it.
+**Tests.** `DeadTiersTest.aSiteWithNoRoomForAnyOtherTierAsksThePlannerForIt` and the three after it. All failed without the fix, except the one that guards against trying for a mere stall. Their planner is scripted.
+
+On real processes, the tester's `critical` viewer had the next tier after 5 s. With the whole channel off the air and a line too narrow for that tier, both viewers were moved at 5.5 s and were back at 7.1 s. With a line that just carried it, both kept their new tiers for the 35 s that were watched. Each is one run.
+
+**A wrong guess.** The waits seemed not to double. `FakeSwitch` keeps an idle flow's count for ever, so the meter, which forgets it after a minute, took it for new packets. The kernel drops such a count after 30 s, and the test now does too.

@@ -12,4 +12,4 @@
 
 **Cost.** Agents get one more message when a monitor goes or returns. Words that two forwarders heard while the site was away are ordered by those two clocks. A running monitor is not affected, since it always counts.
 
-**Tests.** `MovedBackTest` failed in 10 of its first 11 cases without the fix. The other one, and the case with a clock that is behind, guard against ending too much. `OwnReadingTest.itGivesWayToANewMonitorAndReturnsOnceThatIsWithdrawn` lists each message, so it now expects the two new ones. The tester's script passes on real processes.
+**Tests.** `MovedBackTest` failed in 10 of its first 11 cases without the fix. The other one, and the case with a clock that is behind, guard against ending too much. `OwnReadingTest.itGivesWayToANewMonitorAndReturnsOnceThatIsWithdrawn` lists each message, so it now expects the two new ones. The tester's script passes on real processes, also with `--down` and `--standby`, once each.
