@@ -278,6 +278,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [nine-controllers-trial-starved-its-sites](nine-controllers-trial-starved-its-sites.md): The trial of nine controllers starved its own sites.
 - [no-cut-after-a-forwarders-restart](no-cut-after-a-forwarders-restart.md): A site with two running agents could not cut after its forwarder's restart.
 - [nobody-stands-in](nobody-stands-in.md): Nobody stood in when the forwarder died just before the owner.
+- [notes-forget-a-lender-and-a-flush](notes-forget-a-lender-and-a-flush.md): The bridge's notes dropped a group that had lent its room, and were lost in a flush.
 - [null-passes-for-a-port](null-passes-for-a-port.md): An export's `NULL` passed for a port.
 - [odd-address-kills-every-controller](odd-address-kills-every-controller.md): An odd address stopped the controllers for good.
 - [offloaded-bridge-goes-unnoticed](offloaded-bridge-goes-unnoticed.md): An offloaded bridge was not detected.

@@ -7,6 +7,7 @@ import static tv.tiercast.protocol.ledger.Reason.BUDGET;
 import static tv.tiercast.protocol.ledger.Reason.RECOVERY;
 import static tv.tiercast.protocol.ledger.Reason.REQUESTED;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,7 @@ import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.runtime.Identity.Role;
+import tv.tiercast.testing.OpenBug;
 
 /** A forwarder restarts on a good disk, behind a switch without fast leave. Viewer 1 has a port, and viewer 2 is a box. */
 class FlowNotesTest extends MulticastPlaneRig {
@@ -108,6 +110,47 @@ class FlowNotesTest extends MulticastPlaneRig {
         restartAndWait();
 
         assertThat(device.reported).containsExactly(flow(1, 800));
+    }
+
+    @Test
+    void aLoanEndsAndItsLenderIsJoinedAgain() {
+        play(0, place(1, 1, 4_500, REQUESTED), place(2, 2, 800, REQUESTED));
+        commit(5_300);
+        device.deadChannel = 1;
+        rig.world.runUntil("the borrower", ofSeconds(20), () -> device.reported.contains(flow(1, 800)));
+        restartAndWait();
+
+        assertThat(device.gets("p1")).containsExactly(4_500);
+        assertThat(device.peakKbps).isEqualTo(5_300);
+    }
+
+    @Test
+    void notesThatAreFlushedWhileNoAgentComesAreWrittenAgain() {
+        play(0, place(1, 1, 4_500, REQUESTED), place(2, 2, 4_500, REQUESTED));
+        commit(5_300, place(1, 1, 800, BUDGET));
+        restartAndWait();
+        var before = ImmutableSetMultimap.copyOf(device.notes);
+        device.notes.clear();
+        device.reported.clear();
+        rig.world.runFor(ofSeconds(2));
+
+        assertThat(device.reported).containsExactly(flow(2, 4_500));
+        assertThat(before).isEqualTo(device.notes);
+    }
+
+    /** A forwarder of 0.6.0 leaves none, and a reload of the firewall takes them while none runs. */
+    @Test
+    void aBoxsGroupIsRenewedWithoutNotes() {
+        play(0, place(1, 1, 800, REQUESTED), place(2, 2, 4_500, REQUESTED));
+        rig.forwarder.kill();
+        device.notes.clear();
+        device.reported.clear();
+        restartAndWait();
+
+        assertThat(device.reported).contains(flow(1, 800));
+        OpenBug.breaks(
+                "Without the notes, nothing renews a relayed group until an agent comes.",
+                () -> assertThat(device.reported).contains(flow(2, 4_500)));
     }
 
     /** At first the raise waits for its moment, and later for the old group to drain. */

@@ -68,6 +68,10 @@ final class BridgeKeeper implements AutoCloseable {
         return standing(now, arriving::contains);
     }
 
+    Set<Flow> borrowing() {
+        return sets.noted(Note.BORROWING);
+    }
+
     /** The rules come first, so that no query ever leaves by the uplink. */
     void takeOver(BridgeSurvey now) {
         escapes = new PacketSocket(now.uplinkIndex(), PacketFilter.outgoingRouterSigns());
@@ -157,7 +161,7 @@ final class BridgeKeeper implements AutoCloseable {
     }
 
     private Set<Flow> standing(BridgeSurvey now, Predicate<Flow> arrives) {
-        return FlowNotes.standing(table.read(now), sets.noted(Note.JOINED), sets.noted(Note.LEFT), arrives);
+        return FlowNotes.standing(table.read(now), sets::noted, arrives);
     }
 
     /** Each with its source and without. */

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Sets;
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.jna.Platform;
 import java.net.Inet4Address;
 import java.net.NetworkInterface;
@@ -30,6 +31,7 @@ import tv.tiercast.runtime.real.FatalErrors;
 public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LinuxBridge.class);
     private static final long SURVEY_EVERY_S = 1;
+    private static final long LOAN_DRAINS_S = 3;
 
     private final String bridge;
     private final String uplink;
@@ -112,7 +114,14 @@ public final class LinuxBridge implements MulticastSwitch, AutoCloseable {
                 throw new BadInputException(uplink + " is not a port of " + bridge);
             }
             Set<Flow> drawn = keeper.drawn(survey);
-            tellUpstream(bridge, survey, keeper.upstreamVersion(), reporter -> reporter.join(drawn, false));
+            tellUpstream(bridge, survey, keeper.upstreamVersion(), reporter -> {
+                Set<Flow> borrowing = keeper.borrowing();
+                if (!borrowing.isEmpty()) {
+                    reporter.leave(borrowing, drawn);
+                    Uninterruptibles.sleepUninterruptibly(LOAN_DRAINS_S, SECONDS);
+                }
+                reporter.join(drawn, false);
+            });
             return drawn.size();
         }
     }

@@ -67,6 +67,7 @@ final class NftTable {
               set joined { type ifname . ipv4_addr . ipv4_addr; }
               set left { type ifname . ipv4_addr . ipv4_addr; }
               set awaited { type ifname . ipv4_addr . ipv4_addr; }
+              set borrowing { type ifname . ipv4_addr . ipv4_addr; }
               set ending { type ifname . ipv4_addr . ipv4_addr; }
               set entering { type ifname . ipv4_addr . ipv4_addr; }
               set overlapping { type ifname . ipv4_addr . ipv4_addr; flags timeout; timeout 2s; }

@@ -4,8 +4,12 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
 import java.util.Collection;
+import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Entry;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
@@ -16,7 +20,7 @@ import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
  */
 public final class FlowNotes {
     private final MulticastSwitch device;
-    private Set<Flow> awaited = Set.of();
+    private final Map<Note, Set<Flow>> written = new EnumMap<>(Note.class);
 
     FlowNotes(MulticastSwitch device) {
         this.device = device;
@@ -24,13 +28,16 @@ public final class FlowNotes {
 
     /**
      * What a site should go on drawing while no forwarder delivers. The notes may be lost or old, since a firewall's reload
-     * replaces them. So an entry counts unless its group was left, and a join without an entry only if it arrives.
+     * replaces them. So an entry counts unless its group was left for good, and a join without an entry only if it arrives.
+     * A loan ends, so the caller must first leave what is {@link Note#BORROWING}, and let that drain.
      */
     public static Set<Flow> standing(
-            Collection<Entry> entries, Set<Flow> joined, Set<Flow> left, Predicate<Flow> arrives) {
-        Set<Flow> entered = Sets.difference(flowsOf(entries), left);
-        return Sets.union(entered, Sets.filter(Sets.difference(joined, entered), arrives::test))
-                .immutableCopy();
+            Collection<Entry> entries, Function<Note, Set<Flow>> noted, Predicate<Flow> arrives) {
+        Set<Flow> standing = new HashSet<>(flowsOf(entries));
+        standing.removeAll(Sets.difference(noted.apply(Note.LEFT), noted.apply(Note.AWAITED)));
+        noted.apply(Note.JOINED).stream().filter(arrives).forEach(standing::add);
+        standing.removeAll(noted.apply(Note.BORROWING));
+        return standing;
     }
 
     public static Set<Flow> flowsOf(Collection<Entry> entries) {
@@ -39,12 +46,15 @@ public final class FlowNotes {
 
     /** The switch may have an earlier forwarder's notes, or have lost this one's. */
     void reread() {
-        awaited = device.noted(Note.AWAITED);
+        for (Note note : List.of(Note.AWAITED, Note.BORROWING)) {
+            written.put(note, device.noted(note));
+        }
     }
 
-    void await(Set<Flow> flows) {
-        device.note(Note.AWAITED, Sets.difference(flows, awaited), Sets.difference(awaited, flows));
-        awaited = flows;
+    void set(Note note, Set<Flow> flows) {
+        Set<Flow> before = written.getOrDefault(note, Set.of());
+        device.note(note, Sets.difference(flows, before), Sets.difference(before, flows));
+        written.put(note, flows);
     }
 
     /** A leave matters only while an entry could bring its group back, and a saved firewall should hold none. */

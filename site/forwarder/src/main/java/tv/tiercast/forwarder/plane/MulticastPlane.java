@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 import tv.tiercast.protocol.forwarder.LinePackages;
 import tv.tiercast.protocol.forwarder.MeasuredLoss;
 import tv.tiercast.protocol.forwarder.PortList;
@@ -287,8 +288,9 @@ public final class MulticastPlane implements DataPlane {
         long nextUs = switcher.finishOpenings(roomKbps);
         shareSpareRoom(feeds, wholeKbps);
         deadlines.flushEntries(clockUs.getAsLong());
+        notes.set(Note.BORROWING, tiers.probes.borrowing());
         device.join(admitted);
-        notes.await(tuners.awaited());
+        notes.set(Note.AWAITED, tuners.awaited());
         wakeAt(upstream.hasJoinsWaiting() ? Math.min(nextUs, nowUs + DRAIN_POLL_US) : nextUs);
     }
 

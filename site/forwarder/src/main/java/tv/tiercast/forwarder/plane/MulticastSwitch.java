@@ -18,7 +18,9 @@ public interface MulticastSwitch {
         /** It was left, and not joined since, though ports may still have its entries. */
         LEFT,
         /** The table has it, but its join waits for room or for a key frame. */
-        AWAITED
+        AWAITED,
+        /** It is only listened to, in the room of a silent group that was left for that. */
+        BORROWING
     }
 
     /** Hears the uplink, on any thread. */

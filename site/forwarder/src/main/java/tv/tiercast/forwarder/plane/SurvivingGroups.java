@@ -4,6 +4,8 @@ import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.List;
@@ -28,6 +30,9 @@ final class SurvivingGroups {
     private final MulticastSwitch device;
     private final UplinkMeter meter;
     private final long startUs;
+    /** Its own copy, since a reload of the firewall takes the switch's, and nothing else could write them again. */
+    private final SetMultimap<Note, Flow> notes = HashMultimap.create();
+
     private Supplier<Collection<Feed>> allTiers = List::of;
     private long readUs;
     private long lessUntilUs = Long.MIN_VALUE;
@@ -38,6 +43,9 @@ final class SurvivingGroups {
         startUs = nowUs;
         readUs = nowUs;
         meter.read(nowUs);
+        for (Note note : Note.values()) {
+            notes.putAll(note, device.noted(note));
+        }
     }
 
     void readAllTiers(Supplier<Collection<Feed>> tiers) {
@@ -51,12 +59,16 @@ final class SurvivingGroups {
         }
         readUs = nowUs;
         meter.read(nowUs);
-        if (nowUs - startUs >= DRAINED_US) {
-            device.join(FlowNotes.standing(
-                    lastingEntries(),
-                    device.noted(Note.JOINED),
-                    device.noted(Note.LEFT),
-                    flow -> meter.hasMovedSince(flow, startUs)));
+        notes.asMap().forEach((note, flows) -> device.note(note, flows, List.of()));
+        Set<Flow> standing =
+                FlowNotes.standing(lastingEntries(), notes::get, flow -> meter.hasMovedSince(flow, startUs));
+        boolean borrowerWasJoined = notes.get(Note.JOINED).removeAll(notes.get(Note.BORROWING));
+        if (borrowerWasJoined || nowUs - startUs < DRAINED_US) {
+            device.leave(notes.get(Note.BORROWING), standing);
+        } else {
+            device.join(standing);
+            notes.putAll(Note.JOINED, standing);
+            notes.get(Note.LEFT).removeAll(standing);
         }
     }
 
@@ -67,7 +79,7 @@ final class SurvivingGroups {
         Map<Flow, Feed> known = Stream.concat(allTiers.get().stream(), recalled.stream())
                 .collect(toMap(Feed::flow, feed -> feed, BinaryOperator.maxBy(comparingInt(Feed::kbps))));
         Set<Flow> arriving = Sets.filter(known.keySet(), flow -> meter.hasMovedSince(flow, sinceUs));
-        Set<Flow> joined = device.noted(Note.JOINED);
+        Set<Flow> joined = notes.get(Note.JOINED);
         for (Flow flow : Sets.union(Sets.union(FlowNotes.flowsOf(entries), joined), arriving)) {
             upstream.inherit(flow, known.get(flow), joined.contains(flow));
         }
@@ -82,7 +94,7 @@ final class SurvivingGroups {
             return true;
         }
         Set<Feed> wanted = Set.copyOf(table.get().values());
-        Set<Flow> noted = Sets.union(device.noted(Note.JOINED), device.noted(Note.AWAITED));
+        Set<Flow> noted = Sets.union(notes.get(Note.JOINED), notes.get(Note.AWAITED));
         Set<Flow> flows = Sets.union(FlowNotes.flowsOf(lastingEntries()), Sets.intersection(flowsOf(wanted), noted));
         Set<Feed> found = allTiers.get().stream()
                 .filter(tier -> flows.contains(tier.flow()))

@@ -38,6 +38,7 @@ final class TierProbes {
     private final Set<Feed> held = new LinkedHashSet<>();
     private final List<Untried> untried = new ArrayList<>();
     private @Nullable Loan loan;
+    private Set<Flow> borrowing = Set.of();
     private long spareKbps;
 
     TierProbes(UpstreamMemberships upstream) {
@@ -91,9 +92,15 @@ final class TierProbes {
             take(loan.borrower, roomKbps + loan.lender.feed.kbps());
             lender = held.isEmpty() || upstream.wantedKbps() <= roomKbps ? null : loan.lender.feed.flow();
         }
+        borrowing = loan == null || lender == null ? Set.of() : Set.of(loan.borrower.flow());
         upstream.withhold(lender);
         wished.forEach(feed -> take(feed, roomKbps));
         return lender == null ? 0 : upstream.wantedKbps() - roomKbps;
+    }
+
+    /** What has a withheld group's room, as of the last {@link #takeRoom}. */
+    Set<Flow> borrowing() {
+        return borrowing;
     }
 
     private void take(Feed feed, long roomKbps) {
