@@ -88,6 +88,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [cut-off-controller-confirms-rollback](cut-off-controller-confirms-rollback.md): Answers from an old copy of the settings.
 - [cut-off-controller-says-in-force](cut-off-controller-says-in-force.md): A cut-off controller confirmed a budget that had been lifted.
 - [cut-off-refusals-vanish-without-a-gap](cut-off-refusals-vanish-without-a-gap.md): A cut-off site's refusals vanished from the history, with no gap.
+- [cut-off-site-withholds-web-assignments](cut-off-site-withholds-web-assignments.md): after a joint restart, a cut-off site shows HTTP players no assignment.
 - [cut-parks-for-a-weak-link](cut-parks-for-a-weak-link.md): A cut parks neighbours for one viewer's weak link.
 - [damage-found-by-another-question](damage-found-by-another-question.md): A question misses the damage that another has just found.
 - [damaged-log-darkens-sites](damaged-log-darkens-sites.md): One bad byte in a forwarder's log darkened all its sites.

@@ -18,6 +18,8 @@
 
 **A socket that answers no ping** needed no new answer. Its message is no older than its opening, whatever lies between. That bound had been thrown away together with the date of the tune's report, and the two are now kept apart.
 
+**A page that closes** behind a proxy loses a leave that has no `id`, as `usher` showed (usher-2). The agent gets the same bytes from it as from a player that gave the call up and has tuned since, so one of the two must lose. Ending the session after a short silence would hit a player that does not report. We keep the session, since it expires by itself, and the changelog has the upgrade step.
+
 **Tests.** `LateWebCallsTest`. Both sockets' cases and the proxy's were seen failing without their fixes, as were all of `ProxiedWebCallsTest`. The proxy's expected failure had asked for 307, and now asks for 202 and an unchanged session. The tester's script passes on real processes. Behind a real HAProxy, a late leave ended the session before the fix, and does not now. `AbandonedWebCallsTest` has the hang-up, with a pause and without.
 
 **Cost.** Behind a proxy, a second round trip for each request without an `id`, and a leave whose caller does not wait for the answer has no effect, so its session expires. A millisecond for each request without an `id`. A client with several connections must follow a 307 that it never saw at a site with one agent. Just after a pause, a leave whose caller does not wait for the answer is dropped, and the session then expires.

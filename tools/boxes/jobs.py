@@ -68,12 +68,14 @@ class Audience:
         except HTTPError as refusal:
             return refusal.code
 
-    def web(self, call: str, body: dict[str, object] | None = None) -> Any:
+    def web(self, call: str, body: dict[str, object] | None = None, repeats: int = 20) -> Any:
         try:
             answer = json.load(urlopen(f"http://{self.agent}/v1/{call}?ticket={self.tickets[WEB]}", json.dumps(body).encode() if body else None))
         except HTTPError as refusal:
-            return self.web(call, body) if refusal.code == 307 else json.load(refusal)
-        return self.web(call, {**body, "id": answer["id"]}) if body and answer.get("outcome") == "pending" else answer
+            return self.web(call, body, repeats - 1) if repeats and refusal.code == 307 else json.load(refusal)
+        if repeats and body and answer.get("outcome") == "pending":
+            return self.web(call, {**body, "id": answer["id"]}, repeats - 1)
+        return answer
 
     def start_client(self, channel: int) -> None:
         with (self.site.folder / "client.log").open("wb") as log:

@@ -17,7 +17,7 @@ MOVED = 307
 
 
 def exchange(address: str, path: str, bearer: str = "", body: object = None, method: str = "",
-             tls: Optional[ssl.SSLContext] = None) -> tuple[int, Any]:
+             tls: Optional[ssl.SSLContext] = None, repeats: int = 3) -> tuple[int, Any]:
     """One call on a connection of its own. Returns the status and the JSON, if there is any. One that is sent back is made again."""
     link = http.client.HTTPSConnection(address, context=tls, timeout=30) if tls else http.client.HTTPConnection(address, timeout=30)
     with closing(link):
@@ -25,8 +25,8 @@ def exchange(address: str, path: str, bearer: str = "", body: object = None, met
                      {"Authorization": f"Bearer {bearer}"} if bearer else {})
         answer = link.getresponse()
         text = answer.read()
-    if answer.status == MOVED and answer.getheader("Location") == path:
-        return exchange(address, path, bearer, body, method, tls)
+    if repeats and answer.status == MOVED and answer.getheader("Location") == path:
+        return exchange(address, path, bearer, body, method, tls, repeats - 1)
     return answer.status, json.loads(text) if text.startswith(b"{") else {}
 
 

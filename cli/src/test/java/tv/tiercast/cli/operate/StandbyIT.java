@@ -57,11 +57,12 @@ class StandbyIT {
         ObjectMapper json = new ObjectMapper();
         ObjectNode request = json.createObjectNode().put("channel", 3).put("device", "tv");
         JsonNode answer;
+        int tries = 0;
         do {
             answer = json.readTree(
                     call(agent, ticket, "tune", request.toString()).join());
             request.set("id", answer.get("id"));
-        } while (answer.path("outcome").asText().equals("pending"));
+        } while (answer.path("outcome").asText().equals("pending") && ++tries < 20);
         return answer.toString();
     }
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,11 +16,13 @@ import tv.tiercast.agent.web.SimulatedBrowser;
 import tv.tiercast.agent.web.SimulatedWebPort;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.OpenBug;
 
 /** A player has been admitted. No agent may then tell it over HTTP that it has no session. */
 class StaleWebAnswersTest {
     private final AgentRig rig = new AgentRig();
     private final Machine standby = rig.startStandby("standby", Address.loopback(7501));
+    private final Map<Entrance, SimulatedWebPort> ports = new HashMap<>();
 
     StaleWebAnswersTest() {
         rig.watching(1, 5);
@@ -69,11 +73,29 @@ class StaleWebAnswersTest {
         rig.run(5_000);
 
         assertNotToldOfNoSession(ask(rig.agent));
-        assertNotToldOfNoSession(post(doorOf(rig.agent), "/v1/tune", "{'channel': 6, 'device': 'tv'}"));
+        JsonNode refusal = answerTo(post(doorOf(rig.agent), "/v1/tune", "{'channel': 6, 'device': 'tv'}"));
+        assertThat(refusal.path("reason").asText()).isEqualTo("cut_off");
+        assertThat(refusal.has("assignment")).isFalse();
 
         cut.heal();
         rig.run(10_000);
         assertThat(answerTo(ask(rig.agent)).at("/assignment/channel").asInt()).isEqualTo(5);
+    }
+
+    @Test
+    void oneOnASoundDiskShowsItsAssignment() {
+        join(rig.agent);
+        rig.run(1_000);
+        rig.world.network().partition(List.of(rig.agent), List.of(rig.cluster));
+        List.of(standby, rig.agent, rig.forwarder).forEach(Machine::kill);
+        rig.forwarder.restart();
+        rig.agent.restart();
+        rig.run(5_000);
+        JsonNode answer = answerTo(ask(rig.agent));
+
+        OpenBug.breaks(
+                "A cut-off agent cannot tell a sound disk from an old one, and withholds its table.",
+                () -> assertThat(answer.at("/assignment/channel").asInt()).isEqualTo(5));
     }
 
     @ParameterizedTest
@@ -110,7 +132,8 @@ class StaleWebAnswersTest {
     }
 
     private SimulatedBrowser post(Entrance door, String path, String body) {
-        SimulatedBrowser browser = new SimulatedWebPort(door).browser();
+        SimulatedBrowser browser =
+                ports.computeIfAbsent(door, SimulatedWebPort::new).browser();
         browser.post(path, body, "Authorization", "Bearer " + rig.ticket(2).toText());
         return browser;
     }

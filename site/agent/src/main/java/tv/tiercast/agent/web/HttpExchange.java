@@ -51,6 +51,7 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
     private @Nullable String unmeasured;
     private boolean keepsConnection = true;
     private long passUntilS;
+    private boolean tableDoubted;
     private boolean taken;
     private boolean over;
 
@@ -141,6 +142,12 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
     }
 
     @Override
+    public void onTableDoubted() {
+        tableDoubted = true;
+        assignment = null;
+    }
+
+    @Override
     public void onRequest(RequestId id) {
         answer = id.pending();
     }
@@ -218,7 +225,9 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
             return;
         }
         ObjectNode body = answer == null ? PlayerJson.object() : PlayerJson.of(answer);
-        if (showsAssignment) {
+        // No request is admitted until the site has been opened, which ends the doubt.
+        boolean knowsAssignment = !tableDoubted || (answer != null && answer.getOutcome() == Answer.Outcome.ADMITTED);
+        if (showsAssignment && knowsAssignment) {
             body.set("assignment", assignment == null ? body.nullNode() : PlayerJson.of(assignment));
         }
         long waitedMs = NANOSECONDS.toMillis(System.nanoTime() - welcomedNanos);
@@ -235,7 +244,7 @@ final class HttpExchange implements WebProtocolAdapter.Visitor {
             // Not by its status: dash.js sends an event that got any error again with each later one, for ever.
             body.put("unmeasured", unmeasured);
         }
-        if (assignment != null && !over) {
+        if (assignment != null && knowsAssignment && !over) {
             door.onResponded(visit, assignment.getNumber());
         }
         keepsConnection = keepsConnection && !precedesSilence();

@@ -59,6 +59,9 @@ final class WebProtocolAdapter {
             return false;
         }
 
+        /** What it has heard of the assignment so far may be from an old disk. */
+        default void onTableDoubted() {}
+
         /** The call has been taken as this request, whose answers follow. */
         void onRequest(RequestId id);
 
@@ -270,8 +273,8 @@ final class WebProtocolAdapter {
             throw new Rejection(SERVICE_UNAVAILABLE, "site " + ticket.site() + " has no room for another session");
         }
         boolean mayMislead = visit.visitor.statesAssignment() && reception.doubtsTable();
-        if (mayMislead && call.wish() != null) {
-            throw new Rejection(SERVICE_UNAVAILABLE, DOUBTED);
+        if (mayMislead) {
+            visit.channel.eventLoop().execute(visit.visitor::onTableDoubted);
         }
         if (mayBeOvertaken(visit, call.wish(), reception.lastAskedByUs(session))) {
             RequestId offered = newId(reception.clockId(session), nowUs);
@@ -286,7 +289,7 @@ final class WebProtocolAdapter {
         if (!reception.onMessage(session, credential, message, mailbox, nowUs / 1_000)) {
             throw new Rejection(CONFLICT, "the call is dated on another clock, or ahead of this one; read it again");
         }
-        if (mayMislead) {
+        if (mayMislead && call.wish() == null) {
             throw new Rejection(SERVICE_UNAVAILABLE, DOUBTED); // only now, since an opening must hear what it holds
         }
         if (session.isOutOfStep()) {
