@@ -14,7 +14,7 @@ The `wire` fixer, a model, had the forwarder say it, in four sets of its nftable
 | Reader | Rule | Bugs |
 |---|---|---|
 | `--rejoin`, and a forwarder that waits for its agent | `FlowNotes.standing`: entries that were not left or are awaited again, and joins that have been seen to arrive. A borrower is left first. | [A cut group](bugs/rejoin-brings-back-a-cut-group.md), [a flood, and a flap](bugs/waiting-forwarder-guesses-its-joins.md) |
-| A forwarder that begins to deliver | Entries, joins and tiers that still arrive all count against the link. Only a noted join skips the wait for room. | [A box's old group](bugs/restart-forgets-relayed-groups.md) |
+| A forwarder that begins to deliver | Entries, joins and tiers that still arrive all count against the link. One that was left or awaited must wait for room. | [A box's old group](bugs/restart-forgets-relayed-groups.md) |
 | The test for an old disk | The table's joined and awaited groups count as carried. | [A good disk](bugs/move-in-flight-passes-for-an-old-disk.md) |
 
 ## Designs that lost, on paper

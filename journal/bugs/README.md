@@ -252,6 +252,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [mean-stands-in-for-budget](mean-stands-in-for-budget.md): A minute's mean stood in for the budget.
 - [mend-guesses-after-a-lost-table](mend-guesses-after-a-lost-table.md): A mend guesses what a lost table held.
 - [mend-takes-back-a-last-raise](mend-takes-back-a-last-raise.md): A mend takes back a raise of the forwarder's last 100 ms.
+- [missing-notes-free-standing-groups-room](missing-notes-free-standing-groups-room.md): Without notes, a restarted forwarder joined a cut's tier on top of the old one.
 - [monitor-counts-the-upload-shaper](monitor-counts-the-upload-shaper.md): A site that uploaded more than it watched had the wrong shaper counted.
 - [monitor-exempt-tv-counted-as-shaped](monitor-exempt-tv-counted-as-shaped.md): TV that bypassed the ingress shaper was held to its rate.
 - [monitor-ignores-shaper-of-a-router-port](monitor-ignores-shaper-of-a-router-port.md): The monitor ignores the outgoing shaper of any router port of a bridge.

@@ -10,3 +10,4 @@ An entry now counts if its group was left but is awaited. The borrower is noted 
 **What is left.** If there are no notes when it starts, as after 0.6.0 or a reload during its outage, relayed groups lapse after 260 s without an agent. Renewing what arrives would mend that, and was [the bug before](waiting-forwarder-guesses-its-joins.md), since a flood arrives too. Renewing what arrives and is also in the disk's table was not tried.
 
 **Tests.** `FlowNotesTest.aLoanEndsAndItsLenderIsJoinedAgain` and `notesThatAreFlushedWhileNoAgentComesAreWrittenAgain`. `aBoxsGroupIsRenewedWithoutNotes` expects the open failure.
+The first two failed with their fixes taken out. The tester's scripts passed once in each of three forms.

@@ -20,13 +20,14 @@ import tv.tiercast.forwarder.plane.Flow;
 import tv.tiercast.forwarder.plane.MulticastSwitch.Note;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.runtime.Identity.Role;
 import tv.tiercast.testing.OpenBug;
 
-/** A forwarder restarts on a good disk, behind a switch without fast leave. Viewer 1 has a port, and viewer 2 is a box. */
+/** A forwarder restarts on a good disk, behind a switch without fast leave. Viewers 1 and 4 have ports, and viewer 2 is a box. */
 class FlowNotesTest extends MulticastPlaneRig {
     FlowNotesTest() {
-        ports = Map.of(1L, "p1", 2L, BoxScreen.RELAYED);
+        ports = Map.of(1L, "p1", 2L, BoxScreen.RELAYED, 4L, "p4");
         leaveTime = MEASURED;
         device.leaveMs = 2_000;
         rig.restart();
@@ -66,6 +67,26 @@ class FlowNotesTest extends MulticastPlaneRig {
 
         assertThat(device.peakKbps).isEqualTo(4_500);
         assertThat(device.loadKbps()).isEqualTo(800);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void withoutNotesAGroupThatStandsStillCountsAgainstACutsNewTier(long viewer) {
+        play(0, place(4, 1, 4_500, REQUESTED), place(viewer, 2, 4_500, REQUESTED));
+        rig.forwarder.kill();
+        device.notes.clear();
+        rig.restart();
+        agent = rig.connect(Role.AGENT, "0");
+        rig.world.runFor(ofMillis(50));
+        commit(
+                5_300,
+                place(4, 1, 800, BUDGET).toBuilder()
+                        .setPriority(Priority.CRITICAL)
+                        .build());
+        rig.world.runFor(ofSeconds(4));
+
+        assertThat(device.peakKbps).isEqualTo(9_000);
+        assertThat(device.loadKbps()).isEqualTo(5_300);
     }
 
     @Test

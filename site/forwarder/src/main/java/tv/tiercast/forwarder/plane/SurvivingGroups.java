@@ -81,7 +81,8 @@ final class SurvivingGroups {
         Set<Flow> arriving = Sets.filter(known.keySet(), flow -> meter.hasMovedSince(flow, sinceUs));
         Set<Flow> joined = notes.get(Note.JOINED);
         for (Flow flow : Sets.union(Sets.union(FlowNotes.flowsOf(entries), joined), arriving)) {
-            upstream.inherit(flow, known.get(flow), joined.contains(flow));
+            boolean waits = notes.containsEntry(Note.LEFT, flow) || notes.containsEntry(Note.AWAITED, flow);
+            upstream.inherit(flow, known.get(flow), joined.contains(flow) || !waits);
         }
     }
 

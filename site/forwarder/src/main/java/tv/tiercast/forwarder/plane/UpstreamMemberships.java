@@ -115,7 +115,7 @@ final class UpstreamMemberships {
      * An earlier forwarder may have drawn this flow.
      *
      * @param known null if its rate is unknown. It then takes all room, unless somebody has wanted it since.
-     * @param isJoined false if that is in doubt, so that its join waits for room like any other
+     * @param isJoined false if it was left or was waiting, so that its join waits for room like any other
      */
     void inherit(Flow flow, @Nullable Feed known, boolean isJoined) {
         Demand demand = demands.computeIfAbsent(flow, Demand::new);
