@@ -24,4 +24,4 @@ A controller that hears no other, and whose clock is over 5 s from the time last
 
 ## What is left
 
-Two cases that this left open are [closed by the rule for tickets](bugs/expiry-dated-by-a-doubtful-clock.md).
+Two cases of timed budgets [are open, after a failed fix](bugs/expiry-dated-by-a-doubtful-clock.md).

@@ -6,12 +6,10 @@
 
 **Cause.** Tickets already waited for a time that two clocks bear out, but no other date did. That rule had a hole too: readings from before a sleep are counted on by the same stopped clock as the kept time, and so seemed to confirm it.
 
-**Fix.** `Backend.awaitTime` now guards the expiry of a budget, a lapsing reading, a disabled tier, a channel's rule and a join token. `ClusterClock.isBorneOut` ignores readings that were taken before the wall clock ran ahead of the monotonic one.
+**A fix that was worse, and was reverted.** In a2f68a54, a call with an expiry waited for such a time as a ticket does, and got 503 after 3 s. The tester `clerk`, a model, showed two new faults on real processes. A live poller's lapsing reading could not be renewed but still ran out, so 48 Mbit/s went onto a link of 10 (clerk-1). And the waiting calls took the places of plain cuts, which got 429 (clerk-2). A cut that lasts too long is the safe error, and a refused one is not.
 
-**Not chosen.** The leader could end a budget by its own monotonic clock. That count starts again with each restart, and every kind of expiry would need its own. Counting from the slower clock ends cuts early if that is the wrong one.
+**What stays.** `ClusterClock.isBorneOut` ignores readings that were taken before the wall clock ran ahead of the monotonic one, so no ticket is dated from before a sleep. `ClusterClockTest.afterASleepItVouchesForNoTimeFromBeforeIt` was seen to fail without that.
 
-**Tests.** `TicketDatesTest.norDoTheyTakeATimedBudget`, on two controllers in one process, and `ClusterClockTest.afterASleepItVouchesForNoTimeFromBeforeIt`, on simulated time, were seen to fail without the fix. No real sleep was tried.
+**Still open.** Both cases of budgets are expected failures in `ClusterClockTest`, on simulated time. They replace the fix's test on real time, which demanded the refusal.
 
-**Cost.** While the clocks are in doubt, such calls get 503 after 3 s. A cut without an expiry is still taken. A controller that has just started, or whose clock was just stepped forward, makes them wait up to a second.
-
-**What is left.** A reading that does not lapse is never refused, since it may report a dead link. Its alarm of being overdue can then come late. A sleep of under 5 s is within the tolerance for healthy clocks, and can end a budget that much early if the shard's leader slept too.
+**Left to try.** Take the call, and have the leader date it anew once the time is known, or end it by its own monotonic clock.

@@ -1,8 +1,6 @@
 package tv.tiercast.api.service;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.hash.Hashing;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +12,6 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.Access;
 import tv.tiercast.controller.ControllerNode;
-import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.operator.Operator;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.protocol.config.SiteConfig;
@@ -50,26 +47,6 @@ public final class Backend {
 
     long wallMs() {
         return operator().wallMs();
-    }
-
-    /** When something that begins now, and lasts so long, ends. */
-    long expiryAfter(long durationMs) {
-        awaitTime("expiry");
-        return operator().expiryAfter(durationMs);
-    }
-
-    /** A wrong date cannot be mended later, so nothing of this kind is dated on one clock's word if there are others. */
-    void awaitTime(String kind) {
-        boolean alone = directory().placement(Cluster.NO_SHARD).beforeMove().size() == 1;
-        Stopwatch waited = Stopwatch.createStarted();
-        while (!alone && !operator().knowsTime()) {
-            if (waited.elapsed().toMillis() > 3 * ClusterClock.EXCHANGE_MS) {
-                throw ApiException.unavailable("no " + kind
-                        + " can be dated, since no other controller's clock agrees with that of controller " + id()
-                        + "; set the clocks, or start the controllers that are down");
-            }
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
-        }
     }
 
     public List<String> enforcedRevocations() {

@@ -16,7 +16,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.model.BudgetAnswer;
-import tv.tiercast.api.model.BudgetEntry;
 import tv.tiercast.api.model.BudgetOutcome;
 import tv.tiercast.api.model.BudgetOutcome.State;
 import tv.tiercast.api.model.BudgetRequest;
@@ -43,9 +42,6 @@ public final class BudgetCalls {
     }
 
     public BudgetAnswer declare(BudgetRequest request, String who) {
-        if (countsFromNow(request)) {
-            backend.awaitTime("expiry");
-        }
         Declaration common = PlannedWork.named(
                 common(request.getSource(), "operator", request.getSequence(), request.getExpiresInS()), request);
         SiteIndex index = backend.index();
@@ -126,18 +122,8 @@ public final class BudgetCalls {
         return commit(common, request.getDryRun() ? List.of() : declarations, outcomes);
     }
 
-    private static boolean countsFromNow(BudgetRequest request) {
-        return request.getExpiresInS() != 0
-                && request.getStartsWallMs() == 0
-                && !request.getDryRun()
-                && !request.getBudgetsList().stream().allMatch(BudgetEntry::getWithdraw);
-    }
-
     /** A wrong reading is refused alone: the others may be cuts. */
     public BudgetAnswer readings(ReadingsRequest request, String who) {
-        if (request.getLapse()) {
-            backend.awaitTime("expiry");
-        }
         long validS = request.getValidS() == 0 ? READING_VALID_S : request.getValidS();
         Declaration common = common(request.getSource(), "monitoring", request.getSequence(), validS);
         Declaration.Builder template = common.toBuilder()

@@ -139,7 +139,7 @@ public final class ChannelRuleCalls {
                     "a rule starts within " + LONGEST.toDays() + " days, and ends within as many more");
         }
         long lastsMs = request.getLastsS() * 1_000;
-        long untilMs = request.getFromWallMs() == 0 && lastsMs != 0 ? backend.expiryAfter(lastsMs) : fromMs + lastsMs;
+        long untilMs = request.getFromWallMs() == 0 ? backend.operator().expiryAfter(lastsMs) : fromMs + lastsMs;
         ChannelRule rule = ChannelRule.newBuilder()
                 .setChannel(ladder.number())
                 .setPriority(

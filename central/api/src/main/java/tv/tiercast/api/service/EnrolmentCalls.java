@@ -57,7 +57,7 @@ public final class EnrolmentCalls {
                 SiteIssuer.LONGEST_LIFE);
         certificates.requireIssuer();
         List<JoinToken> tokens = newTokens(sites, machines);
-        long expiresWallMs = backend.expiryAfter(lasts.toMillis());
+        long expiresWallMs = backend.operator().expiryAfter(lasts.toMillis());
         String names =
                 String.join(", ", machines.stream().map(SiteMachine::getName).toList());
         audit.change(

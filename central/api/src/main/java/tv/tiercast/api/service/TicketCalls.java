@@ -1,6 +1,9 @@
 package tv.tiercast.api.service;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +17,7 @@ import tv.tiercast.api.model.TicketBatch;
 import tv.tiercast.api.model.TicketKeyId;
 import tv.tiercast.api.model.TicketKeyList;
 import tv.tiercast.api.model.TicketRequest;
+import tv.tiercast.controller.node.ClusterClock;
 import tv.tiercast.controller.operator.Settings;
 import tv.tiercast.controller.operator.SettingsEdits;
 import tv.tiercast.controller.query.Query;
@@ -30,6 +34,7 @@ import tv.tiercast.protocol.ticket.PriorityOverrides;
 import tv.tiercast.protocol.ticket.SiteKey;
 import tv.tiercast.protocol.ticket.Ticket;
 import tv.tiercast.protocol.vitals.NodeVitals;
+import tv.tiercast.replication.Cluster;
 import tv.tiercast.runtime.BadInputException;
 import tv.tiercast.runtime.OperationFailedException;
 
@@ -54,7 +59,7 @@ public final class TicketCalls {
     }
 
     public IssuedTicket issue(TicketRequest request) {
-        backend.awaitTime("ticket");
+        awaitTime();
         IssuedTicket.Builder ticket = sign(request);
         return withAgents(ticket, stateOf(ticket.getSite()));
     }
@@ -63,7 +68,7 @@ public final class TicketCalls {
         if (batch.getTicketsCount() > MAX_BATCH) {
             throw new BadInputException("a call issues at most " + MAX_BATCH + " tickets");
         }
-        backend.awaitTime("ticket");
+        awaitTime();
         List<IssuedTicket.Builder> signed = new ArrayList<>();
         for (TicketRequest request : batch.getTicketsList()) {
             try {
@@ -82,6 +87,21 @@ public final class TicketCalls {
                                 ticket, states.getOrDefault(ticket.getSite(), SiteState.getDefaultInstance())))
                         .toList())
                 .build();
+    }
+
+    /** Dates decide which of a viewer's tickets counts, so none is dated on one clock's word if there are others. */
+    private void awaitTime() {
+        boolean alone =
+                backend.directory().placement(Cluster.NO_SHARD).beforeMove().size() == 1;
+        Stopwatch waited = Stopwatch.createStarted();
+        while (!alone && !backend.operator().knowsTime()) {
+            if (waited.elapsed().toMillis() > 3 * ClusterClock.EXCHANGE_MS) {
+                throw ApiException.unavailable(
+                        "no ticket can be dated, since no other controller's clock agrees with that of controller "
+                                + backend.id() + "; set the clocks, or start the controllers that are down");
+            }
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+        }
     }
 
     private IssuedTicket.Builder sign(TicketRequest request) {

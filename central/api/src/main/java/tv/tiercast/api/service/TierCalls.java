@@ -50,7 +50,7 @@ public final class TierCalls {
             throw new BadInputException("an expiry is at most " + LONGEST_DAYS + " days away");
         }
         DisabledTier tier = named(request.getChannel(), request.getKbps())
-                .setUntilWallMs(lastsS == 0 ? 0 : backend.expiryAfter(lastsS * 1_000))
+                .setUntilWallMs(lastsS == 0 ? 0 : backend.operator().expiryAfter(lastsS * 1_000))
                 .setAllowParking(request.getAllowParking())
                 .build();
         if (!tier.getAllowParking() && isLowestInService(tier)) {

@@ -17,7 +17,11 @@ class TicketDatesTest {
     @Test
     void twoRestartedControllersWhoseClocksDifferIssueNoTicketUntilOneIsSet(@TempDir Path folder) throws Exception {
         try (ThreeControllers cluster = new ThreeControllers(folder)) {
-            startTwoWhoseClocksDiffer(cluster, folder);
+            cluster.start(
+                    folder, cluster.members.subList(0, 2), (id, data) -> {}, (id, real) -> id == 0 ? slow(real) : real);
+            // Two that have both restarted serve nothing until the third answers or is given up.
+            ThreeControllers.await(
+                    () -> cluster.call("POST", "/v1/controllers/2/gone", "{}").status() == 200);
 
             ThreeControllers.await(() -> {
                 ThreeControllers.Response answer = cluster.call("POST", "/v1/tickets", REQUEST);
@@ -28,28 +32,6 @@ class TicketDatesTest {
             slowByMs.set(0);
             ThreeControllers.await(
                     () -> cluster.call("POST", "/v1/tickets", REQUEST).status() == 200);
-        }
-    }
-
-    /** It would count from the faster clock, and end by the slower. */
-    @Test
-    void norDoTheyTakeATimedBudget(@TempDir Path folder) throws Exception {
-        String timed = "{'expires_in_s': 3600, 'budgets': [{'sites': '0', 'kbps': 1000}]}";
-        try (ThreeControllers cluster = new ThreeControllers(folder)) {
-            startTwoWhoseClocksDiffer(cluster, folder);
-            ThreeControllers.await(() -> cluster.call("POST", "/v1/budgets", timed.replace("3600", "0"))
-                            .status()
-                    == 200);
-
-            ThreeControllers.await(() -> {
-                ThreeControllers.Response answer = cluster.call("POST", "/v1/budgets", timed);
-                assertThat(answer.status()).isEqualTo(503);
-                return answer.body().contains("no expiry can be dated");
-            });
-
-            slowByMs.set(0);
-            ThreeControllers.await(
-                    () -> cluster.call("POST", "/v1/budgets", timed).status() == 200);
         }
     }
 
@@ -69,14 +51,6 @@ class TicketDatesTest {
                     .isNotEmpty()
                     .allMatch(entry -> entry.path("wall_ms").asLong() < agreedMs + 1_000);
         }
-    }
-
-    private void startTwoWhoseClocksDiffer(ThreeControllers cluster, Path folder) throws Exception {
-        cluster.start(
-                folder, cluster.members.subList(0, 2), (id, data) -> {}, (id, real) -> id == 0 ? slow(real) : real);
-        // Two that have both restarted serve nothing until the third answers or is given up.
-        ThreeControllers.await(
-                () -> cluster.call("POST", "/v1/controllers/2/gone", "{}").status() == 200);
     }
 
     private Platform slow(Platform real) {

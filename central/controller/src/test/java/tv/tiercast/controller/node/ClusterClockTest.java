@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tv.tiercast.testing.OpenBug;
 
 class ClusterClockTest {
     private long nowMs = 100_000;
@@ -186,6 +187,35 @@ class ClusterClockTest {
             }
         }
         assertThat(sleeper.isBorneOut()).isTrue();
+    }
+
+    @Test
+    void aDurationThatTwoUnequalClocksBeginEndsOnTime() {
+        for (int second = 0; second < 3; second++) {
+            nowMs += 1_000;
+            clock.heard(1, nowMs + 600_000);
+        }
+
+        OpenBug.breaks(
+                "With no agreed time, a duration counts from the faster clock and ends by the slower.",
+                () -> assertThat(clock.latestMs() - clock.earliestMs(3)).isLessThan(ClusterClock.TOLERANCE_MS));
+    }
+
+    @Test
+    void soDoesOneThatBeginsJustAfterASleep() {
+        long[] sleptMs = {0};
+        ClusterClock sleeper = new ClusterClock(() -> nowMs, () -> nowMs - sleptMs[0]);
+        for (int second = 0; second < 3; second++) {
+            nowMs += 1_000;
+            sleeper.heard(1, nowMs);
+            sleeper.heard(2, nowMs);
+        }
+        sleptMs[0] = 60_000;
+        nowMs += 60_000;
+
+        OpenBug.breaks(
+                "Until it hears the others again, a controller counts from the time before its sleep.",
+                () -> assertThat(sleeper.latestMs()).isEqualTo(nowMs));
     }
 
     private static void tell(ClusterClock from, long wallMs, ClusterClock to) {
