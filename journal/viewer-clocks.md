@@ -88,7 +88,9 @@ It was reverted twice for lack of time to test it. Three tests were red with the
 
 **A test that had passed by luck.** The first commit claimed that reports of 3 s stay measured. On a later base its test failed. Such a report is 3.08 s old when it comes, and leaves the window of 3.9 s before the next one, so the test had only sampled a lucky phase. Ten viewers with spread phases replace it. All stay measured at 2.7 s, and 3 s is an expected failure. A longer window would take time from the decision, which has only 1.1 s of the 5 s rule.
 
-**Clients that take no Ticks.** On real processes, the Java clients of 0.5.0 and 0.6.0 and the Python example of 0.6.0 were lowered and raised within 0.5 s of today's clients, and all 301 requests of each were admitted. A client behind 3 s of delay was lowered after 4 s and raised after 21 s, against 2 s and 10 s. The Python example and the outside check's viewer now take Ticks. The outside check claims nothing of a viewer that has just been welcomed, so a Hello every 10 s would have blinded it.
+**Seeds.** 300 fresh seeds of six mixes passed. The cost of older clients' Hellos was not measured at full size.
+
+**Clients that take no Ticks.** A second reader, the model `usher`, saw that the cases of sleep and lateness in `ClocksTest` had come to play only new clients. Ten now play both kinds. Two more were tried so, and fail for an older client, since they demand no further Hello or reading for a long time: `aWakeCostsOneHello` and `aViewerThatIsAheadIsWelcomedUnderAnotherClockId`. That is the cost above, so they play only new clients. On real processes, the Java clients of 0.5.0 and 0.6.0 and the Python example of 0.6.0 were lowered and raised within 0.5 s of today's clients, and all 301 requests of each were admitted. A client behind 3 s of delay was lowered after 4 s and raised after 21 s, against 2 s and 10 s. The Python example and the outside check's viewer now take Ticks. The outside check claims nothing of a viewer that has just been welcomed, so a Hello every 10 s would have blinded it.
 
 **Not covered.** A web player's `measured_ms` is its own statement, as before.
 

@@ -17,3 +17,5 @@
 **Cost.** An agent that was dead for long enough to raise the alarm leaves a gap too, though it refused nobody. The refusals themselves stay lost.
 
 **Still open.** An owner that is replaced before the alarm is logged leaves no gap for its last 2 s or so (`soTheyAreIfItIsReplacedBeforeAnyAlarm`). A gap at every takeover would close that, and was not tried. Gaps are kept by shard and minute, so each restart of one agent would mark all of its shard's sites. It needs gaps by site first.
+
+The tester `clerk`, a model, then found that a standby's refusals vanish too, if it stands in and the owner keeps the site (clerk-4). Controllers would have to take every agent's series. That was not tried, for lack of time. `aStandbysRefusalsAreToldOrSaidToBeMissed` is its expected failure.

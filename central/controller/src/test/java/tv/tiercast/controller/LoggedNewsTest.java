@@ -92,6 +92,18 @@ class LoggedNewsTest {
                 () -> assertThat(agreed("refus")).containsExactly("refusals missed"));
     }
 
+    @Test
+    void aStandbysRefusalsAreToldOrSaidToBeMissed() {
+        agent = cluster.agent(0);
+        agent.standby = true;
+        cluster.run(2_000);
+        report(9, 1);
+
+        List<String> told = agreed("refus");
+        OpenBug.breaks(
+                "Only the owner's refusals are taken.", () -> assertThat(told).isNotEmpty());
+    }
+
     private void replaceTheOwner() {
         TestAgent next = agent.restarted();
         cluster.world.network().healAll();

@@ -175,8 +175,9 @@ class ClocksTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 40, 200})
-    void aDeviceThatHasSleptChangesChannelAtOnceAndIsMeasuredAgain(int seconds) {
+    @CsvSource({"2, false", "2, true", "40, false", "40, true", "200, false", "200, true"})
+    void aDeviceThatHasSleptChangesChannelAtOnceAndIsMeasuredAgain(int seconds, boolean takesTicks) {
+        viewer.takesTicks = takesTicks;
         sleep(home, seconds);
 
         assertThat(viewer.tune(6).getOutcome()).isEqualTo(ADMITTED);
@@ -217,8 +218,10 @@ class ClocksTest {
         assertThat(measuredOfTheCrowd()).isEqualTo(3_000);
     }
 
-    @Test
-    void aMeasurementFromBeforeASleepIsNotUsedAfterIt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMeasurementFromBeforeASleepIsNotUsedAfterIt(boolean takesTicks) {
+        viewer.takesTicks = takesTicks;
         viewer.reporting = false;
         sleep(home, 40);
 
@@ -230,8 +233,9 @@ class ClocksTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 40})
-    void anAgentThatHasSleptPassesOnNoEarlierMeasurement(int seconds) {
+    @CsvSource({"3, false", "3, true", "40, false", "40, true"})
+    void anAgentThatHasSleptPassesOnNoEarlierMeasurement(int seconds, boolean takesTicks) {
+        viewer.takesTicks = takesTicks;
         rig.run(4_000);
         assertThat(isMeasured()).isTrue();
         viewer.reporting = false;
@@ -241,8 +245,10 @@ class ClocksTest {
         assertThat(isMeasured()).isFalse();
     }
 
-    @Test
-    void viewersFindTheClockAgainAfterTheAgentHasSlept() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void viewersFindTheClockAgainAfterTheAgentHasSlept(boolean takesTicks) {
+        viewer.takesTicks = takesTicks;
         sleep(rig.agent, 40);
         rig.run(3_000);
 
@@ -252,8 +258,10 @@ class ClocksTest {
     }
 
     /** Unchecked, the viewer's lead would after a minute make them look prompt. */
-    @Test
-    void lateReportsCannotHideBehindASlew() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lateReportsCannotHideBehindASlew(boolean takesTicks) {
+        viewer.takesTicks = takesTicks;
         viewer.reportDelayMs = 5_200;
         rig.agent.setClockRatePpm(-FASTEST_SLEW_PPM);
         rig.run(6_000);
@@ -263,8 +271,10 @@ class ClocksTest {
         }
     }
 
-    @Test
-    void aViewerOnACongestedPathIsSeldomAskedForAHello() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aViewerOnACongestedPathIsSeldomAskedForAHello(boolean takesTicks) {
+        viewer.takesTicks = takesTicks;
         viewer.hints.clear();
         viewer.reportDelayMs = 2_000;
         rig.run(160_000);
@@ -272,8 +282,10 @@ class ClocksTest {
         assertThat(viewer.hints).hasSizeLessThan(15);
     }
 
-    @Test
-    void butACallForAHelloThatIsLostIsSoonRepeated() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butACallForAHelloThatIsLostIsSoonRepeated(boolean takesTicks) {
+        viewer.takesTicks = takesTicks;
         viewer.reportDelayMs = 2_000;
         rig.run(40_000);
         viewer.hints.clear();
@@ -289,8 +301,10 @@ class ClocksTest {
         assertThat(viewer.hints).hasSize(1);
     }
 
-    @Test
-    void lateReportsCannotHideBehindTheAgentsSleep() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lateReportsCannotHideBehindTheAgentsSleep(boolean takesTicks) {
+        viewer.takesTicks = takesTicks;
         viewer.reportDelayMs = 9_000;
         rig.run(6_000);
         sleep(rig.agent, 9);
@@ -301,8 +315,9 @@ class ClocksTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1_200, 2_000, 3_000})
-    void aViewerWhoseReportsStayLateIsStillFollowedDown(int delayMs) {
+    @CsvSource({"1200, false", "1200, true", "2000, false", "2000, true", "3000, false", "3000, true"})
+    void aViewerWhoseReportsStayLateIsStillFollowedDown(int delayMs, boolean takesTicks) {
+        viewer.takesTicks = takesTicks;
         viewer.reportDelayMs = delayMs;
         rig.run(90_000);
 
@@ -312,8 +327,10 @@ class ClocksTest {
     }
 
     /** Its lead makes up for its delay again and again, and the reports are in truth 4.5 s old. */
-    @Test
-    void aLateViewersNewReadingsHideNoAge() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateViewersNewReadingsHideNoAge(boolean takesTicks) {
+        viewer.takesTicks = takesTicks;
         viewer.reportDelayMs = 4_500;
         home.setClockRatePpm(FASTEST_SLEW_PPM);
         rig.run(6_000);

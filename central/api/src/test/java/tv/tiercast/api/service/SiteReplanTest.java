@@ -24,12 +24,14 @@ import tv.tiercast.core.plan.Measurements;
 import tv.tiercast.core.plan.SitePlanner;
 import tv.tiercast.core.plan.Work;
 import tv.tiercast.protocol.config.NetworkConfig;
+import tv.tiercast.protocol.ledger.Declaration;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.ledger.SiteRecord;
 import tv.tiercast.protocol.site.SiteRequest;
 import tv.tiercast.protocol.site.Survey;
 import tv.tiercast.runtime.Release;
+import tv.tiercast.testing.OpenBug;
 
 /** The site's viewers joined one by one during a cut, so it is not where a fresh plan would put it. */
 class SiteReplanTest {
@@ -158,6 +160,29 @@ class SiteReplanTest {
 
         assertThat(impact.getMoved()).isZero();
         assertThat(impact.getCommittedKbps()).isEqualTo(400);
+    }
+
+    @Test
+    void aPlannedCutIsACutThoughADeeperOneStandsUntilBeforeIt() {
+        gather(new Random(1));
+        Declaration.Builder passing = Declaration.newBuilder()
+                .setSource("passing")
+                .setSequence(1)
+                .setKbps(BUDGET_KBPS / 4)
+                .setExpiresWallMs(4_000);
+        commit(Work.of(Budgets.declare(Budgets.of(BUDGET_KBPS), passing.build())));
+        SiteCopy copy = SiteCopy.newBuilder()
+                .setLedger(ledger.snapshot())
+                .setDueBudget(ledger.budget())
+                .addAllLinks(Collections.nCopies(ledger.size(), FAST))
+                .build();
+
+        Replanner.Later planned = new Replanner.Later((site, now) -> BUDGET_KBPS / 3, 5_000);
+        SiteImpact impact = new SiteReplan(SiteSummary.getDefaultInstance(), copy, lineup, lineup, planned, 0).impact();
+
+        OpenBug.breaks(
+                "A preview of a later time compares with today's budget, and not with the one that will stand then.",
+                () -> assertThat(impact.getLowered() + impact.getParked()).isPositive());
     }
 
     @Test
