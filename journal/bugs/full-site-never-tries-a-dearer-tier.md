@@ -23,4 +23,6 @@
 
 On real processes, the tester's `critical` viewer had the next tier after 5 s. With the whole channel off the air and a line too narrow for that tier, both viewers were moved at 5.5 s and were back at 7.1 s. With a line that just carried it, both kept their new tiers for the 35 s that were watched. Each is one run.
 
+**A regression.** The `signaller` tester, a model, restarted the forwarder during a try (`presumed.py --restart`). The new one took the ledger's word for a real death, so a live channel's viewer stayed parked for 66 s. `DeadTier.presumed` now marks it, and a restart drops it. That costs one more record when a death is borne out. `DeadTiersTest.aRestartEndsAPresumedDeath` fails without it.
+
 **A wrong guess.** The waits seemed not to double. `FakeSwitch` keeps an idle flow's count for ever, so the meter, which forgets it after a minute, took it for new packets. The kernel drops such a count after 30 s, and the test now does too.

@@ -68,7 +68,9 @@ public final class TierFacts {
         return SiteTiers.newBuilder()
                 .addAllDead(found.getDeadList().stream()
                         .limit(MOST_LISTED)
-                        .map(tier -> dead(tier.getChannel(), tier.getKbps()))
+                        .map(tier -> tier.getPresumed()
+                                ? presumedDead(tier.getChannel(), tier.getKbps())
+                                : dead(tier.getChannel(), tier.getKbps()))
                         .sorted(Comparator.comparingInt(DeadTier::getChannel).thenComparingInt(DeadTier::getKbps))
                         .distinct()
                         .toList())
@@ -86,6 +88,10 @@ public final class TierFacts {
                 .setKbps(kbps)
                 .setChargedKbps(chargedKbps)
                 .build();
+    }
+
+    public static DeadTier presumedDead(int channel, int kbps) {
+        return dead(channel, kbps).toBuilder().setPresumed(true).build();
     }
 
     public static DeadTier dead(int channel, int kbps) {

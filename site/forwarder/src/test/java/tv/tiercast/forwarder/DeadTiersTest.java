@@ -369,11 +369,25 @@ class DeadTiersTest {
         fillTheSite();
         device.deadChannel = 7;
         run(5_500);
-        assertThat(dead()).containsExactly(LOWEST);
+        assertThat(dead()).containsExactly(TierFacts.presumedDead(7, 800));
         commit(5_300, MulticastPlaneRig.gone(1));
         run(2_000);
         device.deadChannel = 0;
         run(200);
+
+        assertThat(dead()).isEmpty();
+    }
+
+    @Test
+    void aRestartEndsAPresumedDeath() {
+        fillTheSite();
+        device.deadChannel = 7;
+        run(5_500);
+        assertThat(dead()).hasSize(1);
+        commit(5_300, place(1, 7, 2_500), place(2, 8, 2_500));
+        restart();
+        rig.witness();
+        run(2_000);
 
         assertThat(dead()).isEmpty();
     }
@@ -400,9 +414,9 @@ class DeadTiersTest {
     private List<Long> planFor(long ms) {
         List<Long> seconds = new ArrayList<>();
         for (long atMs = 0; atMs < ms; atMs += 50) {
-            boolean wasDead = dead().contains(LOWEST);
+            boolean wasDead = !dead().isEmpty();
             run(50);
-            if (dead().contains(LOWEST) != wasDead) {
+            if (dead().isEmpty() == wasDead) {
                 commit(5_300, place(1, 7, wasDead ? 800 : 2_500), place(2, 8, wasDead ? 4_500 : 2_500));
                 seconds.add(atMs / 1_000);
             }

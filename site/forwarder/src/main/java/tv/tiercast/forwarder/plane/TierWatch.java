@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import tv.tiercast.core.lineup.TierFacts;
 import tv.tiercast.forwarder.plane.SilentGroups.Silence;
 import tv.tiercast.forwarder.plane.UplinkLossMeter.Membership;
@@ -41,7 +40,8 @@ final class TierWatch {
 
     /** Goes on from an earlier forwarder's findings. */
     void inherit(SiteTiers table, long nowUs) {
-        table.getDeadList()
+        table.getDeadList().stream()
+                .filter(tier -> !tier.getPresumed())
                 .forEach(tier -> feedOf(tier.getChannel(), tier.getKbps()).ifPresent(dead::onDeath));
         for (TierCharge tier : table.getChargesList()) {
             feedOf(tier.getChannel(), tier.getKbps())
@@ -77,8 +77,8 @@ final class TierWatch {
 
     SiteTiers findings() {
         SiteTiers.Builder found = SiteTiers.newBuilder();
-        Stream.concat(dead.all().stream(), presumed.tiers().stream())
-                .forEach(feed -> found.addDead(TierFacts.dead(feed.channel(), feed.kbps())));
+        dead.all().forEach(feed -> found.addDead(TierFacts.dead(feed.channel(), feed.kbps())));
+        presumed.tiers().forEach(feed -> found.addDead(TierFacts.presumedDead(feed.channel(), feed.kbps())));
         return found.addAllCharges(rates.charges()).build();
     }
 
