@@ -95,9 +95,9 @@ public final class SiteSteward {
                 .build();
     }
 
-    /** Whether it may be from an old disk, so that viewers have long left its tiers. */
+    /** Whether it may be from an old disk, so that viewers have long left its tiers. One that may be cut from is not. */
     public boolean isDoubted() {
-        return !(tenure instanceof ChainWriter) && copy.restsOnDisk();
+        return !(tenure instanceof ChainWriter) && copy.restsOnDisk() && !isTrusted();
     }
 
     /** Whether the forwarder has run, and this agent has followed it, since an owner last installed a step. */

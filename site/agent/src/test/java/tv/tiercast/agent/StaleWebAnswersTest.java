@@ -98,6 +98,26 @@ class StaleWebAnswersTest {
                 () -> assertThat(answer.at("/assignment/channel").asInt()).isEqualTo(5));
     }
 
+    @Test
+    void aStandbyShowsATableThatItMayCutFrom() {
+        standby.pause();
+        var apart = rig.world.network().partition(List.of(standby), List.of(rig.forwarder));
+        join(rig.agent);
+        rig.run(1_000);
+        rig.world.network().partition(List.of(rig.agent, standby), List.of(rig.cluster));
+        rig.run(3_000);
+        rig.forwarder.restart();
+        rig.run(3_000);
+        apart.heal();
+        standby.resume();
+        rig.run(5_000);
+        rig.agent.pause();
+        rig.run(8_000);
+
+        JsonNode answer = answerTo(ask(standby));
+        assertThat(answer.at("/assignment/channel").asInt()).as("%s", answer).isEqualTo(5);
+    }
+
     @ParameterizedTest
     @CsvSource({"5, 2", "1, 1"})
     void norANewOwnerThatGetsALeaveFromBeforeTheTune(int connectedAgoS, int members) {
