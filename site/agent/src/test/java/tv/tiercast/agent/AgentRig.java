@@ -67,6 +67,7 @@ final class AgentRig {
     final Map<Long, Holding> holdings = new HashMap<>();
 
     final Map<Long, List<Integer>> ratesHeld = new HashMap<>();
+    private final Machine monitorsHost;
     private final Redialer monitor;
 
     AgentRig() {
@@ -95,7 +96,8 @@ final class AgentRig {
         forwarder.start(
                 platform -> new ForwarderNode(platform, new ForwarderSettings(FORWARDER, Path.of("f"), SITES), planes));
         agent = startAgent("agent", AGENT, StartingRole.ANY);
-        Platform watching = machine("monitor", Role.MONITOR).boot();
+        monitorsHost = machine("monitor", Role.MONITOR);
+        Platform watching = monitorsHost.boot();
         Loop loop = watching.newLoop("monitor");
         monitor = new Redialer(watching.network(), FORWARDER, loop, 60_000, new Monitor());
         loop.every(
@@ -208,6 +210,10 @@ final class AgentRig {
     void setCapacity(long kbps) {
         toForwarder(ForwarderCall.newBuilder()
                 .setSetCapacity(LinkCapacity.newBuilder().setKbps(kbps)));
+    }
+
+    void stopMonitor() {
+        monitorsHost.kill();
     }
 
     /** A second monitor gives one reading, and stops. */

@@ -14,6 +14,7 @@ import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.protocol.forwarder.LinkCapacity;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.simulator.Machine;
+import tv.tiercast.testing.OpenBug;
 
 /** A site goes to another forwarder, and returns to one that has kept running. A rate of 0 stands for a withdrawal. */
 class MovedBackTest {
@@ -89,6 +90,34 @@ class MovedBackTest {
         rig.run(5_000);
 
         assertThat(readingKbps()).isEqualTo(20_000);
+    }
+
+    @Test
+    void aReadingThatAWithdrawalHasSparedOutlastsTheReturn() {
+        rig.setCapacity(20_000);
+        say("b", FORWARDER, 50_000);
+        say("b", FORWARDER, 0);
+        rig.stopMonitor();
+        rig.run(8_000);
+        Machine other = moveAway();
+        say("b", OTHER_FORWARDER, 10_000);
+        readingsWhileMovingBack(other);
+        say("b", FORWARDER, 90_000);
+
+        assertThat(readingKbps()).isEqualTo(20_000);
+    }
+
+    @Test
+    void aHigherReadingThatWasGivenElsewhereStandsToo() {
+        say("a", FORWARDER, 20_000);
+        Machine other = moveAway();
+        say("b", OTHER_FORWARDER, 50_000);
+        readingsWhileMovingBack(other);
+        say("a", FORWARDER, 90_000);
+
+        OpenBug.breaks(
+                "A reading that was not the lowest raises no stamp, so the former forwarder's list replaces it.",
+                () -> assertThat(readingKbps()).isEqualTo(50_000));
     }
 
     private void say(String monitor, Address to, long kbps) {

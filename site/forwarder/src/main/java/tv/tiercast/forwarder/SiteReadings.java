@@ -160,6 +160,9 @@ final class SiteReadings {
         outdated.forEach(spoken::remove);
         uncommitted.clear();
         inheritedWallMs = table.getLinkStamp();
+        if (withdrawnWallMs <= inheritedWallMs) {
+            withdrawnWallMs = 0; // the table's readings stood after that withdrawal, however old they are
+        }
         return true;
     }
 
