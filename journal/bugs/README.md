@@ -76,6 +76,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [collector-pause-costs-the-site](collector-pause-costs-the-site.md): Needless takeovers.
 - [configuration-number-used-twice](configuration-number-used-twice.md): A number of the configuration was used twice.
 - [console-history-small-faults](console-history-small-faults.md): Small faults of the console's history pages.
+- [console-judges-a-preview-by-the-page](console-judges-a-preview-by-the-page.md): The console dropped a true preview, and could keep a false one.
 - [console-misleads](console-misleads.md): The console called a pending budget "In force", and an alarm's link listed every site.
 - [console-pages-choke-a-large-site](console-pages-choke-a-large-site.md): Six open console pages choked a large site's control link.
 - [controller-unhealthy-after-two-lost-disks](controller-unhealthy-after-two-lost-disks.md): A controller once did not answer after two disks were lost.
@@ -261,6 +262,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [monitor-two-overwrite-each-other](monitor-two-overwrite-each-other.md): With two monitors at a site, the last to speak counted.
 - [monitors-name-read-as-no-link](monitors-name-read-as-no-link.md): A monitor's name without a reading counted as a link of 0.
 - [mounted-cursor-repeats-events](mounted-cursor-repeats-events.md): With a mounted cursor file, every run printed the same events.
+- [move-back-loses-a-second-monitors-reading](move-back-loses-a-second-monitors-reading.md): A site that was moved back lost a second monitor's reading.
 - [move-back-revives-old-reading](move-back-revives-old-reading.md): A site that was moved back to its former forwarder got that forwarder's old reading.
 - [move-for-a-line-dies-with-its-owner](move-for-a-line-dies-with-its-owner.md): A stored move down for a viewer's line dies with its owner.
 - [move-in-flight-passes-for-an-old-disk](move-in-flight-passes-for-an-old-disk.md): A cut-off site took a good disk for an old one if a move was under way.
@@ -563,6 +565,7 @@ Each note says who found the bug, its cause, its fix and its test. [The known is
 - [stalling-standby-leaves-an-unheard-owner](stalling-standby-leaves-an-unheard-owner.md): A standby whose links kept stalling never replaced an unheard owner.
 - [stand-in-names-no-standby](stand-in-names-no-standby.md): A stand-in named no standby.
 - [standby-doubts-a-vouched-table](standby-doubts-a-vouched-table.md): After a forwarder's restart, a quiet site's standby made no fallback.
+- [standby-hides-its-own-fallback](standby-hides-its-own-fallback.md): A standby cut from a table that it hid from web players.
 - [standby-leaves-the-cut-to-an-unheard-owner](standby-leaves-the-cut-to-an-unheard-owner.md): A standby left the cut to an owner that could not make it.
 - [standby-lost-after-partition](standby-lost-after-partition.md): After a short partition, a healthy standby dropped off the roster for good.
 - [standby-never-names-the-owner-to-a-browser](standby-never-names-the-owner-to-a-browser.md): A standby never named the owner to a web player.
