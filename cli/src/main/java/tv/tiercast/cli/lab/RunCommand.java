@@ -61,6 +61,11 @@ public final class RunCommand implements Callable<Integer> {
             description = "Hold each controller to N cores of its own, with taskset; 0 for no limit.")
     private int controllerCores;
 
+    @Option(
+            names = "--shared-links",
+            description = "Let a lane's sites share links to the controllers. Otherwise each has its own, as in a real fleet.")
+    private boolean sharedLinks;
+
     @Mixin
     private MachineOptions machines;
 
@@ -104,7 +109,7 @@ public final class RunCommand implements Callable<Integer> {
         }
         int hosts = spread == null ? agents : spread.machines().siteHosts().size();
         Sizing sizing = Sizing.of(scenario, hosts, lanes, shards, controllerCores, spread != null);
-        return new RunPlan(file, scenario, sizing, RunFolder.open(out, spread != null), spread);
+        return new RunPlan(file, scenario, sharedLinks ? sizing.withSharedLinks() : sizing, RunFolder.open(out, spread != null), spread);
     }
 
     /** Prints the summary and the verdict, and returns whether the run passed. */

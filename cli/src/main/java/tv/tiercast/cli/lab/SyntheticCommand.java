@@ -88,14 +88,14 @@ public final class SyntheticCommand {
         @Option(names = "--share", paramLabel = "SITES", description = "The sites that this process plays.")
         private SiteSet share = SiteSet.ALL;
 
-        @Option(names = "--lanes", paramLabel = "N", description = "Links to each controller.")
-        private int lanes = 20;
+        @Option(names = "--lanes", paramLabel = "N", description = "Owners' links to each controller. By default each site has its own.")
+        private int lanes = Integer.MAX_VALUE;
 
         @Option(
                 names = "--standbys",
                 paramLabel = "N",
-                description = "Idle links beside each lane's, as standbys have.")
-        private int standbys;
+                description = "Standbys' links beside each owner's. By default the scenario's agents_per_site says.")
+        private @Nullable Integer standbys;
 
         @Option(
                 names = "--cluster",
@@ -115,6 +115,8 @@ public final class SyntheticCommand {
         @Override
         public void run() {
             PrintWriter progress = spec.commandLine().getErr();
+            Scenario scenario = fleet.scenario();
+            int standing = standbys != null ? standbys : scenario.agentsPerSite() - 1;
             try (RealPlatform platform = RealPlatform.start(Credentials.load(keys));
                     OperatorClient operator =
                             profile == null ? null : new OperatorClient(ClientProfile.load(profile))) {
@@ -122,8 +124,8 @@ public final class SyntheticCommand {
                     operator.keepWarm();
                 }
                 CompletableFuture<Map<String, Object>> figures = new SyntheticRun(
-                                platform, fleet.scenario(), share, lanes, operator)
-                        .play(controllers, standbys, settleS, 1000 * startAtS, progress::println);
+                                platform, scenario, share, lanes, operator)
+                        .play(controllers, standing, settleS, 1000 * startAtS, progress::println);
                 CompletableFuture<?> failure = CompletableFuture.runAsync(platform::awaitFailure);
                 OperatorClient.await(CompletableFuture.anyOf(figures, failure));
                 spec.commandLine()

@@ -155,7 +155,7 @@ public final class AgentCommand implements Runnable {
         if (served.equals(SiteSet.ALL)) {
             throw new BadInputException("name the sites to serve with --sites, such as --sites 0-59");
         }
-        LaneSettings lane = new LaneSettings(served, listen, advertise, forwarder, Map.of());
+        LaneSettings lane = new LaneSettings(served, listen, advertise, forwarder, Map.of(), false);
         boolean web = http || tls.isGiven();
         return new AgentFile(keys, new AgentSettings(controllers, List.of(lane), role), web ? tls.settings() : null);
     }

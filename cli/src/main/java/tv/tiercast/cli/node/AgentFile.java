@@ -55,7 +55,7 @@ record AgentFile(
     }
 
     private static LaneSettings lane(YamlMap lane) {
-        lane.allow("sites", "listen", "advertise", "forwarder", "routes");
+        lane.allow("sites", "listen", "advertise", "forwarder", "routes", "own_links");
         YamlMap listed = lane.map("routes");
         Map<Address, Address> routes = new HashMap<>();
         for (String known : listed.keys()) {
@@ -65,8 +65,9 @@ record AgentFile(
         SiteSet sites = lane.require("sites").parse(SiteSet::parse);
         Address advertise = lane.get("advertise").map(AgentFile::address).orElse(null);
         Address forwarder = address(lane.require("forwarder"));
+        boolean ownLinks = lane.bool("own_links", false);
         return lane.require("listen")
-                .parse(listen -> new LaneSettings(sites, Address.parse(listen), advertise, forwarder, routes));
+                .parse(listen -> new LaneSettings(sites, Address.parse(listen), advertise, forwarder, routes, ownLinks));
     }
 
     private static Address address(YamlValue value) {

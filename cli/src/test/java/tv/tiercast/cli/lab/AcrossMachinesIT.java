@@ -46,6 +46,7 @@ class AcrossMachinesIT {
             JsonNode summary = start(tiercast, SITES, port).ends(0).json();
 
             assertThat(summary.get("faults").asInt()).isEqualTo(4);
+            assertThat(summary.at("/controller_links/open")).hasSize(3).allMatch(links -> links.asInt() == 6);
             assertThat(summary.at("/failovers/agent_takeovers").asInt()).isGreaterThanOrEqualTo(3);
             assertThat(summary.at("/time_to_fit_ms/n").asInt()).isGreaterThan(100);
             assertThat(summary.at("/busiest_cores/controller").asDouble()).isPositive();

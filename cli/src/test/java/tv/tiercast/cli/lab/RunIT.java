@@ -56,6 +56,7 @@ class RunIT {
 
         assertThat(summary.get("violations")).hasSize(7).allMatch(count -> count.asLong() == 0);
         assertThat(summary.get("faults").asInt()).isEqualTo(8);
+        assertThat(summary.at("/controller_links/open")).hasSize(3).allMatch(links -> links.asInt() == 8);
         assertThat(summary.at("/time_to_fit_ms/n").asInt()).isGreaterThan(100);
         assertThat(summary.at("/requests/pending").asInt()).isZero();
         assertThat(tiercast.run("check", "out", "--json").json().get("violations"))

@@ -1,5 +1,7 @@
 package tv.tiercast.agent;
 
+import com.google.common.collect.Iterables;
+import tv.tiercast.runtime.SiteSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Collections2;
@@ -40,7 +42,7 @@ import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SiteLogLines;
 
 /** One loop, with its sites, its UDP port and its links. It passes events to the sites and batches what they send. */
-final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.Listener {
+final class AgentLane implements Entrance, ForwarderLink.Listener {
     private static final long TICK_MS = 10;
 
     private static final long VIEWERS_TAKEN_OVER_PER_S = 5_000;
@@ -48,7 +50,7 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     private final Platform platform;
     private final Loop loop;
     private final SiteClock clock;
-    private final Controllers controllers;
+    private final List<LinkGroup> groups = new ArrayList<>();
     private final ForwarderLink forwarder;
     private final Ladders ladders = new Ladders();
     private final Int2ObjectLinkedOpenHashMap<GuardedSite> sites = new Int2ObjectLinkedOpenHashMap<>();
@@ -70,7 +72,7 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
         this.platform = platform;
         this.loop = loop;
         clock = new SiteClock(platform, loop);
-        controllers = new Controllers(platform.network(), loop, clock, settings::route, this);
+        settings.linkGroups().forEach(members -> groups.add(new LinkGroup(members, settings)));
         forwarder = new ForwarderLink(clock, this);
         door = new ViewerUdpPort(platform.network(), settings.listen(), this, platform::randomLong);
         id = platform.randomLong() | 1;
@@ -142,7 +144,7 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
                 && ((site.obstacle(nowMs) == Reason.CUT_OFF && forwarder.down(nowMs))
                         || (site.mayHaveASuccessor()
                                 && forwarder.isOverdue(nowMs)
-                                && nowMs - controllers.shardOf(number).lastWordMs() > ForwarderLink.OVERDUE_MS));
+                                && nowMs - site.shard().lastWordMs() > ForwarderLink.OVERDUE_MS));
     }
 
     @Override
@@ -172,41 +174,8 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     }
 
     @Override
-    public void onSiteMessage(ControllerLink from, ToSite message) {
-        GuardedSite guarded = sites.get(message.getSite());
-        if (guarded != null) {
-            guarded.run(site -> site.onControllerMessage(from, message));
-        }
-    }
-
-    @Override
-    public void onConfig(NetworkConfig config) {
-        ladders.set(config);
-    }
-
-    @Override
-    public Stream<OptionalLong> foundings() {
-        return sites.values().stream().map(guarded -> guarded.site().founding());
-    }
-
-    @Override
-    public void onKeptCatalog(SealedCatalogs catalog) {
-        forwarder.keep(catalog);
-    }
-
-    @Override
     public void onSavedCatalog(SealedCatalogs catalog) {
-        controllers.onSavedCatalog(catalog);
-    }
-
-    @Override
-    public void onRoutesChanged() {
-        sites.values().forEach(guarded -> guarded.run(AgentSite::wake));
-    }
-
-    @Override
-    public void onTopology(Topology topology) {
-        topologies.accept(topology);
+        groups.forEach(group -> group.controllers.onSavedCatalog(catalog));
     }
 
     @Override
@@ -235,34 +204,42 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
     private void start(Loop counting, LaneSettings settings, AgentSettings agent) {
         Address advertised = settings.advertise() != null ? settings.advertise() : door.address();
         CutsFirst cuts = new CutsFirst(loop);
-        LaneServices services = new LaneServices(
-                platform,
-                loop,
-                counting,
-                clock,
-                controllers,
-                forwarder,
-                new ViewerLane(ladders, door, platform.network().bursts(), clock::sleptUntilMs),
-                id,
-                advertised.toString(),
-                agent.role(),
-                new Allowance(VIEWERS_TAKEN_OVER_PER_S, 0),
-                new SiteLogLines(LoggerFactory.getLogger(AgentSite.class), loop),
-                this::wake,
-                cuts,
-                new PlanningTurns(
-                        loop, cuts, site -> sites.get(site).advance(clock.nowMs()), () -> flush(clock.nowMs())));
+        ViewerLane viewers = new ViewerLane(ladders, door, platform.network().bursts(), clock::sleptUntilMs);
+        Allowance takeovers = new Allowance(VIEWERS_TAKEN_OVER_PER_S, 0);
+        SiteLogLines log = new SiteLogLines(LoggerFactory.getLogger(AgentSite.class), loop);
+        PlanningTurns turns = new PlanningTurns(
+                loop, cuts, site -> sites.get(site).advance(clock.nowMs()), () -> flush(clock.nowMs()));
         double count = settings.sites().size();
-        settings.sites().stream()
-                .forEach(site -> sites.put(site, new GuardedSite(site, sites.size() / count, services)));
+        for (LinkGroup group : groups) {
+            LaneServices services = new LaneServices(
+                    platform,
+                    loop,
+                    counting,
+                    clock,
+                    group.controllers,
+                    forwarder,
+                    viewers,
+                    id,
+                    advertised.toString(),
+                    agent.role(),
+                    takeovers,
+                    log,
+                    this::wake,
+                    cuts,
+                    turns);
+            group.members.stream().forEach(site -> {
+                group.guarded.add(new GuardedSite(site, sites.size() / count, services));
+                sites.put(site, Iterables.getLast(group.guarded));
+            });
+        }
         door.open();
-        controllers.start(agent.controllers());
+        groups.forEach(group -> group.controllers.start(agent.controllers()));
         forwarder.start(platform.network(), settings.route(settings.forwarder()), loop);
         List<Runnable> chores = new ArrayList<>();
         sites.values().forEach(site -> chores.add(() -> site.advance(clock.nowMs())));
         chores.add(() -> flush(clock.nowMs()));
         SiteSweep sweep = new SiteSweep(loop, chores, cuts::holdsLane);
-        loop.every(TICK_MS, MILLISECONDS, () -> tick(services, sweep));
+        loop.every(TICK_MS, MILLISECONDS, () -> tick(viewers, turns, sweep));
     }
 
     private void wake(AgentSite site) {
@@ -281,16 +258,75 @@ final class AgentLane implements Entrance, Controllers.Listener, ForwarderLink.L
         flush(nowMs);
     }
 
-    private void tick(LaneServices services, SiteSweep sweep) {
-        services.viewers().calls().onTick(services.turns().isBehind());
+    private void tick(ViewerLane viewers, PlanningTurns turns, SiteSweep sweep) {
+        viewers.calls().onTick(turns.isBehind());
         pulse.onLaneTick();
-        controllers.probe(clock.tick());
+        long nowMs = clock.tick();
+        groups.forEach(group -> group.controllers.probe(nowMs));
         sweep.onTick();
         door.readWaiting();
     }
 
     private void flush(long nowMs) {
         forwarder.flush(nowMs);
-        controllers.flush(nowMs);
+        for (LinkGroup group : groups) {
+            group.controllers.flush(nowMs);
+        }
+    }
+
+    /** Sites that share their links to the controllers. Outside the lab, those are all the sites of a lane. */
+    private final class LinkGroup implements Controllers.Listener {
+        final SiteSet members;
+        final List<GuardedSite> guarded = new ArrayList<>();
+        final Controllers controllers;
+
+        /** The lane has one forwarder and one keys folder, so its first group alone says what they are to keep. */
+        private final boolean first = groups.isEmpty();
+
+        private long configVersion;
+
+        LinkGroup(SiteSet members, LaneSettings settings) {
+            this.members = members;
+            controllers = new Controllers(platform.network(), loop, clock, settings::route, this);
+        }
+
+        @Override
+        public void onSiteMessage(ControllerLink from, ToSite message) {
+            if (members.contains(message.getSite())) {
+                sites.get(message.getSite()).run(site -> site.onControllerMessage(from, message));
+            }
+        }
+
+        @Override
+        public void onConfig(NetworkConfig config) {
+            configVersion = config.getVersion();
+            if (groups.stream().allMatch(group -> group.configVersion <= configVersion)) {
+                ladders.set(config);
+            }
+        }
+
+        @Override
+        public Stream<OptionalLong> foundings() {
+            return guarded.stream().map(each -> each.site().founding());
+        }
+
+        @Override
+        public void onKeptCatalog(SealedCatalogs catalog) {
+            if (first) {
+                forwarder.keep(catalog);
+            }
+        }
+
+        @Override
+        public void onRoutesChanged() {
+            guarded.forEach(each -> each.run(AgentSite::wake));
+        }
+
+        @Override
+        public void onTopology(Topology topology) {
+            if (first) {
+                topologies.accept(topology);
+            }
+        }
     }
 }

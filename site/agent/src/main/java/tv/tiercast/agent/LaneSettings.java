@@ -1,5 +1,7 @@
 package tv.tiercast.agent;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +15,11 @@ import tv.tiercast.runtime.SiteSet;
  * @param listen the UDP port for viewers
  * @param advertise where viewers reach that port; null for the address that it is bound to
  * @param routes for an address that a controller or the forwarder is known by, the one to dial instead
+ * @param ownLinks whether each site has its own links to the controllers, and so loads them as its own machine would. It is
+ *     for the lab, and off otherwise, since shared links cost far less. See journal/a-link-for-each-site.md
  */
 public record LaneSettings(
-        SiteSet sites, Address listen, @Nullable Address advertise, Address forwarder, Map<Address, Address> routes) {
+        SiteSet sites, Address listen, @Nullable Address advertise, Address forwarder, Map<Address, Address> routes, boolean ownLinks) {
     private static final Set<String> EVERY_INTERFACE = Set.of("0.0.0.0", "::");
 
     public LaneSettings {
@@ -26,7 +30,12 @@ public record LaneSettings(
     }
 
     public LaneSettings(SiteSet sites, Address listen, Address forwarder) {
-        this(sites, listen, null, forwarder, Map.of());
+        this(sites, listen, null, forwarder, Map.of(), false);
+    }
+
+    /** The sites, split into those that share links to the controllers. */
+    List<SiteSet> linkGroups() {
+        return ownLinks ? sites.stream().mapToObj(site -> SiteSet.of(IntStream.of(site))).toList() : List.of(sites);
     }
 
     public Address route(Address known) {

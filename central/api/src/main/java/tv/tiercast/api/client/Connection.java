@@ -1,5 +1,6 @@
 package tv.tiercast.api.client;
 
+import java.nio.charset.StandardCharsets;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.io.InputStream;
@@ -80,14 +81,7 @@ final class Connection {
 
     private <Q extends Message, A extends Message> A exchange(
             Endpoint<Q, A> endpoint, Q request, int timeoutMs, BooleanSupplier maySend) throws IOException {
-        HttpsURLConnection http = (HttpsURLConnection)
-                URI.create(url + endpoint.target(request)).toURL().openConnection(Proxy.NO_PROXY);
-        http.setSSLSocketFactory(sockets);
-        http.setConnectTimeout(CONNECT_TIMEOUT_MS);
-        http.setReadTimeout(timeoutMs);
-        http.setInstanceFollowRedirects(false);
-        http.setRequestMethod(endpoint.method());
-        http.setRequestProperty("Authorization", authorization);
+        HttpsURLConnection http = open(endpoint.method(), endpoint.target(request), timeoutMs);
         http.setRequestProperty("Accept", Endpoint.PROTOBUF);
         if (keys != null && (Endpoints.outlastsRevocation(endpoint) || Endpoints.regainsAccess(endpoint))) {
             Permit.signedIn(keys, Instant.now()).ifPresent(permit -> http.setRequestProperty(Permit.HEADER, permit));
@@ -124,6 +118,26 @@ final class Connection {
             throw new Unavailable(this + ": " + problem.getError(), true); // the key may be another controller's
         }
         throw refusal(endpoint.kind(), status, problem);
+    }
+
+    /** Gets a page that is plain text. */
+    String text(String path, int timeoutMs) {
+        try (InputStream in = open("GET", path, timeoutMs).getInputStream()) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw new Unavailable(this + ": " + Certificates.explain(e));
+        }
+    }
+
+    private HttpsURLConnection open(String method, String target, int timeoutMs) throws IOException {
+        HttpsURLConnection http = (HttpsURLConnection) URI.create(url + target).toURL().openConnection(Proxy.NO_PROXY);
+        http.setSSLSocketFactory(sockets);
+        http.setConnectTimeout(CONNECT_TIMEOUT_MS);
+        http.setReadTimeout(timeoutMs);
+        http.setInstanceFollowRedirects(false);
+        http.setRequestMethod(method);
+        http.setRequestProperty("Authorization", authorization);
+        return http;
     }
 
     private RuntimeException refusal(Endpoint.Kind kind, int status, Problem problem) {

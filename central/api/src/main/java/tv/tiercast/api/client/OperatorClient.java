@@ -216,6 +216,15 @@ public final class OperatorClient implements AutoCloseable {
         return hedged(Endpoints.LEDGER, request, new HedgedCall.Pace(1, READING.hedgeMs(), 5000), answer -> true);
     }
 
+    /** One controller's metrics, in Prometheus's format. Empty if it does not give them. */
+    public String metrics(int controller) {
+        try {
+            return withId(controller).text("/metrics", TIMEOUT_MS);
+        } catch (Connection.Unavailable e) {
+            return "";
+        }
+    }
+
     /** Whether every controller says that it is ready. */
     public boolean ready() {
         return controllers.stream().allMatch(OperatorClient::saysReady);

@@ -26,7 +26,7 @@ final class AgentPort {
 
     private static final int LONGEST_ECHO_MS = 200;
 
-    /** A storm tells all of a site's viewers at once, and a socket holds no more. */
+    /** A storm tells all of a route's viewers at once, and a socket holds no more. */
     private static final int VIEWERS_PER_SOCKET = 2_000;
 
     private final UnreadLog unread;
@@ -50,9 +50,8 @@ final class AgentPort {
         this.agents = new KnownAgents(agent, route.standby() == null ? List.of() : List.of(resolve(route.standby())));
         this.reports = lane.population.scenario().reports();
         this.messagesLost = lane.population.scenario().messagesLost();
-        int largest =
-                route.sites().stream().map(lane.population::viewerCount).max().orElse(0);
-        while (sockets.size() <= largest / VIEWERS_PER_SOCKET) {
+        int viewers = route.sites().stream().map(lane.population::viewerCount).sum();
+        while (sockets.size() <= viewers / VIEWERS_PER_SOCKET) {
             int index = sockets.size();
             sockets.add(network.bind(
                     Viewer.localAddressFor(agent),

@@ -72,6 +72,15 @@ public final class ProcessFleet {
         return nodes;
     }
 
+    /** How many links the whole fleet's agents keep to each controller. */
+    public int linksToAController() {
+        return layout.hosts().stream()
+                .flatMap(host -> host.agents().stream())
+                .flatMap(agent -> agent.lanes().stream())
+                .mapToInt(lane -> sizing.ownLinks() ? lane.sites().size() : 1)
+                .sum();
+    }
+
     Path dataOf(Node node) {
         return folder.resolve("data").resolve(node.toString());
     }
@@ -150,21 +159,25 @@ public final class ProcessFleet {
                 layout.controllers().stream()
                         .map(member -> member.siteAddress().toString())
                         .toList());
-        file.put(
-                "lanes",
-                agent.lanes().stream()
-                        .map(lane -> Map.of(
-                                "sites", lane.sites().toString(),
-                                "listen", lane.viewers().toString(),
-                                "forwarder", host.forwarder().toString(),
-                                "routes", routesOf(host, node, lane)))
-                        .toList());
+        file.put("lanes", agent.lanes().stream().map(lane -> describe(host, node, lane)).toList());
         try {
             Path config = Files.writeString(folder.resolve(node + ".yaml"), new Yaml().dump(file));
             launch(node, List.of("agent", "--config=" + config));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private Map<String, Object> describe(Layout.Host host, Node agent, Layout.Lane lane) {
+        Map<String, Object> keys = new LinkedHashMap<>();
+        keys.put("sites", lane.sites().toString());
+        keys.put("listen", lane.viewers().toString());
+        keys.put("forwarder", host.forwarder().toString());
+        keys.put("routes", routesOf(host, agent, lane));
+        if (sizing.ownLinks()) {
+            keys.put("own_links", true);
+        }
+        return keys;
     }
 
     private Map<String, String> routesOf(Layout.Host host, Node agent, Layout.Lane lane) {

@@ -14,9 +14,10 @@ import tv.tiercast.runtime.BadInputException;
  * @param controllerCores the cores to which each controller is held; 0 for no limit
  * @param spread whether each controller has a machine of its own
  * @param viewers in the whole fleet
+ * @param ownLinks whether each site has its own links to the controllers, or shares those of its lane
  */
 public record Sizing(
-        int hosts, int lanes, int shards, int controllers, int controllerCores, boolean spread, long viewers) {
+        int hosts, int lanes, int shards, int controllers, int controllerCores, boolean spread, long viewers, int sites, boolean ownLinks) {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int SMALL_MACHINE_CORES = 4;
     private static final long CROWDED_VIEWERS_PER_CORE = 10_000;
@@ -24,6 +25,8 @@ public record Sizing(
     private static final long MEASURED_FLEET = 8_000;
     private static final long LARGE_FLEET = 200_000;
     private static final double VIEWERS_PER_LANE = 125_000;
+    private static final long LINK_BYTES = 200_000;
+    private static final long LINK_BYTES_PER_SITE = 150;
 
     /** Each 0 is filled in to suit the scenario. */
     public static Sizing of(Scenario scenario, int hosts, int lanes, int shards, int controllerCores, boolean spread) {
@@ -37,7 +40,11 @@ public record Sizing(
         int laneCount =
                 lanes > 0 ? lanes : Math.max(leastLanes, (int) Math.round(viewers / VIEWERS_PER_LANE / hostCount));
         int shardCount = shards > 0 ? shards : 4 * Math.max(3, scenario.controllers());
-        return new Sizing(hostCount, laneCount, shardCount, scenario.controllers(), controllerCores, spread, viewers);
+        return new Sizing(hostCount, laneCount, shardCount, scenario.controllers(), controllerCores, spread, viewers, scenario.sites().count(), true);
+    }
+
+    public Sizing withSharedLinks() {
+        return new Sizing(hosts, lanes, shards, controllers, controllerCores, spread, viewers, sites, false);
     }
 
     /** A small fleet's viewers share one process. */
@@ -90,7 +97,7 @@ public record Sizing(
     String[] javaOptions(Node.Kind kind, boolean sharesMachine) {
         long heapMb = switch (kind) {
             case CONTROLLER -> 0;
-            case AGENT -> 256 + viewers / hosts / 125;
+            case AGENT -> 256 + viewers / hosts / 125 + linksMb();
             case FORWARDER -> 192 + viewers / hosts / 1000;
         };
         List<String> options = new ArrayList<>();
@@ -99,6 +106,11 @@ public record Sizing(
         }
         options.addAll(List.of(options(heapMb, sharesMachine)));
         return options.toArray(String[]::new);
+    }
+
+    /** Each link keeps the catalog that it brought, which lists every site. */
+    private long linksMb() {
+        return ownLinks ? (long) sites / hosts * controllers * (LINK_BYTES + LINK_BYTES_PER_SITE * sites) >> 20 : 0;
     }
 
     String[] viewersOptions(boolean sharesMachine) {

@@ -38,6 +38,7 @@ public final class Run implements AutoCloseable {
     private static final long PROGRESS_EVERY_US = 5_000_000;
     private static final long LEAD_US = 500_000;
     private static final long USAGE_WITHIN_US = 3_000_000;
+    private static final long LINKS_WITHIN_US = 60_000_000;
     private static final int START_LIMIT_S = 300;
 
     private final RunPlan plan;
@@ -143,6 +144,7 @@ public final class Run implements AutoCloseable {
             Conductor conductor =
                     onLoop(() -> new Conductor(scenario, network, plan.sizing().shards(), bed.stage, seat, log));
             seatAudience();
+            countLinks(observer, log);
             conduct(conductor, coordinator, log);
             loop.execute(restarts::finish);
             loop.execute(() -> coordinator.finish(keepPlaying));
@@ -164,6 +166,15 @@ public final class Run implements AutoCloseable {
         if (bed.stage.copyOldDisks(scenario)) {
             awaitTime(nowUs() + PROGRESS_EVERY_US);
         }
+    }
+
+    /** Standbys may connect later than the owners. Controllers that cannot hold all the links are measured all the same. */
+    private void countLinks(OperatorClient observer, RunLog log) {
+        LinkCensus census = new LinkCensus(scenario.controllers(), bed.linksToAController(), observer::metrics);
+        long lastCallUs = nowUs() + LINKS_WITHIN_US;
+        await("the agents' links", START_LIMIT_S, () -> census.countAll() || nowUs() > lastCallUs);
+        RunEvent.Builder counted = RunEvent.newBuilder().setAgentLinks(census.lastCount());
+        loop.execute(() -> log.write(counted));
     }
 
     private void conduct(Conductor conductor, AudienceCoordinator coordinator, RunLog log) {

@@ -96,6 +96,10 @@ final class Testbed implements AutoCloseable {
         return fleet.nodes().values();
     }
 
+    int linksToAController() {
+        return fleet.linksToAController();
+    }
+
     /** The hosts whose viewers each process plays. */
     List<List<Layout.Host>> shares() {
         boolean perHost = plan.spread() != null || plan.sizing().viewersPerHost();

@@ -34,6 +34,13 @@ final class ClusterFigures {
         json.put("controller_rss_mb", Math.round(usage.getControllerRssMb()));
     }
 
+    static void putLinks(ObjectNode json, List<RunEvent> events) {
+        events.stream().filter(RunEvent::hasAgentLinks).map(RunEvent::getAgentLinks).forEach(links -> {
+            ObjectNode node = json.putObject("controller_links").put("expected", links.getExpected());
+            links.getOpenList().forEach(node.putArray("open")::add);
+        });
+    }
+
     static void putRestarts(ObjectNode json, List<RunEvent> events, long startUs) {
         ArrayNode rows = json.putArray("controller_restarts");
         events.stream()

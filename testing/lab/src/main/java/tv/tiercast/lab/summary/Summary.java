@@ -163,6 +163,7 @@ public final class Summary {
 
     private void putCluster(List<RunEvent> events) {
         ClusterFigures.putUsage(json, events);
+        ClusterFigures.putLinks(json, events);
         ClusterFigures.putRestarts(json, events, run.window().getStartUs());
         json.put("faults", run.outages().count());
         json.putObject("failovers")

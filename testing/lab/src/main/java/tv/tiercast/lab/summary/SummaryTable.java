@@ -1,5 +1,6 @@
 package tv.tiercast.lab.summary;
 
+import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Locale;
 import java.util.StringJoiner;
@@ -115,6 +116,13 @@ final class SummaryTable {
                             whole("/failovers/agent_takeovers"), whole("/failovers/unprovoked_takeovers")));
         }
         summary.path("controller_restarts").valueStream().limit(MOST_LISTED).forEach(this::restart);
+        if (summary.has("controller_links")) {
+            String open = summary.at("/controller_links/open")
+                    .valueStream()
+                    .map(count -> format("%,d", count.asLong()))
+                    .collect(Collectors.joining("; "));
+            row("Controllers' links", format("%s, of %,d each", open, whole("/controller_links/expected")));
+        }
         row("Cores", "the mean; the calmest 5 s; the busiest 5 s");
         row("  controllers", cores("controller") + format(", and %,d MB", whole("/controller_rss_mb")));
         row("  agents", cores("agent"));
@@ -126,6 +134,7 @@ final class SummaryTable {
                 format(
                         "%,d reports/s, generator lag p99 %.1f ms, cold start %.1f s",
                         whole("/reports_per_s"), real("/generator_lag_ms_p99"), real("/cold_start_s")));
+        row("The lab's sockets", format("dropped %,d datagrams", whole("/dropped_at_viewers")));
     }
 
     private void restart(JsonNode restart) {

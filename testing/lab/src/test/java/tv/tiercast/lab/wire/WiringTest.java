@@ -103,13 +103,24 @@ class WiringTest {
             assertThatThrownBy(() -> target.receive(packet)).isInstanceOf(SocketTimeoutException.class);
             heal.run();
             caller.send(new DatagramPacket(new byte[] {2}, 1));
-            target.setSoTimeout(60_000);
-            target.receive(packet);
-            target.send(packet);
-            caller.setSoTimeout(60_000);
-            DatagramPacket answer = new DatagramPacket(new byte[1], 1);
-            caller.receive(answer);
-            assertThat(answer.getData()).isEqualTo(packet.getData());
+            target.send(receive(target));
+            assertThat(receive(caller).getData()).containsExactly(2);
+        }
+    }
+
+    @Test
+    void eachCallerGetsTheAnswerToItsOwnDatagram() throws IOException {
+        try (DatagramSocket target = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+                DatagramSocket first = new DatagramSocket();
+                DatagramSocket second = new DatagramSocket()) {
+            Address wire = new Wire(platform.newLoop("wire"), Address.loopback(target.getLocalPort())).address();
+            first.send(new DatagramPacket(new byte[] {1}, 1, wire.resolve()));
+            second.send(new DatagramPacket(new byte[] {2}, 1, wire.resolve()));
+            for (DatagramPacket question : List.of(receive(target), receive(target))) {
+                target.send(question);
+            }
+            assertThat(receive(first).getData()).containsExactly(1);
+            assertThat(receive(second).getData()).containsExactly(2);
         }
     }
 
@@ -127,6 +138,13 @@ class WiringTest {
         assertPasses(agent, controller);
         controller.getOutputStream().write(7);
         assertSilent(agent);
+    }
+
+    private static DatagramPacket receive(DatagramSocket socket) throws IOException {
+        DatagramPacket packet = new DatagramPacket(new byte[1], 1);
+        socket.setSoTimeout(60_000);
+        socket.receive(packet);
+        return packet;
     }
 
     private static void assertPasses(Socket from, Socket to) throws IOException {
