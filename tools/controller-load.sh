@@ -6,7 +6,7 @@
 #   CONTROLLER_OPTS  extra JVM options for the controllers
 #   CONTROLLERS      how many there are (default 3), with four shards for each
 #   CONTROLLERS_UP   one fewer kills a controller before measuring
-#   PLAY_OPTS        extra options for the sites, such as --lanes 3000 --standbys 1
+#   PLAY_OPTS        extra options for the sites, such as --lanes 20 --standbys 0
 #   CONTROLLER_CORES cores for each controller (default 4)
 #   SITE_CORES       cores for the sites (default 4)
 #   SITE_HEAP        their heap (default 6g), and SITE_OPTS their extra JVM options

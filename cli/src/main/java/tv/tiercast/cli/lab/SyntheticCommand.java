@@ -1,5 +1,6 @@
 package tv.tiercast.cli.lab;
 
+import picocli.CommandLine.Help.Visibility;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -88,7 +89,7 @@ public final class SyntheticCommand {
         @Option(names = "--share", paramLabel = "SITES", description = "The sites that this process plays.")
         private SiteSet share = SiteSet.ALL;
 
-        @Option(names = "--lanes", paramLabel = "N", description = "Owners' links to each controller. By default each site has its own.")
+        @Option(names = "--lanes", paramLabel = "N", showDefaultValue = Visibility.NEVER, description = "Owners' links to each controller. By default each site has its own.")
         private int lanes = Integer.MAX_VALUE;
 
         @Option(

@@ -144,7 +144,7 @@ final class AgentLane implements Entrance, ForwarderLink.Listener {
                 && ((site.obstacle(nowMs) == Reason.CUT_OFF && forwarder.down(nowMs))
                         || (site.mayHaveASuccessor()
                                 && forwarder.isOverdue(nowMs)
-                                && nowMs - site.shard().lastWordMs() > ForwarderLink.OVERDUE_MS));
+                                && nowMs - site.controllersLastWordMs() > ForwarderLink.OVERDUE_MS));
     }
 
     @Override

@@ -362,6 +362,10 @@ public final class AgentSite implements Standing {
         return lane.forwarder().down(nowMs) || records.isShutOut();
     }
 
+    public long controllersLastWordMs() {
+        return shard().lastWordMs();
+    }
+
     ShardRoute shard() {
         return lane.controllers().shardOf(id);
     }

@@ -1,5 +1,6 @@
 package tv.tiercast.lab.population;
 
+import tv.tiercast.lab.scenario.Event;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -104,6 +105,17 @@ public final class Population {
         double sigma = scenario.sites().spread();
         double factor = StrictMath.exp(sigma * Normal.quantile(quantile(site, SIZE_STRIDE)) - sigma * sigma / 2);
         return (int) Math.min(MAX_VIEWERS_PER_SITE, Math.round(scenario.sites().viewers() * factor));
+    }
+
+    /** About how large the site's audience would be if all its arrivals came, and nobody left. */
+    public double mostViewers(int site) {
+        double viewers = viewerCount(site);
+        for (Event event : scenario.events()) {
+            if (event.action() instanceof Action.Flow flow && flow.way() == Action.Flow.Way.ARRIVE && flow.sites().contains(site)) {
+                viewers *= 1 + flow.share();
+            }
+        }
+        return Math.min(MAX_VIEWERS_PER_SITE, viewers);
     }
 
     /** Indexes below {@link #viewerCount} are the first audience; use the next ones for those who come later. */

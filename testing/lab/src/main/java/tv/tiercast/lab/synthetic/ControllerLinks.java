@@ -28,7 +28,6 @@ final class ControllerLinks implements LinkHandler {
     private static final long SILENCE_MS = 3000;
     private static final long HEARTBEAT_MS = 200;
 
-    /** A standby's links need none of it. */
     interface Listener {
         default void onCatalog(NetworkConfig config) {}
 
@@ -53,6 +52,10 @@ final class ControllerLinks implements LinkHandler {
 
     void dial(Network network, Loop loop, List<Address> controllers) {
         controllers.forEach(address -> new Redialer(network, address, loop, SILENCE_MS, network.paced(this)));
+    }
+
+    int count() {
+        return links.size();
     }
 
     /** -1 until a controller has been heard. */

@@ -54,6 +54,16 @@ final class SyntheticLane implements ControllerLinks.Listener {
         }
     }
 
+    /** It greets the controllers for each site, and so is sent the sites' keys and settings. */
+    private final class Standby implements ControllerLinks.Listener {
+        final ControllerLinks links = new ControllerLinks(this);
+
+        @Override
+        public void onNewLink(int controller) {
+            inTurn.forEach(site -> links.toReplica(controller, site.standbysHello()));
+        }
+    }
+
     private final Platform platform;
     private final Loop loop;
     private final long originMs;
@@ -62,6 +72,7 @@ final class SyntheticLane implements ControllerLinks.Listener {
     private final Map<Integer, SyntheticSite> sites = new TreeMap<>();
     private final List<SyntheticSite> inTurn;
     private final ControllerLinks links = new ControllerLinks(this);
+    private final List<ControllerLinks> standing = new ArrayList<>();
     private Tally tally = new Tally();
     private long nextBeatNanos;
     private int beats;
@@ -82,7 +93,9 @@ final class SyntheticLane implements ControllerLinks.Listener {
     void start(List<Address> controllers, int standbys) {
         links.dial(platform.network(), loop, controllers);
         for (int i = 0; i < standbys; i++) {
-            new ControllerLinks(new ControllerLinks.Listener() {}).dial(platform.network(), loop, controllers);
+            Standby standby = new Standby();
+            standing.add(standby.links);
+            standby.links.dial(platform.network(), loop, controllers);
         }
         nextBeatNanos = nowNanos() + random.nextLong(BEAT_NANOS / inTurn.size());
         loop.execute(this::beat);
@@ -143,6 +156,17 @@ final class SyntheticLane implements ControllerLinks.Listener {
 
     ControllerLinks links() {
         return links;
+    }
+
+    /** A standby's hello leaves with its next heartbeat. */
+    void sayHello(SyntheticSite site) {
+        links.toReplicas(site.hello());
+        standing.forEach(standby -> standby.toReplicas(site.standbysHello()));
+    }
+
+    /** The open links, to all controllers together. */
+    int linkCount() {
+        return links.count() + standing.stream().mapToInt(ControllerLinks::count).sum();
     }
 
     @Nullable

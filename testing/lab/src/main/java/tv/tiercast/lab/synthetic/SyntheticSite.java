@@ -78,7 +78,7 @@ final class SyntheticSite implements SyntheticWorld {
     /** Called twice a second. */
     void beat() {
         if (++beats % BEATS_PER_HELLO == 0) {
-            lane.links().toReplicas(hello());
+            lane.sayHello(this);
         }
         if (isOpen()) {
             audience.survey(clockId, steward.tableVersion(), nowMs());
@@ -89,6 +89,10 @@ final class SyntheticSite implements SyntheticWorld {
 
     FromSite hello() {
         return withKept(header()).setHello(SiteHello.getDefaultInstance()).build();
+    }
+
+    FromSite standbysHello() {
+        return hello().toBuilder().clearClockId().build();
     }
 
     void onNewLeader() {
