@@ -227,6 +227,7 @@ Read these first. They shaped the product most.
 - [the-agents-tests-on-the-chain](the-agents-tests-on-the-chain.md): The agent's tests ran on both ways of planning until one was deleted.
 - [judging-the-checks](judging-the-checks.md): A second reader's verdict on each check that could not fail, or had been changed.
 - [the-labs-cost](the-labs-cost.md): What the lab's viewers cost, and when a run is no measurement.
+- [a-link-for-each-site](a-link-for-each-site.md): How the lab gives the controllers a real fleet's 6,000 links without a thread for each.
 
 ## Bugs
 

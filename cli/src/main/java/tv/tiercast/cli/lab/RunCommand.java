@@ -63,7 +63,8 @@ public final class RunCommand implements Callable<Integer> {
 
     @Option(
             names = "--shared-links",
-            description = "Let a lane's sites share links to the controllers. Otherwise each has its own, as in a real fleet.")
+            description =
+                    "Let a lane's sites share links to the controllers. Otherwise each has its own, as in a real fleet.")
     private boolean sharedLinks;
 
     @Mixin
@@ -109,7 +110,12 @@ public final class RunCommand implements Callable<Integer> {
         }
         int hosts = spread == null ? agents : spread.machines().siteHosts().size();
         Sizing sizing = Sizing.of(scenario, hosts, lanes, shards, controllerCores, spread != null);
-        return new RunPlan(file, scenario, sharedLinks ? sizing.withSharedLinks() : sizing, RunFolder.open(out, spread != null), spread);
+        return new RunPlan(
+                file,
+                scenario,
+                sharedLinks ? sizing.withSharedLinks() : sizing,
+                RunFolder.open(out, spread != null),
+                spread);
     }
 
     /** Prints the summary and the verdict, and returns whether the run passed. */

@@ -1,6 +1,5 @@
 package tv.tiercast.cli.lab;
 
-import picocli.CommandLine.Help.Visibility;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -89,7 +89,11 @@ public final class SyntheticCommand {
         @Option(names = "--share", paramLabel = "SITES", description = "The sites that this process plays.")
         private SiteSet share = SiteSet.ALL;
 
-        @Option(names = "--lanes", paramLabel = "N", showDefaultValue = Visibility.NEVER, description = "Owners' links to each controller. By default each site has its own.")
+        @Option(
+                names = "--lanes",
+                paramLabel = "N",
+                showDefaultValue = Visibility.NEVER,
+                description = "Owners' links to each controller. By default each site has its own.")
         private int lanes = Integer.MAX_VALUE;
 
         @Option(

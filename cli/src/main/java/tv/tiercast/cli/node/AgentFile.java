@@ -67,7 +67,8 @@ record AgentFile(
         Address forwarder = address(lane.require("forwarder"));
         boolean ownLinks = lane.bool("own_links", false);
         return lane.require("listen")
-                .parse(listen -> new LaneSettings(sites, Address.parse(listen), advertise, forwarder, routes, ownLinks));
+                .parse(listen ->
+                        new LaneSettings(sites, Address.parse(listen), advertise, forwarder, routes, ownLinks));
     }
 
     private static Address address(YamlValue value) {

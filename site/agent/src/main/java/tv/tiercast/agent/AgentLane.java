@@ -1,10 +1,9 @@
 package tv.tiercast.agent;
 
-import com.google.common.collect.Iterables;
-import tv.tiercast.runtime.SiteSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Collections2;
+import com.google.common.collect.Iterables;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +39,7 @@ import tv.tiercast.runtime.Allowance;
 import tv.tiercast.runtime.Loop;
 import tv.tiercast.runtime.Platform;
 import tv.tiercast.runtime.SiteLogLines;
+import tv.tiercast.runtime.SiteSet;
 
 /** One loop, with its sites, its UDP port and its links. It passes events to the sites and batches what they send. */
 final class AgentLane implements Entrance, ForwarderLink.Listener {

@@ -1,9 +1,9 @@
 package tv.tiercast.agent;
 
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.BadInputException;
@@ -19,7 +19,12 @@ import tv.tiercast.runtime.SiteSet;
  *     for the lab, and off otherwise, since shared links cost far less. See journal/a-link-for-each-site.md
  */
 public record LaneSettings(
-        SiteSet sites, Address listen, @Nullable Address advertise, Address forwarder, Map<Address, Address> routes, boolean ownLinks) {
+        SiteSet sites,
+        Address listen,
+        @Nullable Address advertise,
+        Address forwarder,
+        Map<Address, Address> routes,
+        boolean ownLinks) {
     private static final Set<String> EVERY_INTERFACE = Set.of("0.0.0.0", "::");
 
     public LaneSettings {
@@ -35,7 +40,11 @@ public record LaneSettings(
 
     /** The sites, split into those that share links to the controllers. */
     List<SiteSet> linkGroups() {
-        return ownLinks ? sites.stream().mapToObj(site -> SiteSet.of(IntStream.of(site))).toList() : List.of(sites);
+        return ownLinks
+                ? sites.stream()
+                        .mapToObj(site -> SiteSet.of(IntStream.of(site)))
+                        .toList()
+                : List.of(sites);
     }
 
     public Address route(Address known) {

@@ -1,12 +1,12 @@
 package tv.tiercast.api.client;
 
-import java.nio.charset.StandardCharsets;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.Semaphore;
@@ -130,7 +130,8 @@ final class Connection {
     }
 
     private HttpsURLConnection open(String method, String target, int timeoutMs) throws IOException {
-        HttpsURLConnection http = (HttpsURLConnection) URI.create(url + target).toURL().openConnection(Proxy.NO_PROXY);
+        HttpsURLConnection http =
+                (HttpsURLConnection) URI.create(url + target).toURL().openConnection(Proxy.NO_PROXY);
         http.setSSLSocketFactory(sockets);
         http.setConnectTimeout(CONNECT_TIMEOUT_MS);
         http.setReadTimeout(timeoutMs);

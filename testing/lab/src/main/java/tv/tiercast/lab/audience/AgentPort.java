@@ -50,7 +50,8 @@ final class AgentPort {
         this.agents = new KnownAgents(agent, route.standby() == null ? List.of() : List.of(resolve(route.standby())));
         this.reports = lane.population.scenario().reports();
         this.messagesLost = lane.population.scenario().messagesLost();
-        double viewers = route.sites().stream().mapToDouble(lane.population::mostViewers).sum();
+        double viewers =
+                route.sites().stream().mapToDouble(lane.population::mostViewers).sum();
         while (sockets.size() <= viewers / VIEWERS_PER_SOCKET) {
             int index = sockets.size();
             sockets.add(network.bind(

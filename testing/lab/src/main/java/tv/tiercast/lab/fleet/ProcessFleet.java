@@ -159,7 +159,9 @@ public final class ProcessFleet {
                 layout.controllers().stream()
                         .map(member -> member.siteAddress().toString())
                         .toList());
-        file.put("lanes", agent.lanes().stream().map(lane -> describe(host, node, lane)).toList());
+        file.put(
+                "lanes",
+                agent.lanes().stream().map(lane -> describe(host, node, lane)).toList());
         try {
             Path config = Files.writeString(folder.resolve(node + ".yaml"), new Yaml().dump(file));
             launch(node, List.of("agent", "--config=" + config));

@@ -17,7 +17,15 @@ import tv.tiercast.runtime.BadInputException;
  * @param ownLinks whether each site has its own links to the controllers, or shares those of its lane
  */
 public record Sizing(
-        int hosts, int lanes, int shards, int controllers, int controllerCores, boolean spread, long viewers, int sites, boolean ownLinks) {
+        int hosts,
+        int lanes,
+        int shards,
+        int controllers,
+        int controllerCores,
+        boolean spread,
+        long viewers,
+        int sites,
+        boolean ownLinks) {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int SMALL_MACHINE_CORES = 4;
     private static final long CROWDED_VIEWERS_PER_CORE = 10_000;
@@ -40,7 +48,16 @@ public record Sizing(
         int laneCount =
                 lanes > 0 ? lanes : Math.max(leastLanes, (int) Math.round(viewers / VIEWERS_PER_LANE / hostCount));
         int shardCount = shards > 0 ? shards : 4 * Math.max(3, scenario.controllers());
-        return new Sizing(hostCount, laneCount, shardCount, scenario.controllers(), controllerCores, spread, viewers, scenario.sites().count(), true);
+        return new Sizing(
+                hostCount,
+                laneCount,
+                shardCount,
+                scenario.controllers(),
+                controllerCores,
+                spread,
+                viewers,
+                scenario.sites().count(),
+                true);
     }
 
     public Sizing withSharedLinks() {
@@ -110,7 +127,8 @@ public record Sizing(
 
     /** Each link keeps the catalog that it brought, which lists every site. */
     private long linksMb() {
-        return ownLinks ? (long) sites / hosts * controllers * (LINK_BYTES + LINK_BYTES_PER_SITE * sites) >> 20 : 0;
+        long links = ownLinks ? (long) sites / hosts * controllers : 0;
+        return links * (LINK_BYTES + LINK_BYTES_PER_SITE * sites) / (1 << 20);
     }
 
     String[] viewersOptions(boolean sharesMachine) {

@@ -1,6 +1,5 @@
 package tv.tiercast.lab.population;
 
-import tv.tiercast.lab.scenario.Event;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +15,7 @@ import tv.tiercast.lab.link.ViewerLink;
 import tv.tiercast.lab.optimum.Demand;
 import tv.tiercast.lab.optimum.Optimum;
 import tv.tiercast.lab.scenario.Action;
+import tv.tiercast.lab.scenario.Event;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.protocol.config.ChannelConfig;
 import tv.tiercast.protocol.config.NetworkConfig;
@@ -111,7 +111,9 @@ public final class Population {
     public double mostViewers(int site) {
         double viewers = viewerCount(site);
         for (Event event : scenario.events()) {
-            if (event.action() instanceof Action.Flow flow && flow.way() == Action.Flow.Way.ARRIVE && flow.sites().contains(site)) {
+            if (event.action() instanceof Action.Flow flow
+                    && flow.way() == Action.Flow.Way.ARRIVE
+                    && flow.sites().contains(site)) {
                 viewers *= 1 + flow.share();
             }
         }

@@ -26,7 +26,10 @@ final class LinkCensus {
     /** Counts again, and returns whether every controller has all its links. */
     boolean countAll() {
         links.clearOpen()
-                .addAllOpen(IntStream.range(0, controllers).parallel().mapToObj(this::count).toList());
+                .addAllOpen(IntStream.range(0, controllers)
+                        .parallel()
+                        .mapToObj(this::count)
+                        .toList());
         return links.getOpenList().stream().allMatch(open -> open >= links.getExpected());
     }
 

@@ -35,10 +35,13 @@ final class ClusterFigures {
     }
 
     static void putLinks(ObjectNode json, List<RunEvent> events) {
-        events.stream().filter(RunEvent::hasAgentLinks).map(RunEvent::getAgentLinks).forEach(links -> {
-            ObjectNode node = json.putObject("controller_links").put("expected", links.getExpected());
-            links.getOpenList().forEach(node.putArray("open")::add);
-        });
+        events.stream()
+                .filter(RunEvent::hasAgentLinks)
+                .map(RunEvent::getAgentLinks)
+                .forEach(links -> {
+                    ObjectNode node = json.putObject("controller_links").put("expected", links.getExpected());
+                    links.getOpenList().forEach(node.putArray("open")::add);
+                });
     }
 
     static void putRestarts(ObjectNode json, List<RunEvent> events, long startUs) {

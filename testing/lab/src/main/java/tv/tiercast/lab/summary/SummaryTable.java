@@ -1,10 +1,10 @@
 package tv.tiercast.lab.summary;
 
-import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** A summary for people to read. */
 final class SummaryTable {

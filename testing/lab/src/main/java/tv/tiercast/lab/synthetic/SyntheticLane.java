@@ -166,7 +166,8 @@ final class SyntheticLane implements ControllerLinks.Listener {
 
     /** The open links, to all controllers together. */
     int linkCount() {
-        return links.count() + standing.stream().mapToInt(ControllerLinks::count).sum();
+        return links.count()
+                + standing.stream().mapToInt(ControllerLinks::count).sum();
     }
 
     @Nullable

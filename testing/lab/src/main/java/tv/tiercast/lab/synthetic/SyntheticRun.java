@@ -111,7 +111,11 @@ public final class SyntheticRun {
 
     private void measure() {
         Tally unused = tally();
-        figures.put("links", askAll((lane, sites) -> lane.linkCount()).stream().mapToInt(Integer::intValue).sum());
+        figures.put(
+                "links",
+                askAll((lane, sites) -> lane.linkCount()).stream()
+                        .mapToInt(Integer::intValue)
+                        .sum());
         script.forEach(Runnable::run);
         after(scenario.durationS() + DRAIN_S, () -> {
             Tally total = tally();

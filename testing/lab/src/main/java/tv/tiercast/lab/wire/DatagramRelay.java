@@ -33,7 +33,8 @@ final class DatagramRelay extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         DatagramPacket packet = (DatagramPacket) message;
-        ChannelFuture port = portsByCaller.computeIfAbsent(packet.sender(), caller -> bindFor(caller, context.channel()));
+        ChannelFuture port =
+                portsByCaller.computeIfAbsent(packet.sender(), caller -> bindFor(caller, context.channel()));
         port.addListener(bound -> pass(packet, outward.get(), port.channel(), target));
     }
 
@@ -56,6 +57,7 @@ final class DatagramRelay extends ChannelInboundHandlerAdapter {
             return;
         }
         DatagramPacket onward = new DatagramPacket(packet.content(), to);
-        through.eventLoop().schedule(() -> through.writeAndFlush(onward), passage.drawDelayNanos(), TimeUnit.NANOSECONDS);
+        through.eventLoop()
+                .schedule(() -> through.writeAndFlush(onward), passage.drawDelayNanos(), TimeUnit.NANOSECONDS);
     }
 }
