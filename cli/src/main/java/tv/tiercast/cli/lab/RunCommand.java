@@ -75,7 +75,11 @@ public final class RunCommand implements Callable<Integer> {
         try (Run run = new Run(plan, new Narrator(spec.commandLine().getErr()))) {
             boolean passed = true;
             if (plan.isRunner()) {
-                passed = print(run.play(() -> {}, false), json, spec);
+                RunOutcome outcome = run.play(() -> {}, false);
+                if (!json) {
+                    spec.commandLine().getOut().print("\n" + outcome.times().toText());
+                }
+                passed = print(outcome, json, spec);
             } else {
                 run.serve();
             }

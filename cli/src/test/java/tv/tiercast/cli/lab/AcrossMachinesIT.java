@@ -33,7 +33,7 @@ class AcrossMachinesIT {
                 """);
         try (Ports ports = Ports.claim();
                 Distribution tiercast = new Distribution(home)) {
-            int port = ports.take().port() + 1;
+            int port = ports.take().port() + 3; // the three below it serve the probes
             tiercast.run(
                     "keys",
                     "create",
@@ -51,6 +51,12 @@ class AcrossMachinesIT {
             assertThat(summary.at("/busiest_cores/controller").asDouble()).isPositive();
             assertThat(summary.at("/tune_agent_lost_ms/n").asInt()).isPositive();
             assertThat(summary.get("violations")).allMatch(count -> count.asLong() == 0);
+            JsonNode times = summary.get("where_the_time_goes");
+            assertThat(times.at("/requests/0/limit_ms/n").asInt()).isPositive();
+            assertThat(times.at("/requests/0/until_delivered_ms/n")).isEqualTo(summary.at("/tune_ms/n"));
+            assertThat(times.at("/phases/1/last_because").has(SITES)).isTrue();
+            assertThat(times.get("machines").findValuesAsText("kind")).contains("controller", "site");
+            assertThat(times.at("/machines/0/threads").isEmpty()).isFalse();
         }
     }
 

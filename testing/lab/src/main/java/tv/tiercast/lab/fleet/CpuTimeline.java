@@ -43,7 +43,9 @@ public final class CpuTimeline {
                 .setAgentCores(one.getAgentCores() + other.getAgentCores())
                 .setForwarderCores(one.getForwarderCores() + other.getForwarderCores())
                 .setAudienceCores(one.getAudienceCores() + other.getAudienceCores())
-                .setRunnerCores(one.getRunnerCores() + other.getRunnerCores());
+                .setRunnerCores(one.getRunnerCores() + other.getRunnerCores())
+                .addAllMachines(one.getMachinesList())
+                .addAllMachines(other.getMachinesList());
         for (int second = 0; second < Math.min(one.getSecondsCount(), other.getSecondsCount()); second++) {
             sum.addSeconds(sum(one.getSeconds(second), other.getSeconds(second)));
         }

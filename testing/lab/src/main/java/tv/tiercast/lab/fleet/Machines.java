@@ -44,6 +44,11 @@ public record Machines(String self, String runner, List<String> controllers, Lis
         return new Address(runner, firstPort - 1);
     }
 
+    /** Where a controller's machine stores the records that measure the limit, by UDP. */
+    public Address storeAddress(int controller) {
+        return new Address(controllers.get(controller), firstPort - 1 - controller);
+    }
+
     /** Every machine but the runner. */
     public List<String> others() {
         return Stream.concat(controllers.stream(), siteHosts.stream())

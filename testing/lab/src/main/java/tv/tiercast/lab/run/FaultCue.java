@@ -32,6 +32,7 @@ final class FaultCue implements LinkHandler {
     private long labAheadUs;
     private boolean started;
     private int played;
+    private boolean usageSent;
     private volatile long startsUs = Long.MAX_VALUE;
     private volatile byte[] usage = {};
 
@@ -47,8 +48,9 @@ final class FaultCue implements LinkHandler {
         Redialer dialer = new Redialer(platform.network(), machines.timekeeperAddress(), loop, SILENCE_MS, cue);
         loop.every(ASK_MS, TimeUnit.MILLISECONDS, () -> {
             Link link = dialer.link();
-            byte[] usage = cue.usage;
             if (link != null) {
+                byte[] usage = cue.usageSent ? new byte[0] : cue.usage;
+                cue.usageSent |= usage.length > 0;
                 link.send(ByteBuffer.allocate(Timekeeper.QUESTION_BYTES + usage.length)
                         .putLong(cue.runId)
                         .putInt(machine)
@@ -72,7 +74,9 @@ final class FaultCue implements LinkHandler {
     }
 
     @Override
-    public void onOpen(Link link) {}
+    public void onOpen(Link link) {
+        usageSent = false;
+    }
 
     @Override
     public void onFrame(Link link, byte[] frame) {

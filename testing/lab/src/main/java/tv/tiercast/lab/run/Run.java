@@ -97,11 +97,13 @@ public final class Run implements AutoCloseable {
         usage = meter;
         narrator.say("Running %s", bed.children.all().stream().map(Child::name).toList());
         BooleanSupplier over = () -> !viewers.isEmpty() && viewers.stream().noneMatch(Child::isUp);
+        await("the runner", Integer.MAX_VALUE, () -> over.getAsBoolean() || cues.startUs() != Long.MAX_VALUE);
+        bed.probe.alignTo(over.getAsBoolean() ? nowUs() : cues.startUs());
         await("the start", Integer.MAX_VALUE, () -> over.getAsBoolean() || nowUs() >= cues.startUs());
         meter.countFromNow();
         await("the end", Integer.MAX_VALUE, () -> over.getAsBoolean() || nowUs() - cues.startUs() >= durationUs());
         meter.finish();
-        cues.report(meter.usage());
+        cues.report(bed.withMachine(meter.usage()));
         await("the run", Integer.MAX_VALUE, over);
     }
 
@@ -152,7 +154,7 @@ public final class Run implements AutoCloseable {
             bed.children.close();
         }
         narrator.say("Checking the promises");
-        return RunOutcome.of(plan.folder().path(), video);
+        return RunOutcome.of(plan.folder().path(), scenario, video);
     }
 
     private void seatAudience() {
@@ -168,6 +170,7 @@ public final class Run implements AutoCloseable {
 
     private void conduct(Conductor conductor, AudienceCoordinator coordinator, RunLog log) {
         long startUs = nowUs() + Math.max(LEAD_US, cues.waitUs());
+        bed.probe.alignTo(startUs);
         narrator.say("Playing %s for %.0f s", scenario.name(), scenario.durationS());
         CompletableFuture<Conductor.Ending> played = onLoop(() -> {
             cues.start(startUs, conductor);
@@ -183,11 +186,12 @@ public final class Run implements AutoCloseable {
         awaitTime(startUs + durationUs());
         meter.finish();
         usage = null;
+        Usage own = bed.withMachine(meter.usage());
         // A machine that someone has switched off, or started again, never reports.
         long lastCallUs = nowUs() + USAGE_WITHIN_US;
         await("the machines' usage", START_LIMIT_S, () -> cues.hasAllUsage() || nowUs() > lastCallUs);
         boolean partial = !cues.hasAllUsage();
-        Usage used = CpuTimeline.sum(meter.usage(), cues.usage()).toBuilder()
+        Usage used = CpuTimeline.sum(own, cues.usage()).toBuilder()
                 .setPartial(partial)
                 .build();
         loop.execute(() -> log.write(RunEvent.newBuilder().setUsage(used)));

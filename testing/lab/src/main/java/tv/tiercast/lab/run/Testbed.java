@@ -5,23 +5,29 @@ import com.google.common.collect.Lists;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tv.tiercast.api.client.ClientProfile;
 import tv.tiercast.api.setup.ClusterKeys;
+import tv.tiercast.checker.history.Usage;
 import tv.tiercast.lab.audience.SiteRoute;
 import tv.tiercast.lab.conduct.ActiveAgents;
 import tv.tiercast.lab.conduct.Node;
 import tv.tiercast.lab.fleet.Child;
 import tv.tiercast.lab.fleet.Children;
 import tv.tiercast.lab.fleet.Layout;
+import tv.tiercast.lab.fleet.Machines;
 import tv.tiercast.lab.fleet.Ports;
 import tv.tiercast.lab.fleet.ProcessFleet;
 import tv.tiercast.lab.fleet.ProcessStage;
+import tv.tiercast.lab.probe.MachineProbe;
 import tv.tiercast.lab.scenario.Scenario;
 import tv.tiercast.lab.video.VideoNetwork;
 import tv.tiercast.lab.wire.Wiring;
@@ -38,11 +44,16 @@ import tv.tiercast.runtime.real.RealPlatform;
 final class Testbed implements AutoCloseable {
     /** Longer than any machine is late with a fault. */
     private static final long SPREAD_LAG_MS = 500;
+    /** Sixty machines so add 300 syncs a second to each controller's disk. */
+    private static final long PROBE_EVERY_MS = 200;
+
+    private static final long PROBE_ALONE_EVERY_MS = 25;
 
     final Children children;
     final RealPlatform platform;
     final ProcessStage stage;
     final Address runnerAddress;
+    final MachineProbe probe;
 
     private final RunPlan plan;
     private final Ports ports = Ports.claim();
@@ -77,6 +88,41 @@ final class Testbed implements AutoCloseable {
         ActiveAgents agents =
                 new ActiveAgents(platform, scenario, layout::forwarderOf, spread == null ? 0 : SPREAD_LAG_MS);
         stage = new ProcessStage(layout, fleet, children, wiring, agents, restarts);
+        probe = new MachineProbe(platform, folder.resolve("data/probe"), this::pidByName);
+        measureTheLimit(scenario, spread == null ? null : spread.machines());
+    }
+
+    private void measureTheLimit(Scenario scenario, @Nullable Machines machines) {
+        List<Address> stores = new ArrayList<>();
+        for (int id = 0; id < scenario.controllers(); id++) {
+            stores.add(machines == null ? ports.take() : machines.storeAddress(id));
+            if (here.test(Node.controller(id))) {
+                probe.storeAt(stores.get(id));
+            }
+        }
+        if (layout.hosts().stream().anyMatch(host -> here.test(Node.forwarder(host.index())))) {
+            probe.timeRecords(
+                    machines == null ? Address.loopback(0) : new Address(machines.self(), 0),
+                    stores,
+                    machines == null ? PROBE_ALONE_EVERY_MS : PROBE_EVERY_MS,
+                    Math.round(scenario.roundTripMs() * 1000));
+        }
+    }
+
+    private Map<String, Long> pidByName() {
+        Map<String, Long> pids =
+                new HashMap<>(Map.of("run", ProcessHandle.current().pid()));
+        children.all().forEach(child -> pids.put(child.name(), child.pid()));
+        return pids;
+    }
+
+    /** Adds what this machine as a whole has done, and stops measuring that. */
+    Usage withMachine(Usage used) {
+        RunPlan.Spread spread = plan.spread();
+        return used.toBuilder()
+                .addMachines(probe.finish(
+                        spread == null ? "this machine" : spread.machines().self()))
+                .build();
     }
 
     void startNodes(NetworkConfig network) {

@@ -5,21 +5,26 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Tally;
+import tv.tiercast.lab.table.wire.PartTimes;
 
 /** Replays one part of a history. Parts share nothing that changes, so they run in parallel. */
 final class PartReplay {
+    private final String part;
     private final SummaryFacts run;
+    private final PartTimer timer;
     private final Figures figures = new Figures();
     private final Int2ObjectMap<SiteMeters> sites = new Int2ObjectLinkedOpenHashMap<>();
     private Tally tally = Tally.getDefaultInstance();
     private long lastUs = Long.MIN_VALUE;
 
-    private PartReplay(SummaryFacts run) {
+    private PartReplay(String part, SummaryFacts run) {
+        this.part = part;
         this.run = run;
+        this.timer = new PartTimer(run.window().getStartUs());
     }
 
     static PartReplay of(History history, String part, SummaryFacts run) {
-        PartReplay replay = new PartReplay(run);
+        PartReplay replay = new PartReplay(part, run);
         history.readPart(part, replay::accept);
         long endUs = Math.max(replay.lastUs, run.window().getEndUs());
         replay.sites.values().forEach(site -> site.finish(endUs));
@@ -30,6 +35,10 @@ final class PartReplay {
     void addTo(Figures total) {
         total.addReplayed(figures);
         total.add(tally);
+    }
+
+    PartTimes times() {
+        return timer.finish(part, figures, tally);
     }
 
     private void accept(SiteEvent event) {
@@ -43,7 +52,7 @@ final class PartReplay {
         }
         SiteMeters site = sites.get(event.getSite());
         if (site == null) {
-            site = new SiteMeters(event.getSite(), run, figures);
+            site = new SiteMeters(event.getSite(), run, figures, timer);
             sites.put(event.getSite(), site);
         }
         site.accept(event);

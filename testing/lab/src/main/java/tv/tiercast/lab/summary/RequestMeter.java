@@ -3,6 +3,7 @@ package tv.tiercast.lab.summary;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import tv.tiercast.checker.history.RequestSent;
 import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.protocol.forwarder.Holding;
 import tv.tiercast.protocol.ledger.Reason;
 import tv.tiercast.protocol.viewer.Answer;
 
@@ -11,9 +12,22 @@ final class RequestMeter {
     private final int site;
     private final SummaryFacts run;
     private final Figures figures;
-    private final Long2ObjectOpenHashMap<RequestSent> open = new Long2ObjectOpenHashMap<>();
+    private final PartTimer timer;
+    private final Long2ObjectOpenHashMap<Open> open = new Long2ObjectOpenHashMap<>();
 
-    RequestMeter(int site, SummaryFacts run, Figures figures) {
+    private static final class Open {
+        final RequestSent request;
+        final long sentUs;
+        long deliveredUs = Long.MAX_VALUE;
+
+        Open(RequestSent request, long sentUs) {
+            this.request = request;
+            this.sentUs = sentUs;
+        }
+    }
+
+    RequestMeter(int site, SummaryFacts run, Figures figures, PartTimer timer) {
+        this.timer = timer;
         this.site = site;
         this.run = run;
         this.figures = figures;
@@ -24,19 +38,32 @@ final class RequestMeter {
             return;
         }
         if (request.getId() == 0) {
-            unsettled(request, nowUs);
-        } else {
-            open.put(viewer, request);
+            unsettled(new Open(request, nowUs), nowUs);
+            return;
+        }
+        Open former = open.get(viewer);
+        boolean again = former != null && former.request.getDueUs() == request.getDueUs();
+        open.put(viewer, new Open(request, former != null && again ? former.sentUs : nowUs));
+        timer.onRequestDue(request.getDueUs());
+    }
+
+    void onHolding(long viewer, Holding after, long nowUs) {
+        Open waiting = open.get(viewer);
+        if (waiting != null && waiting.request.getChannel() == after.getChannel()) {
+            waiting.deliveredUs = Math.min(waiting.deliveredUs, nowUs);
         }
     }
 
     void onAnswer(long viewer, Answer answer, long nowUs) {
-        RequestSent request = open.get(viewer);
+        Open waiting = open.get(viewer);
+        if (waiting == null) {
+            return;
+        }
+        RequestSent request = waiting.request;
         boolean admitted = answer.getOutcome() == Answer.Outcome.ADMITTED;
         // After AGENT_CHANGED the client asks again, and the same wait goes on.
         boolean refused = answer.getOutcome() == Answer.Outcome.REFUSED && answer.getReason() != Reason.AGENT_CHANGED;
-        if (request == null
-                || request.getId() != answer.getId()
+        if (request.getId() != answer.getId()
                 || request.getMadeUnder() != answer.getMadeUnder()
                 || !(admitted || refused)) {
             return;
@@ -48,7 +75,7 @@ final class RequestMeter {
         figures.askedByRank[Priorities.rank(request.getPriority())]++;
         if (admitted) {
             figures.admitted++;
-            recordTune(request, nowUs);
+            recordTune(waiting, nowUs);
         } else {
             figures.refused.add(new Figures.Refused(answer.getReason(), Priorities.rank(request.getPriority())));
             figures.refusal.record(nowUs - request.getDueUs());
@@ -56,16 +83,18 @@ final class RequestMeter {
     }
 
     void finish(long endUs) {
-        open.values().forEach(request -> unsettled(request, endUs));
+        open.values().forEach(waiting -> unsettled(waiting, endUs));
     }
 
-    private void unsettled(RequestSent request, long endUs) {
-        figures.askedByRank[Priorities.rank(request.getPriority())]++;
+    private void unsettled(Open waiting, long endUs) {
+        figures.askedByRank[Priorities.rank(waiting.request.getPriority())]++;
         figures.pending++;
-        recordTune(request, endUs);
+        recordTune(waiting, endUs);
     }
 
-    private void recordTune(RequestSent request, long endUs) {
+    private void recordTune(Open waiting, long endUs) {
+        RequestSent request = waiting.request;
+        timer.onTune(request.getDueUs(), waiting.sentUs, waiting.deliveredUs, endUs);
         long waitedUs = endUs - request.getDueUs();
         figures.tune.record(waitedUs);
         boolean metFault = run.outages().touched(site, request.getDueUs(), endUs);

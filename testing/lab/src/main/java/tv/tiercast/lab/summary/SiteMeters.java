@@ -21,11 +21,11 @@ final class SiteMeters {
     private long epoch;
     private long sinceUs = Long.MIN_VALUE;
 
-    SiteMeters(int site, SummaryFacts run, Figures figures) {
+    SiteMeters(int site, SummaryFacts run, Figures figures, PartTimer timer) {
         this.site = site;
         this.run = run;
         this.figures = figures;
-        this.requests = new RequestMeter(site, run, figures);
+        this.requests = new RequestMeter(site, run, figures, timer);
         this.fit = new FitMeter(site, run, figures, table);
         this.recovery = new RecoveryMeter(run, figures);
         figures.sites++;
@@ -111,6 +111,7 @@ final class SiteMeters {
 
     private void onHolding(long viewer, Holding before, Holding after, long nowUs) {
         recovery.onHolding(viewer, before, after);
+        requests.onHolding(viewer, after, nowUs);
         if (after.getChannel() == 0) {
             fit.onLeft(viewer, nowUs);
         }

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import tv.tiercast.checker.history.History;
 import tv.tiercast.checker.history.RunEvent;
 import tv.tiercast.core.ledger.Priorities;
+import tv.tiercast.lab.table.wire.PartTimes;
 import tv.tiercast.protocol.ledger.Reason;
 
 /** A run's figures, worked out from its history alone. docs/summary.md defines each key. */
@@ -20,13 +21,15 @@ public final class Summary {
     private final ObjectNode json = JsonNodeFactory.instance.objectNode();
     private final SummaryFacts run;
     private final Figures figures = new Figures();
+    private final List<PartTimes> partTimes;
 
     private Summary(History history, Map<String, Long> violations) {
         run = SummaryFacts.of(history);
-        history.parts().parallelStream()
+        List<PartReplay> parts = history.parts().parallelStream()
                 .map(part -> PartReplay.of(history, part, run))
-                .toList()
-                .forEach(part -> part.addTo(figures));
+                .toList();
+        parts.forEach(part -> part.addTo(figures));
+        partTimes = parts.parallelStream().map(PartReplay::times).toList();
         json.put("name", history.header().getName());
         json.put("seed", history.header().getSeed());
         json.put("duration_s", round(run.durationS(), 3));
@@ -51,6 +54,11 @@ public final class Summary {
 
     public ObjectNode toJson() {
         return json.deepCopy();
+    }
+
+    /** The waits of each part, apart. */
+    public List<PartTimes> partTimes() {
+        return partTimes;
     }
 
     public String toTable() {

@@ -8,7 +8,20 @@ import tv.tiercast.runtime.BadInputException;
 
 /** A distribution of durations, to three significant digits, rounded up. */
 public final class Waits {
-    private final Histogram micros = new Histogram(3);
+    private final Histogram micros;
+
+    public Waits() {
+        this(3);
+    }
+
+    private Waits(int digits) {
+        micros = new Histogram(digits);
+    }
+
+    /** To two digits, in an eighth of the memory. */
+    public static Waits coarse() {
+        return new Waits(2);
+    }
 
     public void record(long durationUs) {
         record(durationUs, 1);

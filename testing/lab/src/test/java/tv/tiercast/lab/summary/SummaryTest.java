@@ -28,6 +28,7 @@ import tv.tiercast.checker.history.SiteEvent;
 import tv.tiercast.checker.history.Tally;
 import tv.tiercast.checker.history.Uplink;
 import tv.tiercast.checker.history.Usage;
+import tv.tiercast.lab.table.wire.PartTimes;
 import tv.tiercast.protocol.forwarder.Delivery;
 import tv.tiercast.protocol.ledger.Priority;
 import tv.tiercast.protocol.ledger.Reason;
@@ -35,6 +36,31 @@ import tv.tiercast.protocol.viewer.Assignment;
 
 class SummaryTest {
     private final MadeHistory history = new MadeHistory();
+
+    @Test
+    void aRequestsWaitIsSplitAtItsSendingAndItsDelivery() {
+        PartTimes.Requests second = history.request(4_003, 1, 2, 4_000)
+                .deliver(4_023, holding(1, 2, 400, REQUESTED))
+                .answer(4_030, 1, 2, ADMITTED, REQUESTED)
+                .summary()
+                .partTimes()
+                .get(0)
+                .getRequests(0);
+
+        assertThat(second.getSecond()).isEqualTo(4);
+        assertThat(second.getLastAnswerUs()).isEqualTo(4_030_000);
+        assertThat(List.of(
+                        second.getUntilSent(),
+                        second.getUntilDelivered(),
+                        second.getUntilAnswered(),
+                        second.getWhole()))
+                .map(encoded -> {
+                    Waits waits = new Waits();
+                    waits.add(encoded);
+                    return Math.round(waits.percentileMs(50));
+                })
+                .containsExactly(3L, 20L, 7L, 30L);
+    }
 
     @Test
     void aViewerHasFittedOnceItBothHoldsAndHasHeard() {
