@@ -21,7 +21,7 @@ final class BareStore implements Network.DatagramHandler {
     /** About the size of a channel change's record. */
     static final int RECORD_BYTES = 120;
 
-    private record Waiting(InetSocketAddress sender, byte[] bytes) {}
+    private record Waiting(InetSocketAddress sender, ByteBuffer bytes) {}
 
     private final Loop loop;
     private final DiskFile file;
@@ -53,12 +53,12 @@ final class BareStore implements Network.DatagramHandler {
         if (waiting.isEmpty()) {
             loop.execute(this::store);
         }
-        waiting.add(new Waiting(from, Arrays.copyOf(data, length)));
+        waiting.add(new Waiting(from, ByteBuffer.wrap(Arrays.copyOf(data, length))));
     }
 
     private void store() {
-        save(file, waiting.get(0).bytes);
-        waiting.forEach(record -> port.send(record.sender, record.bytes, RECORD_BYTES));
+        save(file, waiting.get(0).bytes.array());
+        waiting.forEach(record -> port.send(record.sender, record.bytes.array(), RECORD_BYTES));
         waiting.clear();
     }
 }
