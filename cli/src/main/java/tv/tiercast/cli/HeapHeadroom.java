@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.stream.StreamSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +31,7 @@ public final class HeapHeadroom {
 
     private static final long LOOK_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private volatile long expectedBytes;
+    private volatile LongSupplier expectedBytes = () -> 0;
     private long suppliedBytes;
 
     /** Keeps ahead of the heap from now on, on a thread of its own. */
@@ -42,15 +43,16 @@ public final class HeapHeadroom {
         return headroom;
     }
 
-    /** The heap will soon be this large. No more than half its limit is supplied on that account. */
-    public void expect(long bytes) {
+    /** The heap may soon be this large, which is asked again and again. No more than half its limit is supplied on that account. */
+    public void expect(LongSupplier bytes) {
         expectedBytes = bytes;
     }
 
     /** Has the file supplied as far as is due for a heap of this size, and returns how far that is. */
     long supply(FileChannel heap, long heapBytes) throws IOException {
         long limit = heap.size();
-        long wanted = Math.max(Math.min(expectedBytes, limit / 2), heapBytes + Math.max(LEAST_BYTES, heapBytes / 4));
+        long wanted = Math.max(
+                Math.min(expectedBytes.getAsLong(), limit / 2), heapBytes + Math.max(LEAST_BYTES, heapBytes / 4));
         suppliedBytes = Math.max(suppliedBytes, heapBytes);
         while (suppliedBytes < Math.min(limit, wanted)) {
             int bytes = (int) Math.min(MAP_BYTES, Math.min(limit, wanted) - suppliedBytes);

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -31,7 +32,10 @@ class HeapHeadroomTest {
         HeapHeadroom headroom = new HeapHeadroom();
         try (FileChannel heap = FileChannel.open(file)) {
             assertThat(headroom.supply(heap, 8 * MIB)).isEqualTo(72 * MIB);
-            headroom.expect(1_000 * MIB);
+            AtomicLong expected = new AtomicLong(76 * MIB);
+            headroom.expect(expected::get);
+            assertThat(headroom.supply(heap, 8 * MIB)).isEqualTo(76 * MIB);
+            expected.set(1_000 * MIB);
             assertThat(headroom.supply(heap, 8 * MIB)).isEqualTo(80 * MIB);
             assertThat(headroom.supply(heap, 128 * MIB)).isEqualTo(160 * MIB);
         }

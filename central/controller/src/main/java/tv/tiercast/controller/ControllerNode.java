@@ -89,6 +89,11 @@ public final class ControllerNode {
         return router.lostSettings().revokedTokens();
     }
 
+    /** How many watch at the sites of all the shards that it holds. Any thread may ask. */
+    public long viewers() {
+        return router.viewers();
+    }
+
     /** For membership and replication status. */
     public Cluster cluster() {
         return cluster;

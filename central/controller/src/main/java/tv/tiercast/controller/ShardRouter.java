@@ -80,6 +80,12 @@ final class ShardRouter implements ClusterHandler, ShardStateMachine.Watcher {
         return known == null ? null : known.directory();
     }
 
+    long viewers() {
+        return shards.values().stream()
+                .mapToLong(shard -> shard.gauges().viewers())
+                .sum();
+    }
+
     LostSettings lostSettings() {
         return lostSettings;
     }

@@ -44,6 +44,9 @@ public final class ControllerCommand implements Runnable {
     /** With room for garbage, at some 700 viewers a site. */
     private static final long HEAP_BYTES_PER_SITE = 700_000;
 
+    /** What a burst in a shortage makes the heap grow to. Taking that memory only then would stall the disk and the shards. */
+    private static final long HEAP_BYTES_PER_VIEWER = 5_000;
+
     private static final String SOFT_HEAP_LIMIT = "SoftMaxHeapSize";
 
     @Spec
@@ -136,8 +139,8 @@ public final class ControllerCommand implements Runnable {
             HeapHeadroom headroom) {
         try {
             Address listed = node.listing().join().apiAddress();
-            headroom.expect(
-                    HEAP_BYTES_PER_SITE * node.operator().settings().getConfig().getSitesCount());
+            long sites = node.operator().settings().getConfig().getSitesCount();
+            headroom.expect(() -> Math.max(HEAP_BYTES_PER_SITE * sites, HEAP_BYTES_PER_VIEWER * node.viewers()));
             WarmStart.begin(ControllerNode.class, ClusterSettings.class);
             ApiServer.start(node, history, credentials, keys, bind == null ? listed : new Address(bind, listed.port()));
             ReadyFile.announce(spec, "API at " + listed);
