@@ -1,11 +1,11 @@
 package tv.tiercast.lab.probe;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import tv.tiercast.runtime.Address;
 import tv.tiercast.runtime.DatagramPort;
@@ -21,7 +21,7 @@ final class BareStore implements Network.DatagramHandler {
     /** About the size of a channel change's record. */
     static final int RECORD_BYTES = 120;
 
-    private record Waiting(InetSocketAddress sender, ByteBuffer bytes) {}
+    private record Waiting(InetSocketAddress sender, ByteString bytes) {}
 
     private final Loop loop;
     private final DiskFile file;
@@ -53,12 +53,12 @@ final class BareStore implements Network.DatagramHandler {
         if (waiting.isEmpty()) {
             loop.execute(this::store);
         }
-        waiting.add(new Waiting(from, ByteBuffer.wrap(Arrays.copyOf(data, length))));
+        waiting.add(new Waiting(from, ByteString.copyFrom(data, 0, length)));
     }
 
     private void store() {
-        save(file, waiting.get(0).bytes.array());
-        waiting.forEach(record -> port.send(record.sender, record.bytes.array(), RECORD_BYTES));
+        save(file, waiting.get(0).bytes.toByteArray());
+        waiting.forEach(record -> port.send(record.sender, record.bytes.toByteArray(), RECORD_BYTES));
         waiting.clear();
     }
 }
