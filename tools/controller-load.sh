@@ -31,14 +31,19 @@ cpu_ticks() {
   for pid in "$@"; do cat "/proc/$pid/stat" 2> /dev/null; done | awk '{sum += $14 + $15} END {print sum + 0}'
 }
 
-# Prints the controllers' cores, and the sites' in brackets, over the next five seconds.
+recorders() { for pid in "${pids[@]}"; do pgrep -P "$pid" || true; done; }
+
+# Prints the controllers' cores plus their histories', and the sites' in brackets, over the next five seconds.
 cores() {
-  local before sites_before
+  local before sites_before histories_before histories
+  mapfile -t histories < <(recorders)
+  histories_before=$(cpu_ticks "${histories[@]}")
   before=$(cpu_ticks "${pids[@]}")
   sites_before=$(cpu_ticks "$sites")
   sleep 5
   awk -v ticks=$(($(cpu_ticks "${pids[@]}") - before)) -v own=$(($(cpu_ticks "$sites") - sites_before)) \
-    'BEGIN {if (own > 0) printf " %.2f (%.2f)", ticks / 500, own / 500}'
+    -v past=$(($(cpu_ticks "${histories[@]}") - histories_before)) \
+    'BEGIN {if (own > 0) printf " %.2f+%.2f (%.2f)", ticks / 500, past / 500, own / 500}'
 }
 
 founders=() peers=() listeners=()
@@ -86,6 +91,8 @@ echo
 tr -d ' \n"' < "$out/figures.json"
 printf '\nmemory in MB:'
 for pid in "${pids[@]}"; do awk '/^Pss:/ {printf " %d", $2 / 1024}' "/proc/$pid/smaps_rollup"; done
+printf '; of the histories:'
+for pid in $(recorders); do awk '/^Pss:/ {printf " %d", $2 / 1024}' "/proc/$pid/smaps_rollup"; done
 printf '; leaderships gained: '
 cat "$out"/controller-?.log | awk -v start="$start_time" '$1 > start && /Leading shard/ {n++} END {printf "%d", n}'
 sed -n 's/^\[\([0-9]*\)ms.*Total: \([0-9]*\) ns.*/\1 \2/p' "$out"/pauses-?.log | awk -v start="$start_ms" '

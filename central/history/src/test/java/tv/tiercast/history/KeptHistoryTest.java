@@ -7,6 +7,7 @@ import static tv.tiercast.history.ThreeHistories.join;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Futures;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,10 @@ import tv.tiercast.history.ask.EventCursor;
 import tv.tiercast.history.ask.InquiryDesk;
 import tv.tiercast.history.ask.Investigation;
 import tv.tiercast.history.ask.MoveGate;
+import tv.tiercast.history.feed.ShardTap;
+import tv.tiercast.history.feed.Spool;
+import tv.tiercast.history.feed.wire.FeedNote;
+import tv.tiercast.history.feed.wire.NoteBatch;
 import tv.tiercast.history.follow.FleetFollower;
 import tv.tiercast.history.row.AudienceMinute;
 import tv.tiercast.history.row.CoveredSpan;
@@ -326,10 +331,34 @@ class KeptHistoryTest {
     }
 
     @Test
-    void aFollowerThatStallsHoldsNobodyUpAndAdmitsWhatItHasMissed() {
+    void aRecorderThatDiesCostsItsCopyOfThatMinuteAndNoMore() {
+        try (ThreeHistories three = new ThreeHistories(root, true)) {
+            joinFor(three, 90);
+            three.crashRecorder(0);
+            joinFor(three, 100);
+            assertWhole(three);
+
+            three.stop(1, 2);
+            assertThat(three.ask().gaps())
+                    .extracting(HistoryGap::getFromMs, HistoryGap::getToMs)
+                    .containsExactly(tuple(START_MS + MINUTE_MS, START_MS + 2 * MINUTE_MS));
+            assertThat(three.ask().stream(START_MS, three.wallMs, 1000))
+                    .extracting(PastEvent::getViewer)
+                    .doesNotHaveDuplicates()
+                    .contains(0L, viewers - 1);
+            assertThat(three.ask().lastTiers())
+                    .extracting(AudienceMinute::getViewers)
+                    .containsExactly(viewers);
+        }
+    }
+
+    @Test
+    void aFollowerThatStallsHoldsNobodyUpAndAdmitsWhatItHasMissed() throws IOException {
         HistoryFolder folder = new HistoryFolder(root);
         RowWriter writer = new RowWriter(folder);
-        FleetFollower stalled = new FleetFollower(writer, true);
+        FleetFollower stalled = new FleetFollower(writer, true, site -> {});
+        Spool spool = new Spool(32 << 20);
+        ShardTap tap = new ShardTap(spool, false);
         Ledger ledger = new Ledger(0);
         OneSiteShard shard = new OneSiteShard(Lineup.builtIn(), ledger, true, false, null);
         SiteRecord.Builder idle = SiteRecord.newBuilder();
@@ -339,11 +368,16 @@ class KeptHistoryTest {
             if (second > 60) {
                 ledger.apply(
                         SiteRecord.newBuilder().setVersion(ledger.version() + 1).build());
-                stalled.tap().onRecord(idle.setVersion(ledger.version()).build(), START_MS + second * 1000L);
+                tap.onRecord(idle.setVersion(ledger.version()).build(), START_MS + second * 1000L);
             }
-            stalled.tap().onTick(shard, START_MS + second * 1000L, true, true);
+            tap.onTick(shard, START_MS + second * 1000L, true, true);
         }
 
+        for (NoteBatch batch = spool.take(); batch.getNotesCount() > 0; batch = spool.take()) {
+            for (ByteString note : batch.getNotesList()) {
+                stalled.read(FeedNote.parseFrom(note));
+            }
+        }
         InquiryDesk desk = new InquiryDesk(
                 folder, (table, from, to) -> Futures.submit(() -> stalled.filesOf(table, from, to), Runnable::run));
         Inquiry coverage = Inquiry.newBuilder()
@@ -386,6 +420,7 @@ class KeptHistoryTest {
             ControllerHistory restarted = new ControllerHistory(
                     HistorySettings.usual(three.folderOf(0)),
                     () -> START_MS,
+                    HistoryRecorder::new,
                     new HistoryFolder(three.folderOf(0), () -> 0));
             assertThat(filesOf(three, "sites")).isEmpty();
             restarted.close();

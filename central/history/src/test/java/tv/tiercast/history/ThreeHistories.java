@@ -2,7 +2,9 @@ package tv.tiercast.history;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -25,6 +27,7 @@ import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.history.ask.GapFiller;
 import tv.tiercast.history.ask.Investigation;
 import tv.tiercast.history.ask.MoveGate;
+import tv.tiercast.history.feed.wire.RecorderDuties;
 import tv.tiercast.protocol.ledger.Budget;
 import tv.tiercast.protocol.ledger.Change;
 import tv.tiercast.protocol.ledger.Declaration;
@@ -52,6 +55,7 @@ final class ThreeHistories implements AutoCloseable {
     Budget fittedEarly;
 
     private final Map<Integer, ControllerHistory> running = new ConcurrentSkipListMap<>();
+    private final Map<Integer, HistoryRecorder> recorders = new ConcurrentSkipListMap<>();
     private final Map<Integer, Set<String>> alarms = new HashMap<>();
     private final List<Runnable> missed = new ArrayList<>();
     private final Lineup lineup = Lineup.builtIn();
@@ -101,11 +105,13 @@ final class ThreeHistories implements AutoCloseable {
     }
 
     void start(int id) {
-        ControllerHistory history =
-                new ControllerHistory(new HistorySettings(folderOf(id), 7, 1 << 30, namesViewers), () -> START_MS);
-        history.exchange()
-                .sendBy((to, message) -> Optional.ofNullable(running.get(to))
-                        .ifPresent(other -> other.chronicler().onMessage(id, message)));
+        ControllerHistory history = new ControllerHistory(
+                new HistorySettings(folderOf(id), 7, 1 << 30, namesViewers), () -> START_MS, (terms, replies) -> {
+                    recorders.put(id, new HistoryRecorder(terms, replies));
+                    return recorders.get(id);
+                });
+        history.sendBy((to, message) -> Optional.ofNullable(running.get(to))
+                .ifPresent(other -> other.chronicler().onMessage(id, message)));
         running.put(id, history);
     }
 
@@ -114,6 +120,16 @@ final class ThreeHistories implements AutoCloseable {
             ask(); // waits for its thread, which closing does only briefly
             running.remove(id).close();
         });
+    }
+
+    /** Ends a controller's recorder as a crash would, and waits for the next. */
+    void crashRecorder(int id) {
+        ask();
+        HistoryRecorder crashed = recorders.get(id);
+        crashed.close();
+        while (recorders.get(id).equals(crashed)) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+        }
     }
 
     void commit(int site, SiteRecord.Builder made) {
@@ -184,7 +200,17 @@ final class ThreeHistories implements AutoCloseable {
     /** It copies what it lacks of the minutes that have ended. */
     void fillGaps(int id) {
         ask();
-        running.get(id).fillGaps(witnessesOf(id), id, List.of(0, 1), wallMs - wallMs % 60_000);
+        recorders
+                .get(id)
+                .fillGaps(RecorderDuties.newBuilder()
+                        .setWallMs(START_MS)
+                        .setSelf(id)
+                        .addAllControllers(List.of(0, 1, 2))
+                        .addAllInTouch(running.keySet())
+                        .setShardCount(2)
+                        .addAllShards(List.of(0, 1))
+                        .setCopyUntilMs(wallMs - wallMs % 60_000)
+                        .build());
     }
 
     int minutesOnlyAt(int id, Integer... drained) {

@@ -105,7 +105,7 @@ public final class ControllerCommand implements Runnable {
                 ClusterInit.foundingKey(keys));
         try (RealPlatform platform = RealPlatform.startNode(credentials)) {
             historyOptions.lockFolder(platform);
-            ControllerHistory history = new ControllerHistory(kept, platform::wallMs);
+            ControllerHistory history = new ControllerHistory(kept, platform::wallMs, HistoryMain.starter());
             ControllerNode node = new ControllerNode(main.adapt(platform), settings, history.chronicler());
             history.join(node);
             Runtime.getRuntime().addShutdownHook(new Thread(history::close));

@@ -3,11 +3,17 @@ package tv.tiercast.cli.operate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tv.tiercast.api.model.PeriodRequest;
+import tv.tiercast.api.model.SiteRequest;
+import tv.tiercast.api.wire.Endpoints;
 import tv.tiercast.api.wire.HistoryEndpoints;
 import tv.tiercast.cli.Browser;
 import tv.tiercast.cli.Distribution;
@@ -64,6 +70,62 @@ class HistoryIT {
             patient.says("declared by operator");
             patient.process().destroyForcibly().onExit().join();
             tiercast.run("why", 1, "--at", parkedMs).says("parked on .* without a picture");
+        }
+    }
+
+    @Test
+    void aRecorderThatHangsOrDiesHoldsUpNoBudgetAndEndsWithItsController(@TempDir Path home) throws Exception {
+        try (LocalCluster cluster = new LocalCluster(home)) {
+            cluster.start(LocalCluster.EXAMPLE.resolve("network.yaml"));
+            Distribution tiercast = cluster.tiercast;
+            List<ProcessHandle> first = Stream.of(0, 1, 2)
+                    .map(id -> cluster.recorderOf(id).orElseThrow())
+                    .toList();
+            for (ProcessHandle recorder : first) {
+                assertThat(nicenessOf(recorder))
+                        .isGreaterThan(nicenessOf(recorder.parent().orElseThrow()));
+                tiercast.startProgram(List.of("sh", "-c", "kill -STOP " + recorder.pid()))
+                        .ends(0);
+            }
+            tiercast.run("budget", 0, 5);
+            LocalCluster.eventually(() -> assertThat(cluster.call(
+                                    Endpoints.SITE,
+                                    SiteRequest.newBuilder().setSite("0").build())
+                            .getSummary()
+                            .getBudgetKbps())
+                    .isEqualTo(5000));
+
+            first.forEach(ProcessHandle::destroyForcibly);
+            LocalCluster.eventually(
+                    () -> assertThat(cluster.call(HistoryEndpoints.REPORT, PeriodRequest.getDefaultInstance())
+                                    .getTotal()
+                                    .getSeconds())
+                            .isGreaterThan(12));
+            tiercast.run("budget", 0, "--withdraw");
+            LocalCluster.eventually(() -> assertThat(cluster.call(
+                            HistoryEndpoints.TIMELINE,
+                            PeriodRequest.newBuilder().setSites("0").build()))
+                    .asString()
+                    .contains("from_kbps: 5000"));
+
+            Path state = Path.of("/proc/" + cluster.recorderOf(0).orElseThrow().pid(), "stat");
+            cluster.kill(0);
+            LocalCluster.eventually(() -> assertThat(fieldsOf(state))
+                    .matches(fields -> fields.isEmpty() || fields.get(0).equals("Z")));
+        }
+    }
+
+    private static int nicenessOf(ProcessHandle process) {
+        return Integer.parseInt(
+                fieldsOf(Path.of("/proc/" + process.pid(), "stat")).get(16));
+    }
+
+    /** Those that follow the name; none if the process is gone. */
+    private static List<String> fieldsOf(Path stat) {
+        try {
+            return List.of(Files.readString(stat).replaceFirst(".*\\) ", "").split(" "));
+        } catch (IOException gone) {
+            return List.of();
         }
     }
 

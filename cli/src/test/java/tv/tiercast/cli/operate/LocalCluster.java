@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -240,6 +241,11 @@ final class LocalCluster implements AutoCloseable {
         for (int id : ids) {
             controllers.get(id).says("controller ready");
         }
+    }
+
+    /** The process that records a controller's history, if one is running. */
+    Optional<ProcessHandle> recorderOf(int id) {
+        return controllers.get(id).process().children().findFirst();
     }
 
     void kill(int... ids) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import tv.tiercast.api.model.PastViewer;
@@ -14,6 +15,7 @@ import tv.tiercast.api.model.PastViewerRequest;
 import tv.tiercast.api.model.SitesRequest;
 import tv.tiercast.api.model.Viewer;
 import tv.tiercast.api.model.ViewerRequest;
+import tv.tiercast.api.wire.Endpoint;
 import tv.tiercast.history.ask.Investigation;
 import tv.tiercast.history.row.HistoryGap;
 import tv.tiercast.history.row.PastEvent;
@@ -33,6 +35,9 @@ public final class PastViewerCalls {
     private static final Duration FOR_THE_FORGOTTEN = Duration.ofDays(1);
     private static final Duration CLOCKS_DIFFER = Duration.ofSeconds(5);
     private static final int EVENTS_EACH_WAY = 20;
+
+    /** A search of a day takes the history a tenth of a second or more, so look-ups that miss must not all wait for one. */
+    private final Semaphore searches = new Semaphore(Endpoint.Kind.VIEWING.callsAtOnce);
 
     private final HistoryAccess history;
     private final FleetQueries fleet;
@@ -127,10 +132,16 @@ public final class PastViewerCalls {
             if (unknown.status() != 404 || !history.maySeeViewers(who)) {
                 throw unknown;
             }
+            if (!searches.tryAcquire()) {
+                throw ApiException.notFound(
+                        unknown.getMessage() + ", and the history is too busy to be searched for it");
+            }
             try {
                 return lastDayOf(request).orElseThrow(() -> unknown);
             } catch (OperationFailedException noHistory) {
                 throw ApiException.notFound(unknown.getMessage() + ", and " + noHistory.getMessage());
+            } finally {
+                searches.release();
             }
         }
     }

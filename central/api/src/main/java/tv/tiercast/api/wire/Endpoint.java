@@ -33,6 +33,8 @@ public record Endpoint<Q extends Message, A extends Message>(
         /** How a client finds a controller that has a quorum. */
         LOCATE(1000, 8, 0, Role.OPERATOR, Role.READ_ONLY, Role.VIEWING_HISTORY, Role.POLLER, Role.SUBSCRIBER_SYSTEM),
         READ(1000, 24, 0, Role.OPERATOR, Role.READ_ONLY, Role.VIEWING_HISTORY),
+        /** Looks for a viewer. A help desk may make many, which must not crowd out the status. */
+        LOOK_UP(1000, 24, 0, Role.OPERATOR, Role.READ_ONLY, Role.VIEWING_HISTORY),
         /** Reads the history's files. */
         HISTORY(20, 8, 0, Role.OPERATOR, Role.READ_ONLY, Role.VIEWING_HISTORY),
         /** Reads one viewer's history. */

@@ -120,7 +120,7 @@ public final class Endpoints {
     public static final Endpoint<ViewerRequest, Viewer> VIEWER = new Endpoint<>(
             "GET",
             "/v1/viewers/{viewer}",
-            Kind.READ,
+            Kind.LOOK_UP,
             ViewerRequest.getDefaultInstance(),
             Viewer.getDefaultInstance(),
             "A viewer's tier, and its recent moves with their causes");

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import tv.tiercast.api.model.Access;
 import tv.tiercast.api.model.Role;
 import tv.tiercast.api.wire.BearerTokens;
 import tv.tiercast.api.wire.Endpoint;
+import tv.tiercast.api.wire.Endpoints;
 
 class ApiAuthorizerTest {
     private static final String READER = "Bearer reader";
@@ -34,6 +36,16 @@ class ApiAuthorizerTest {
         assertThat(pass(Endpoint.Kind.BUDGET, OPERATOR)).isEqualTo("o");
         nowNanos.addAndGet(1_000_000_000);
         assertThat(pass(Endpoint.Kind.READ, OPERATOR)).isEqualTo("o");
+    }
+
+    @Test
+    void lookUpsOfViewersLeaveTheStatusItsPlaces() {
+        Supplier<String> call = () -> pass(Endpoints.STATUS.kind(), READER);
+        for (int i = 0; i < Endpoints.VIEWER.kind().callsAtOnce; i++) {
+            Supplier<String> inner = call;
+            call = () -> gate.run(Endpoints.VIEWER.kind(), inner);
+        }
+        assertThat(call.get()).isEqualTo("r");
     }
 
     @Test

@@ -33,6 +33,7 @@ import tv.tiercast.controller.ControllerNode;
 import tv.tiercast.controller.ControllerSettings;
 import tv.tiercast.controller.query.Queries;
 import tv.tiercast.history.ControllerHistory;
+import tv.tiercast.history.HistoryRecorder;
 import tv.tiercast.history.HistorySettings;
 import tv.tiercast.protocol.config.NetworkConfig;
 import tv.tiercast.replication.ClusterSettings;
@@ -114,8 +115,8 @@ final class ThreeControllers implements AutoCloseable {
             Credentials credentials = Credentials.load(keys.controllerKeys(member.id()));
             RealPlatform platform = RealPlatform.start(credentials);
             platforms.add(platform);
-            ControllerHistory history =
-                    new ControllerHistory(HistorySettings.usual(data.resolve("history")), platform::wallMs);
+            ControllerHistory history = new ControllerHistory(
+                    HistorySettings.usual(data.resolve("history")), platform::wallMs, HistoryRecorder::new);
             histories.add(history);
             ControllerNode node = new ControllerNode(
                     alter.apply(member.id(), platform),

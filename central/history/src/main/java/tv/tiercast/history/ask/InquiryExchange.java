@@ -5,22 +5,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -29,55 +21,38 @@ import tv.tiercast.history.row.ChroniclerMessage;
 import tv.tiercast.history.row.Inquiry;
 import tv.tiercast.history.row.InquiryAnswer;
 
-/** Carries inquiries between controllers, over their own links, and answers those that come. Any thread may call it. */
-public final class InquiryExchange implements AutoCloseable {
+/** Carries inquiries between controllers, over their own links. Any thread may call it. */
+public final class InquiryExchange {
     private static final Logger LOG = LoggerFactory.getLogger(InquiryExchange.class);
-    private static final int MAX_WAITING = 32;
     private static final Duration LOOK_EVERY = Duration.ofMillis(200);
 
-    private final Function<Inquiry, InquiryAnswer> desk;
+    /** What an inquiry gets in place of an answer that is too late. */
+    static final String TOO_LATE = "it did not answer in time";
 
-    // Quick questions do not wait behind reports.
-    private final ExecutorService forCoverage;
-    private final ExecutorService forStories;
-    private final ExecutorService forRows;
-    private final ExecutorService forParcels;
     private final Map<Long, CompletableFuture<ByteString>> open = new ConcurrentHashMap<>();
     private final AtomicLong calls = new AtomicLong(ThreadLocalRandom.current().nextLong());
-    private volatile BiConsumer<Integer, ByteString> sender = (controller, message) -> {};
+    private final BiConsumer<Integer, ByteString> sender;
+    private final BiConsumer<Integer, ChroniclerMessage> others;
 
-    public InquiryExchange(Function<Inquiry, InquiryAnswer> desk, ThreadFactory threads) {
-        this.desk = desk;
-        this.forCoverage = pool(threads);
-        this.forStories = pool(threads);
-        this.forRows = pool(threads);
-        this.forParcels = pool(threads);
-    }
-
-    public void sendBy(BiConsumer<Integer, ByteString> sender) {
+    /** {@code others} takes each message that is no answer to an open call of this exchange's, with its sender. */
+    public InquiryExchange(BiConsumer<Integer, ByteString> sender, BiConsumer<Integer, ChroniclerMessage> others) {
         this.sender = sender;
+        this.others = others;
     }
 
     /** It returns at once, since it is called on a controller's loop. */
     public void onMessage(int from, ByteString bytes) {
         try {
             ChroniclerMessage message = ChroniclerMessage.parseFrom(bytes);
-            if (message.hasInquiry()) {
-                take(from, message.getCall(), message.getInquiry());
+            CompletableFuture<ByteString> call = message.hasInquiry() ? null : open.get(message.getCall());
+            if (call != null) {
+                call.complete(message.getAnswer());
             } else {
-                Optional.ofNullable(open.get(message.getCall())).ifPresent(call -> call.complete(message.getAnswer()));
+                others.accept(from, message);
             }
         } catch (InvalidProtocolBufferException e) {
             LOG.warn("Controller {} sent a malformed message about the history: {}", from, e.getMessage());
         }
-    }
-
-    @Override
-    public void close() {
-        forCoverage.shutdownNow();
-        forStories.shutdownNow();
-        forRows.shutdownNow();
-        forParcels.shutdownNow();
     }
 
     /** What it returns waits for the answer, which has an error if none came in time. */
@@ -86,7 +61,7 @@ public final class InquiryExchange implements AutoCloseable {
         CompletableFuture<ByteString> answer = new CompletableFuture<>();
         open.put(call, answer);
         CompletableFuture<ByteString> closed = answer.completeOnTimeout(
-                        failure("it did not answer in time").toByteString(), patience.toMillis(), TimeUnit.MILLISECONDS)
+                        failure(TOO_LATE).toByteString(), patience.toMillis(), TimeUnit.MILLISECONDS)
                 .whenComplete((bytes, never) -> open.remove(call));
         sender.accept(
                 controller,
@@ -109,38 +84,16 @@ public final class InquiryExchange implements AutoCloseable {
         };
     }
 
-    static InquiryAnswer failure(String cause) {
+    public static InquiryAnswer failure(String cause) {
         return InquiryAnswer.newBuilder().setError(cause).build();
     }
 
-    private void take(int from, long call, Inquiry inquiry) {
-        Consumer<InquiryAnswer> reply = answer -> sender.accept(
-                from,
-                ChroniclerMessage.newBuilder()
-                        .setCall(call)
-                        .setAnswer(answer.toByteString())
-                        .build()
-                        .toByteString());
-        try {
-            poolFor(inquiry).execute(() -> reply.accept(desk.apply(inquiry)));
-        } catch (RejectedExecutionException e) {
-            reply.accept(failure("it has too many questions to answer"));
-        }
-    }
-
-    private ExecutorService poolFor(Inquiry inquiry) {
-        if (inquiry.getSubject() == Inquiry.Subject.COVERAGE) {
-            return forCoverage;
-        } else if (inquiry.getWrittenOnly()) {
-            return forParcels;
-        }
-        return inquiry.getSubject() == Inquiry.Subject.STORY
-                        || (inquiry.getSitesCount() == 1 && inquiry.getSubject() != Inquiry.Subject.STREAM)
-                ? forStories
-                : forRows;
-    }
-
-    private static ExecutorService pool(ThreadFactory threads) {
-        return new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MAX_WAITING), threads);
+    /** The message that answers a call. */
+    public static ByteString reply(long call, InquiryAnswer answer) {
+        return ChroniclerMessage.newBuilder()
+                .setCall(call)
+                .setAnswer(answer.toByteString())
+                .build()
+                .toByteString();
     }
 }

@@ -37,6 +37,7 @@ import tv.tiercast.runtime.OperationFailedException;
  */
 public final class Investigation {
     private static final Duration COVERAGE_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration LAST_PATIENCE = Duration.ofSeconds(20);
     private static final Duration PATIENCE = Duration.ofSeconds(50);
     /** Audiences are read in stretches, so that no answer grows with the period. */
     private static final long STRETCH_MS = 360 * HistoryTable.MINUTE_MS;
@@ -84,7 +85,14 @@ public final class Investigation {
                         : sites.stream())
                 .map(site -> site % witnesses.shardCount)
                 .collect(Collectors.toSet());
-        survey(witnesses.controllers);
+        survey(witnesses.controllers, COVERAGE_PATIENCE);
+        if (coverage.isEmpty()) {
+            // All recorders are slow together after a burst, or after a start of the whole cluster.
+            List<Integer> slow = List.copyOf(Maps.filterValues(failures, InquiryExchange.TOO_LATE::equals)
+                    .keySet());
+            failures.keySet().removeAll(slow);
+            survey(slow, LAST_PATIENCE);
+        }
         this.copies = chooseCopies();
     }
 
@@ -266,13 +274,13 @@ public final class Investigation {
         return weighed;
     }
 
-    private void survey(List<Integer> controllers) {
+    private void survey(List<Integer> controllers, Duration patience) {
         coverage.keySet().removeAll(controllers);
         send(
                         Maps.toMap(
                                 controllers,
                                 controller -> about(Inquiry.Subject.COVERAGE).build()),
-                        COVERAGE_PATIENCE)
+                        patience)
                 .forEach((controller, answer) -> coverage.put(
                         controller,
                         Stream.concat(answer.getSpansList().stream(), answer.getCopiedSpansList().stream())
@@ -285,7 +293,7 @@ public final class Investigation {
         List<Integer> again = List.copyOf(damaged);
         damaged.clear();
         if (!again.isEmpty()) {
-            survey(again);
+            survey(again, COVERAGE_PATIENCE);
         }
     }
 

@@ -1,6 +1,7 @@
 package tv.tiercast.history.follow;
 
 import com.google.common.collect.Iterables;
+import java.util.List;
 import tv.tiercast.core.ledger.Budgets;
 import tv.tiercast.core.ledger.PlannedBudgets;
 import tv.tiercast.protocol.ledger.Budget;
@@ -18,15 +19,15 @@ record BudgetSource(String cause, String words) {
     private static final double WHOLE_LINK = 0.999;
 
     static BudgetSource of(Budget budget) {
-        return of(Budgets.effectiveKbps(budget), budget, budget);
+        return of(Budgets.effectiveKbps(budget), budget, List.of());
     }
 
     /** A site may have fitted a figure before its ledger has it, if that is due or is its monitor's. */
-    static BudgetSource of(long kbps, Budget recorded, Budget due) {
+    static BudgetSource of(long kbps, Budget recorded, List<Declaration> due) {
         if (kbps == recorded.getBaseKbps()) {
             return NORMAL;
         }
-        for (Declaration declared : Iterables.concat(recorded.getDeclarationsList(), due.getDeclarationsList())) {
+        for (Declaration declared : Iterables.concat(recorded.getDeclarationsList(), due)) {
             if (!declared.getWithdrawn() && declared.getKbps() == kbps) {
                 return declared.getLinkReading()
                         ? new BudgetSource("link_cut", "the link, by " + declared.getSource())

@@ -1,5 +1,7 @@
 package tv.tiercast.history.follow;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.protobuf.Message;
@@ -11,30 +13,47 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tv.tiercast.controller.operator.Chronicler;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.history.feed.wire.DeliveredStep;
+import tv.tiercast.history.feed.wire.FeedNote;
+import tv.tiercast.history.feed.wire.OwnRefusal;
+import tv.tiercast.history.feed.wire.ShardLook;
+import tv.tiercast.history.feed.wire.SiteLook;
 import tv.tiercast.history.row.PastEvent;
 import tv.tiercast.history.store.HistoryTable;
 import tv.tiercast.history.store.RowWriter;
 import tv.tiercast.history.store.TableFiles;
+import tv.tiercast.protocol.chain.ChainStep;
+import tv.tiercast.protocol.ledger.SiteSnapshot;
 
-/** Reads the {@link ShardTap}, and writes rows. One thread owns it. What it cannot write is lost, and its coverage says so. */
+/** Reads a controller's notes, and writes rows. One thread owns it. What it cannot write is lost, and its coverage says so. */
 public final class FleetFollower {
     private static final Logger LOG = LoggerFactory.getLogger(FleetFollower.class);
 
     private static final long WARN_EVERY_MS = 600_000;
+    private static final long BUSY_FOR_MS = 1_500;
 
-    private final ShardTap tap = new ShardTap();
     private final RowWriter writer;
     private final boolean namesViewers;
     private final Map<Integer, SiteFollower> sites = new HashMap<>();
     private final ListMultimap<Integer, ShardMinute> minutes =
             MultimapBuilder.treeKeys().arrayListValues().build();
-    private long wallMs;
+    private final IntConsumer asksForCopy;
+
+    /** Those whose ledgers here are out of step, until their copies come. */
+    private final Set<Integer> lostSites = new HashSet<>();
+
+    private @Nullable Lineup lineup;
+    private volatile long wallMs;
+    private volatile long busyMs = Long.MIN_VALUE / 2;
     private long writtenMinute;
     private long nextWarningMs;
     private boolean failedThisMinute;
@@ -46,43 +65,37 @@ public final class FleetFollower {
         void run() throws IOException, SQLException;
     }
 
-    public FleetFollower(RowWriter writer, boolean namesViewers) {
+    /** {@code asksForCopy} is given each site whose notes can no longer be followed. */
+    public FleetFollower(RowWriter writer, boolean namesViewers, IntConsumer asksForCopy) {
         this.writer = writer;
         this.namesViewers = namesViewers;
+        this.asksForCopy = asksForCopy;
     }
 
-    /** Any thread may call what it returns. */
-    public Chronicler tap() {
-        return tap;
-    }
-
-    public void catchUp() {
-        readWhile(() -> true);
-    }
-
-    /** A burst is when the controller needs its cores, so its history is written afterwards. */
-    public void takeTurn() {
-        readWhile(() -> !tap.isPutOff(wallMs));
-    }
-
-    /** Any thread may call it. */
-    public boolean areShardsBusy() {
-        return tap.areShardsBusy();
-    }
-
-    private void readWhile(BooleanSupplier goesOn) {
-        for (boolean more = true; more && goesOn.getAsBoolean(); ) {
-            try {
-                more = tap.tell(this);
-            } catch (RuntimeException e) {
-                onFailure(e);
+    /** It throws nothing, whatever a site has put in the note. */
+    public void read(FeedNote note) {
+        try {
+            switch (note.getKindCase()) {
+                case STEP -> onStep(note.getStep());
+                case COPY -> onCopy(note.getCopy());
+                case ALARM -> site(note.getAlarm().getSite()).onAlarm(note.getAlarm());
+                case REFUSAL -> onRefusal(note.getRefusal());
+                case LOOK -> onLook(note.getLook());
+                case CATALOG -> lineup = Lineup.of(note.getCatalog());
+                default -> onRowsLost();
             }
+        } catch (RuntimeException e) {
+            onFailure(e);
         }
     }
 
-    /** All that has been heard so far. */
+    /** Whether any was short of CPU at the last looks. Any thread may call it. */
+    public boolean areShardsBusy() {
+        return Math.abs(wallMs - busyMs) <= BUSY_FOR_MS;
+    }
+
+    /** All that has been read so far. */
     public TableFiles filesOf(HistoryTable table, long fromMs, long toMs) throws IOException {
-        catchUp();
         List<Message> unfinished = new ArrayList<>();
         forRowsOf(table, minuteMs -> minuteMs < toMs, toMs, (row, minuteMs) -> unfinished.add(row));
         try {
@@ -97,7 +110,6 @@ public final class FleetFollower {
 
     /** Writes the unfinished minutes. */
     public void finish() {
-        catchUp();
         writeMinutes(minuteMs -> true);
     }
 
@@ -105,27 +117,77 @@ public final class FleetFollower {
         minutes.values().forEach(ShardMinute::spoil);
     }
 
-    /** The minute in which they would have been learnt of is not whole. */
-    void onRowsLost(int site, long loggedMs) {
-        if (loggedMs >= startedMs) {
+    private void onStep(DeliveredStep delivered) {
+        ChainStep step = delivered.getStep();
+        int site = step.hasOpening()
+                ? step.getOpening().getSite()
+                : step.getRecord().getSite();
+        if (lostSites.contains(site)) {
+            onRowsLost();
+        } else if (step.hasOpening()) {
+            follow(
+                    site,
+                    follower -> follower.onOpening(
+                            step.getOpening(),
+                            step.getEndedCut(),
+                            delivered.getAfterLoss(),
+                            delivered.getLoggedWallMs()));
+        } else {
+            follow(site, follower -> follower.onRecord(step.getRecord(), delivered.getLoggedWallMs()));
+        }
+    }
+
+    private void onCopy(SiteSnapshot copy) {
+        lostSites.remove(copy.getSite());
+        follow(copy.getSite(), follower -> follower.startFrom(Ledger.fromSnapshot(copy)));
+    }
+
+    private void follow(int site, Consumer<SiteFollower> change) {
+        try {
+            change.accept(site(site));
+        } catch (RuntimeException e) {
+            lostSites.add(site);
+            asksForCopy.accept(site);
+            onFailure(e);
+        }
+    }
+
+    /** If some were missed, the minute in which they would have been learnt of is not whole. */
+    private void onRefusal(OwnRefusal own) {
+        SiteFollower site = site(own.getSite());
+        long loggedMs = own.getLoggedWallMs();
+        if (own.hasRefusal()) {
+            site.onLocalRefusal(own.getRefusal(), own.getRefusedWallMs(), loggedMs);
+        } else if (loggedMs >= startedMs) {
             minutes.values().stream()
-                    .filter(minute -> minute.has(site(site))
+                    .filter(minute -> minute.has(site)
                             && (minute.isOpen() || loggedMs < minute.minuteMs + HistoryTable.MINUTE_MS))
                     .forEach(ShardMinute::spoil);
         }
     }
 
-    /** Of the newest look. */
-    long wallMs() {
-        return wallMs;
-    }
-
-    SiteFollower site(int site) {
+    private SiteFollower site(int site) {
         return sites.computeIfAbsent(site, number -> new SiteFollower(number, this::add));
     }
 
-    void onSecond(int shard, ShardSecond look) {
+    private void onLook(ShardLook seen) {
+        boolean missed = seen.getMissedRecords();
+        for (SiteLook site : lostSites.isEmpty() ? List.<SiteLook>of() : seen.getSitesList()) {
+            if (lostSites.contains(site.getSite())) {
+                asksForCopy.accept(site.getSite()); // the first request may have crossed a step
+                missed = true;
+            }
+        }
+        ShardSecond look = new ShardSecond(
+                seen.getWallMs(),
+                requireNonNull(lineup),
+                seen.getSitesList(),
+                seen.getHasQuorum(),
+                seen.getLeading(),
+                missed);
+        int shard = seen.getShard();
         wallMs = look.wallMs();
+        busyMs = seen.getBusy() ? look.wallMs() : busyMs;
         startedMs = Math.min(startedMs, wallMs);
         List<ShardMinute> unwritten = minutes.get(shard);
         unwritten.forEach(minute -> minute.add(look, this::site));

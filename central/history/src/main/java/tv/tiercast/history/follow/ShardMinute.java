@@ -10,6 +10,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tv.tiercast.core.ledger.Groups;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.history.feed.wire.SiteLook;
 import tv.tiercast.history.row.AudienceMinute;
 import tv.tiercast.history.row.CoverageMinute;
 import tv.tiercast.history.store.HistoryTable;
@@ -129,9 +130,9 @@ final class ShardMinute {
         }
         seconds += passedS;
         ledS += look.leading() ? passedS : 0;
-        for (SiteSecond second : look.sites()) {
-            SiteFollower site = followers.apply(second.state().getSite());
-            spoiled |= second.unknown();
+        for (SiteLook second : look.sites()) {
+            SiteFollower site = followers.apply(second.getSite());
+            spoiled |= second.getUnknown();
             sites.add(site);
             site.onSecond(second, look, passedS);
         }

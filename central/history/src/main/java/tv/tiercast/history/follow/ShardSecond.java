@@ -2,6 +2,7 @@ package tv.tiercast.history.follow;
 
 import java.util.List;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.history.feed.wire.SiteLook;
 import tv.tiercast.history.store.HistoryTable;
 
 /**
@@ -10,7 +11,7 @@ import tv.tiercast.history.store.HistoryTable;
  * @param missedRecords since the last look
  */
 record ShardSecond(
-        long wallMs, Lineup lineup, List<SiteSecond> sites, boolean hasQuorum, boolean leading, boolean missedRecords) {
+        long wallMs, Lineup lineup, List<SiteLook> sites, boolean hasQuorum, boolean leading, boolean missedRecords) {
     long minuteMs() {
         return wallMs - wallMs % HistoryTable.MINUTE_MS;
     }

@@ -7,6 +7,8 @@ import java.util.function.Predicate;
 import tv.tiercast.core.chain.HiddenCuts;
 import tv.tiercast.core.ledger.Epochs;
 import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.history.feed.wire.AlarmChange;
+import tv.tiercast.history.feed.wire.SiteLook;
 import tv.tiercast.history.row.PastEvent;
 import tv.tiercast.protocol.chain.EndedCut;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -86,7 +88,7 @@ final class SiteFollower {
         dated(refusedMs, loggedMs).accept(event);
     }
 
-    void onSecond(SiteSecond second, ShardSecond look, int seconds) {
+    void onSecond(SiteLook second, ShardSecond look, int seconds) {
         long wallMs = look.wallMs();
         need.update(look.lineup(), ledger, second, wallMs);
         tally.addSeconds(second, seconds, ledger, look, need);
@@ -100,11 +102,11 @@ final class SiteFollower {
         rollCall = turn;
     }
 
-    void onAlarm(String name, boolean stands, long loggedMs) {
-        dated(loggedMs, loggedMs)
+    void onAlarm(AlarmChange alarm) {
+        dated(alarm.getLoggedWallMs(), alarm.getLoggedWallMs())
                 .accept(PastEvent.newBuilder()
-                        .setKind(stands ? PastEvent.Kind.ALARM : PastEvent.Kind.ALARM_ENDED)
-                        .setDetail(name));
+                        .setKind(alarm.getStands() ? PastEvent.Kind.ALARM : PastEvent.Kind.ALARM_ENDED)
+                        .setDetail(alarm.getName()));
     }
 
     private Consumer<PastEvent.Builder> dated(long happenedMs, long learntMs) {

@@ -8,6 +8,7 @@ import tv.tiercast.core.ledger.RefusedDemand;
 import tv.tiercast.core.lineup.Lineup;
 import tv.tiercast.core.link.LinkState;
 import tv.tiercast.core.plan.Offline;
+import tv.tiercast.history.feed.wire.SiteLook;
 import tv.tiercast.history.row.PastEvent;
 import tv.tiercast.history.row.PastEventOrBuilder;
 import tv.tiercast.protocol.ledger.Refusal;
@@ -53,12 +54,12 @@ final class SiteNeed {
         }
     }
 
-    void update(Lineup lineup, Ledger ledger, SiteSecond second, long wallMs) {
+    void update(Lineup lineup, Ledger ledger, SiteLook second, long wallMs) {
         List<Refusal> refused = RefusedDemand.of(ledger, wallMs);
         boolean wasShort = isShort;
-        isShort = second.parked() > 0 || second.lowered() > 0 || !refused.isEmpty();
+        isShort = second.getParked() > 0 || second.getLowered() > 0 || !refused.isEmpty();
         if (!isShort) {
-            kbps = second.loadKbps();
+            kbps = second.getLoadKbps();
         } else if (!wasShort || Math.abs(wallMs - reckonedMs) >= REUSE_MS) {
             reckonedMs = wallMs;
             int[] links = new int[ledger.size()];
@@ -70,12 +71,12 @@ final class SiteNeed {
             kbps = Offline.of(lineup.under(ledger.budget()), ledger, links, refused)
                     .needKbps();
         }
-        cause = second.budgetKbps() < ledger.budget().getBaseKbps()
-                ? BudgetSource.of(second.budgetKbps(), ledger.budget(), second.dueBudget())
+        cause = second.getBudgetKbps() < ledger.budget().getBaseKbps()
+                ? BudgetSource.of(second.getBudgetKbps(), ledger.budget(), second.getDueList())
                         .cause()
                 : BudgetSource.NORMAL.cause();
         // With a tenth of the budget to spare, only a hold keeps anyone down.
-        if (cause.equals(BudgetSource.NORMAL.cause()) && isShort && 10 * kbps < 9 * second.budgetKbps()) {
+        if (cause.equals(BudgetSource.NORMAL.cause()) && isShort && 10 * kbps < 9 * second.getBudgetKbps()) {
             cause = "hold_after_cut";
         }
     }

@@ -9,6 +9,7 @@ import tv.tiercast.controller.query.Darkness;
 import tv.tiercast.core.ledger.Ledger;
 import tv.tiercast.core.ledger.Priorities;
 import tv.tiercast.core.lineup.Lineup;
+import tv.tiercast.history.feed.wire.SiteLook;
 import tv.tiercast.history.row.HarmMinute.Harm;
 import tv.tiercast.history.row.PastEventOrBuilder;
 import tv.tiercast.history.row.SiteMinute;
@@ -71,38 +72,38 @@ final class SiteTally {
         endedWaitsMs.put(viewer, admittedMs);
     }
 
-    void addSeconds(SiteSecond second, long seconds, Ledger ledger, ShardSecond look, SiteNeed need) {
+    void addSeconds(SiteLook second, long seconds, Ledger ledger, ShardSecond look, SiteNeed need) {
         MinuteTally minute = minuteOf(look.wallMs());
         SiteMinute.Builder sums = minute.sums;
-        darkUntilMs = second.isBlackedOut() ? look.wallMs() + 1000 : darkUntilMs;
+        darkUntilMs = second.getBlackedOut() ? look.wallMs() + 1000 : darkUntilMs;
         endedWaitsMs.forEach((viewer, admittedMs) -> endWait(minute, viewer, admittedMs));
         endedWaitsMs.clear();
-        boolean cutOff = second.state().getUnreported()
-                || (!second.state().getConnected() && ledger.owner().getEpoch() != 0);
+        boolean cutOff = second.getUnreported()
+                || (!second.getConnected() && ledger.owner().getEpoch() != 0);
         sums.setSeconds(sums.getSeconds() + seconds)
                 .setShortS(sums.getShortS() + (need.isShort() ? seconds : 0))
                 .setCutOffS(sums.getCutOffS() + (cutOff ? seconds : 0))
-                .setViewerS(sums.getViewerS() + seconds * second.state().getViewers())
-                .setBudgetKbit(sums.getBudgetKbit() + seconds * second.budgetKbps())
+                .setViewerS(sums.getViewerS() + seconds * second.getViewers())
+                .setBudgetKbit(sums.getBudgetKbit() + seconds * second.getBudgetKbps())
                 .setNeedKbit(sums.getNeedKbit() + seconds * need.kbps())
-                .setLoadKbit(sums.getLoadKbit() + (second.isBlackedOut() ? 0 : seconds * second.loadKbps()))
+                .setLoadKbit(sums.getLoadKbit() + (second.getBlackedOut() ? 0 : seconds * second.getLoadKbps()))
                 .setPeakNeedKbps(Math.max(sums.getPeakNeedKbps(), need.kbps()))
-                .setPeakViewers(Math.max(sums.getPeakViewers(), second.state().getViewers()));
+                .setPeakViewers(Math.max(sums.getPeakViewers(), second.getViewers()));
         while (!shutOut.isEmpty() && look.wallMs() - shutOut.get(shutOut.firstLongKey()).sinceMs >= WAITS_MS) {
             endWait(minute, shutOut.firstLongKey(), look.wallMs());
         }
-        if (second.state().hasFallback() && !second.isBlackedOut()) {
+        if (second.getFallenBack() && !second.getBlackedOut()) {
             // No ledger tells who they are.
             minute.add(
                     new MinuteTally.Key(Harm.PARKED, need.cause(), Priority.PRIORITY_UNSPECIFIED),
-                    seconds * second.parked());
+                    seconds * second.getParked());
             minute.add(
                     new MinuteTally.Key(Harm.LOWERED, need.cause(), Priority.PRIORITY_UNSPECIFIED),
-                    seconds * second.lowered());
+                    seconds * second.getLowered());
             return;
         }
-        Darkness darkness = new Darkness(second.state().getVitalsList());
-        if (need.isShort() || second.isBlackedOut() || darkness.count(ledger) > 0) {
+        Darkness darkness = new Darkness(second.getVitalsList());
+        if (need.isShort() || second.getBlackedOut() || darkness.count(ledger) > 0) {
             addHarmed(minute, second, seconds, ledger, look.lineup(), darkness, need.cause());
         }
     }
@@ -114,7 +115,7 @@ final class SiteTally {
 
     private static void addHarmed(
             MinuteTally minute,
-            SiteSecond second,
+            SiteLook second,
             long seconds,
             Ledger ledger,
             Lineup lineup,
@@ -125,7 +126,7 @@ final class SiteTally {
         Lineup own = lineup.under(ledger.budget());
         for (int slot = 0; slot < ledger.size(); slot++) {
             Darkness.Cause dark = darkness.ofViewer(ledger, slot);
-            if (second.isBlackedOut() || dark != null) {
+            if (second.getBlackedOut() || dark != null) {
                 minute.add(
                         new MinuteTally.Key(
                                 Harm.DARK, dark == null ? "forwarder_down" : dark.alarm(), ledger.priority(slot)),

@@ -1,2 +1,2 @@
-/** Turns records and sites' states into rows. Start with {@link tv.tiercast.history.follow.ShardTap}. */
+/** Turns records and sites' states into rows. Start with {@link tv.tiercast.history.follow.FleetFollower}. */
 package tv.tiercast.history.follow;

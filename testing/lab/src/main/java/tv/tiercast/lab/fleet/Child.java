@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,11 @@ public final class Child {
     private long earlierCpuNanos;
     private long cpuNanos;
     private long lifeStartsAtByte;
+
+    /** The process that records a controller's history. Its CPU and memory count as the controller's. */
+    private @Nullable ProcessHandle recorder;
+
+    private long recorderCpuNanos;
 
     Child(String name, ProcessBuilder builder, Path log, Signals signals, Exits exits) {
         this.name = name;
@@ -152,7 +158,20 @@ public final class Child {
         if (process != null) {
             cpuNanos = process.info().totalCpuDuration().map(Duration::toNanos).orElse(cpuNanos);
         }
-        return earlierCpuNanos + cpuNanos;
+        recorder()
+                .flatMap(running -> running.info().totalCpuDuration())
+                .ifPresent(used -> recorderCpuNanos = used.toNanos());
+        return earlierCpuNanos + cpuNanos + recorderCpuNanos;
+    }
+
+    /** Finding it reads the whole list of processes, so that is done only when it has changed. */
+    private synchronized Optional<ProcessHandle> recorder() {
+        if (process != null && name.startsWith("controller") && (recorder == null || !recorder.isAlive())) {
+            earlierCpuNanos += recorderCpuNanos;
+            recorderCpuNanos = 0;
+            recorder = process.children().findFirst().orElse(null);
+        }
+        return Optional.ofNullable(recorder);
     }
 
     /**
@@ -161,9 +180,13 @@ public final class Child {
      */
     public double residentMb() {
         Process running = current();
-        if (running == null) {
-            return 0;
-        }
+        return running == null
+                ? 0
+                : residentMb(running.toHandle())
+                        + recorder().map(Child::residentMb).orElse(0.0);
+    }
+
+    private static double residentMb(ProcessHandle running) {
         try {
             return Files.readAllLines(Path.of("/proc", Long.toString(running.pid()), "smaps_rollup")).stream()
                     .filter(line -> line.startsWith("Pss:"))

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
+import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,9 +15,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -29,8 +32,13 @@ import tv.tiercast.controller.ControllerSettings;
 import tv.tiercast.history.ask.EventCursor;
 import tv.tiercast.history.ask.InquiryDesk;
 import tv.tiercast.history.ask.InquiryExchange;
+import tv.tiercast.history.ask.InquiryQueues;
 import tv.tiercast.history.ask.Investigation;
 import tv.tiercast.history.ask.RowSums;
+import tv.tiercast.history.feed.ShardTap;
+import tv.tiercast.history.feed.Spool;
+import tv.tiercast.history.feed.wire.FeedNote;
+import tv.tiercast.history.feed.wire.NoteBatch;
 import tv.tiercast.history.follow.FleetFollower;
 import tv.tiercast.history.row.HarmMinute;
 import tv.tiercast.history.row.HarmMinute.Harm;
@@ -70,6 +78,7 @@ class RecordedNightTest {
     Path folder;
 
     private final Map<Integer, InquiryExchange> exchanges = new TreeMap<>();
+    private final List<InquiryQueues> queues = new ArrayList<>();
     private final List<RowWriter> writers = new ArrayList<>();
     private final ExecutorService recording = Executors.newSingleThreadExecutor();
     private long fromMs = Long.MAX_VALUE;
@@ -77,7 +86,7 @@ class RecordedNightTest {
 
     @AfterEach
     void close() {
-        exchanges.values().forEach(InquiryExchange::close);
+        queues.forEach(InquiryQueues::close);
         Futures.getUnchecked(recording.submit(() -> writers.forEach(RowWriter::discard)));
         recording.shutdown();
     }
@@ -221,17 +230,29 @@ class RecordedNightTest {
         int id = settings.cluster().id();
         HistoryFolder files = new HistoryFolder(folder.resolve("controller-" + id));
         writers.add(new RowWriter(files));
-        FleetFollower follower = new FleetFollower(writers.get(writers.size() - 1), true);
+        Spool spool = new Spool(64 << 20);
+        ShardTap tap = new ShardTap(spool, false);
+        FleetFollower follower = new FleetFollower(writers.get(writers.size() - 1), true, tap::onLost);
+        Callable<FleetFollower> caughtUp = () -> {
+            for (NoteBatch batch = spool.take(); batch.getNotesCount() > 0; batch = spool.take()) {
+                for (ByteString note : batch.getNotesList()) {
+                    follower.read(FeedNote.parseFrom(note));
+                }
+            }
+            return follower;
+        };
         platform.newLoop("history").every(1, TimeUnit.SECONDS, () -> {
-            Futures.getUnchecked(recording.submit(follower::catchUp));
+            Futures.getUnchecked(recording.submit(caughtUp));
             fromMs = Math.min(fromMs, platform.wallMs());
             toMs = platform.wallMs();
         });
-        InquiryDesk desk =
-                new InquiryDesk(files, (table, from, to) -> recording.submit(() -> follower.filesOf(table, from, to)));
-        InquiryExchange exchange = new InquiryExchange(desk::answer, Executors.defaultThreadFactory());
-        exchange.sendBy((to, message) -> exchanges.get(to).onMessage(id, message));
-        exchanges.put(id, exchange);
-        return new ControllerNode(platform, settings, follower.tap());
+        InquiryDesk desk = new InquiryDesk(
+                files,
+                (table, from, to) -> recording.submit(() -> caughtUp.call().filesOf(table, from, to)));
+        BiConsumer<Integer, ByteString> sender =
+                (to, message) -> exchanges.get(to).onMessage(id, message);
+        queues.add(new InquiryQueues(desk::answer, Executors.defaultThreadFactory(), sender));
+        exchanges.put(id, new InquiryExchange(sender, queues.get(queues.size() - 1)::take));
+        return new ControllerNode(platform, settings, tap);
     }
 }

@@ -1,0 +1,56 @@
+package tv.tiercast.history.feed;
+
+import tv.tiercast.controller.operator.SiteView;
+import tv.tiercast.controller.operator.StandingFallback;
+import tv.tiercast.core.ledger.Budgets;
+import tv.tiercast.core.ledger.Ledger;
+import tv.tiercast.history.feed.wire.SiteLook;
+import tv.tiercast.protocol.ledger.Budget;
+import tv.tiercast.protocol.ledger.Declaration;
+import tv.tiercast.protocol.vitals.Concern;
+import tv.tiercast.protocol.vitals.NodeVitals;
+
+/** Takes the history's look at a site. Every site gets one each second, on its shard's loop, so it makes no pass over viewers. */
+final class SiteLooks {
+    private SiteLooks() {}
+
+    static SiteLook at(SiteView site) {
+        Ledger ledger = site.ledger();
+        SiteView.Contact contact = site.contact();
+        Budget due = site.dueBudget();
+        SiteLook.Builder look = SiteLook.newBuilder()
+                .setSite(ledger.site())
+                .setViewers(ledger.size())
+                .setConnected(contact.connected())
+                .setUnreported(site.isUnreported())
+                .setUnknown(site.isUnreported() && site.lastOpener().getOwner().getClockId() != 0)
+                .setBlackedOut(contact.forwarderDown() && !site.steersVideo().orElse(false));
+        StandingFallback fallback = site.fallback();
+        if (fallback == null) {
+            look.setParked(ledger.parked())
+                    .setLowered(ledger.rationed())
+                    .setBudgetKbps(ledger.owner().getEpoch() == 0 ? Budgets.effectiveKbps(due) : ledger.budgetKbps())
+                    .setLoadKbps(ledger.loadKbps());
+        } else {
+            int belowGoal = Math.max(ledger.rationed() + ledger.parked(), fallback.getMoved());
+            look.setFallenBack(true)
+                    .setParked(fallback.getParked())
+                    .setLowered(Math.max(0, belowGoal - fallback.getParked()))
+                    .setBudgetKbps(fallback.getBudgetKbps())
+                    .setLoadKbps(fallback.getLoadKbps());
+        }
+        for (Declaration declared : due.getDeclarationsList()) {
+            if (!declared.getWithdrawn() && declared.getKbps() == look.getBudgetKbps()) {
+                look.addDue(declared);
+            }
+        }
+        for (NodeVitals node : site.vitals()) {
+            for (Concern concern : node.getConcernsList()) {
+                if (concern.getSilentGroupsCount() + concern.getDarkViewersCount() > 0) {
+                    look.addVitalsBuilder().addConcerns(concern);
+                }
+            }
+        }
+        return look.build();
+    }
+}
